@@ -12,6 +12,7 @@ pub mod limits;
 pub mod mount;
 pub mod objects;
 mod peer;
+mod prefetch;
 pub mod probe;
 mod time;
 
@@ -20,4 +21,5 @@ pub use extent::*;
 pub use found_frame::FoundFrame;
 pub use ids::*;
 pub use peer::Principal;
+pub use prefetch::prefetch;
 pub use time::Time;
