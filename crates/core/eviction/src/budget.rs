@@ -28,7 +28,7 @@ impl WriteBudget {
 
     /// Charges `bytes` if the bucket is full enough for a save of this standing. It therefore settles at the level
     /// where the saves that stand better cost just what the budget earns.
-    pub(crate) fn spend(&mut self, now: Time, standing: f64, bytes: u64) -> bool {
+    pub fn spend(&mut self, now: Time, standing: f64, bytes: u64) -> bool {
         let earned = (now - self.updated).as_secs_f64() * self.bytes_per_second;
         self.credit_bytes = (self.credit_bytes + earned).min(self.burst_bytes);
         self.updated = self.updated.max(now);

@@ -67,7 +67,14 @@ impl Policy {
     }
 
     /// One rank for each key of a save. Primary only, when the save is reserved.
-    pub fn assess(&mut self, _now: Time, save: &Save) -> Vec<Rank> {
+    pub fn assess(&mut self, now: Time, save: &Save) -> Vec<Rank> {
+        let mut ranks = Vec::new();
+        self.assess_into(now, save, &mut ranks);
+        ranks
+    }
+
+    /// Like [`Self::assess`], but appends the ranks to `out`.
+    pub fn assess_into(&mut self, _now: Time, save: &Save, out: &mut Vec<Rank>) {
         let parent = save.parent.and_then(|parent| self.table.stored(parent));
         let ghosts: Vec<_> = save.keys.iter().map(|key| self.ghosts.find(key)).collect();
         let deepest = ghosts.iter().enumerate().rev().find_map(|(index, ghost)| Some((index + 1, (*ghost)?)));
@@ -87,7 +94,9 @@ impl Policy {
             (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
             _ => growth(save.keys.len() - returning),
         };
-        let mut ranks = vec![Rank::default(); save.keys.len()];
+        let start = out.len();
+        out.resize(start + save.keys.len(), Rank::default());
+        let ranks = &mut out[start..];
         for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
             if let Some(ghost) = ghosts[index].filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
                 history = ghost.history.reused();
@@ -97,14 +106,17 @@ impl Policy {
             let tip = if save.ends_chain && !(is_head && from_end == 0) { from_end == 1 } else { from_end == 0 };
             ranks[index] = Rank::new(History { growth, last, tip, pinned: save.pinned, ..history }, 0);
         }
-        ranks
+    }
+
+    /// What to pass to [`WriteBudget::spend`]: from 0 for the saves likeliest to be read, to 1 for the least likely.
+    pub fn standing(&self, rank: Rank) -> f64 {
+        if rank.history().pinned { 0.0 } else { self.model.standing(rank.history()) }
     }
 
     /// Whether a block is worth `bytes` of this disk's budget, which is then charged. Ask head first. Once one block of
     /// a save is refused, nobody could reach the rest: pass them to [`Self::decline`].
     pub fn admit(&mut self, now: Time, budget: &mut WriteBudget, hint: &Hint, bytes: u64) -> bool {
-        let history = hint.rank.history();
-        let admitted = budget.spend(now, if history.pinned { 0.0 } else { self.model.standing(history) }, bytes);
+        let admitted = budget.spend(now, self.standing(hint.rank), bytes);
         if !admitted {
             self.decline(now, hint);
         }

@@ -76,6 +76,25 @@ impl Policy {
         Some(slot)
     }
 
+    /// Dooms blocks ahead of need, until each set of queues holds as many doomed ones as it wants, if it can.
+    pub fn stock(&mut self, now: Time, wants: &[(&[Queue], usize)], is_growing: impl Fn(Slot) -> bool) {
+        for &(queues, count) in wants {
+            let chosen: Vec<_> =
+                std::iter::from_fn(|| self.pop_victim_sparing(now, queues, &is_growing)).take(count).collect();
+            chosen.into_iter().rev().for_each(|slot| self.table.move_to(slot, Place::Doomed));
+        }
+        self.stop_sparing();
+    }
+
+    /// Makes victims of up to `count` blocks that are doomed already, and appends them to `out`, tail first.
+    pub fn pop_doomed(&mut self, queues: &[Queue], count: usize, out: &mut Vec<Slot>) {
+        for _ in 0..count {
+            let Some(slot) = queues.iter().find_map(|&queue| self.table.doomed(queue).last().copied()) else { break };
+            self.table.move_to(slot, Place::Victim);
+            out.push(slot);
+        }
+    }
+
     /// Lets the blocks that were passed over be chosen again.
     pub fn stop_sparing(&mut self) {
         std::mem::take(&mut self.spared).into_iter().for_each(|slot| self.restore(slot));
