@@ -1,21 +1,14 @@
-"""The shared core: keys, the identity of weights, options, and pages on the CPU and on a GPU."""
+"""The shared core: keys, the identity of weights, and options."""
 
 import subprocess
 import sys
 import time
-from unittest.mock import MagicMock
 
 import pytest
-import torch
 
-from kvkeep import Client
 from kvkeep.adapter.identity import Keyspace, Unsupported
-from kvkeep.adapter.pages import DISCARD, Pages
-from kvkeep.adapter.staging import StagedMover, mover_for
-from kvkeep.adapter.store import Settings, Store
+from kvkeep.adapter.store import Settings
 from kvkeep.adapter.weights import served_weights
-
-GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
 
 
 def test_importing_kvkeep_imports_no_engine():
@@ -83,79 +76,3 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
 def test_bad_options_are_refused_by_name(given, named):
     with pytest.raises(Unsupported, match=named):
         Settings.parse(given)
-
-
-class Rig:
-    """40 objects of two 1.5 MiB pages, which is several batches on a GPU."""
-
-    def __init__(self, options, device):
-        self.store = Store(Settings.parse(options))
-        self.keys = Keyspace().narrow(device=device).chain(range(40), 1)
-        self.source = [
-            torch.randn(4, 80, 2, 64, 1024, device=device).bfloat16().transpose(0, 1),
-            torch.randn(80, 512, 1024, device=device).to(torch.float8_e4m3fn),
-            torch.randint(0, 255, (80, 3), device=device, dtype=torch.uint8).repeat(1, 8),
-        ]
-        self.target = [torch.zeros(t.shape, device=device).to(t.dtype) for t in self.source]
-        self.objects = [[79 - 2 * n, 2 * n] for n in range(40)]
-        self.mover = mover_for(self.store, self.source[0].device, 2 * Pages(self.source).page_bytes)
-
-    def move(self, call, tensors, objects):
-        pages = Pages(tensors)
-        return call(self.keys, pages, objects, pages.written(), time.monotonic() + 60)
-
-    def state(self, page):
-        pairs = [(t[page].float(), s[page].float()) for t, s in zip(self.target, self.source, strict=True)]
-        if all(torch.equal(target, source) for target, source in pairs):
-            return "loaded"
-        return "other" if any(target.any() for target, _ in pairs) else "untouched"
-
-
-@pytest.fixture(params=["cpu", "lanes-without-cuda", GPU])
-def rig(options, request, monkeypatch):
-    rig = Rig(options, "cuda" if request.param == "cuda" else "cpu")
-    if request.param == "lanes-without-cuda":
-        # This checks the lanes' batching and indexing, and says nothing of streams or pinned memory.
-        for name in ("Stream", "Event", "current_stream", "stream"):
-            monkeypatch.setattr(torch.cuda, name, MagicMock(return_value=MagicMock(__exit__=lambda *_: False)))
-        empty = torch.empty
-        monkeypatch.setattr(torch, "empty", lambda *shape, pin_memory=False, **rest: empty(*shape, **rest))
-        rig.mover = StagedMover(rig.store, torch.device("cpu"), 2 * Pages(rig.source).page_bytes)
-    yield rig
-    rig.mover.close()
-    rig.store.close()
-    with Client(options["masters"].split(","), tenant=options["tenant"]) as client:
-        for key in rig.keys:
-            client.remove(key)
-
-
-def test_pages_round_trip_between_layouts(rig):
-    assert rig.move(rig.mover.save, rig.source, rig.objects) == 40
-    assert rig.move(rig.mover.load, rig.target, [[DISCARD, 0], *rig.objects[1:]]) == 40
-    assert [rig.state(page) for page in range(80)] == ["loaded"] * 79 + ["untouched"]
-
-
-def test_a_load_stops_at_a_hole(rig, options):
-    assert rig.move(rig.mover.save, rig.source, rig.objects) == 40
-    with Client(options["masters"].split(","), tenant=options["tenant"]) as client:
-        client.remove(rig.keys[25])
-    assert rig.move(rig.mover.load, rig.target, rig.objects) == 25
-    assert {rig.state(page) for pages in rig.objects[:25] for page in pages} == {"loaded"}
-    assert {rig.state(page) for page in rig.objects[25]} == {"untouched"}
-    assert "other" not in {rig.state(page) for page in range(80)}
-
-
-def test_a_page_out_of_range_is_a_miss(rig):
-    assert rig.move(rig.mover.save, rig.source, rig.objects) == 40
-    assert rig.move(rig.mover.load, rig.target, [*rig.objects[:39], [0, 80]]) == 0
-
-
-@pytest.mark.parametrize("rig", [GPU], indirect=True)
-def test_transfers_follow_the_work_queued_on_the_gpu(rig):
-    torch.cuda._sleep(2_000_000_000)
-    rig.source[0].add_(1)
-    assert rig.move(rig.mover.save, rig.source, rig.objects) == 40
-    torch.cuda._sleep(2_000_000_000)
-    rig.target[0].zero_()
-    assert rig.move(rig.mover.load, rig.target, rig.objects) == 40
-    assert {rig.state(page) for page in range(80)} == {"loaded"}

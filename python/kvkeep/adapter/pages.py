@@ -30,7 +30,7 @@ class Pages:
             raise Unsupported(f"the KV cache must be on the CPU or on one GPU, not on {names}")
         self.device = tensors[0].device
         self.count = min(len(tensor) for tensor in tensors)
-        self.tensors = [_widest_view(tensor) for tensor in tensors]
+        self.tensors = _widest_views(tensors)
         self.page_bytes = sum(tensor[0].nbytes for tensor in self.tensors)
 
     def written(self) -> torch.cuda.Event | None:
@@ -46,11 +46,38 @@ class Pages:
             raise IndexError(f"a page number is outside this cache's {self.count} pages")
 
 
-def _widest_view(tensor: torch.Tensor) -> torch.Tensor:
-    """The same bytes as integers: indexing lacks kernels for 8-bit floats, and wide is faster."""
-    raw = tensor.detach().view(torch.uint8)
-    sizes = (raw.shape[-1], raw.storage_offset(), *raw.stride()[:-1])
-    return raw.view(torch.int64) if all(size % 8 == 0 for size in sizes) else raw
+def _widest_views(tensors: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+    """The same bytes as integers: indexing lacks kernels for 8-bit floats, and wide is faster.
+
+    All get one type, since in staging an odd size would put the others out of line.
+    """
+    raws = [tensor.detach().view(torch.uint8) for tensor in tensors]
+    sizes = (size for raw in raws for size in (raw.shape[-1], raw.storage_offset(), *raw.stride()[:-1]))
+    return [raw.view(torch.int64) for raw in raws] if all(size % 8 == 0 for size in sizes) else raws
+
+
+def stack_layers(layers: list[torch.Tensor], blocks: int) -> list[torch.Tensor]:
+    """Views layers of (blocks, heads, tokens, …) in memory order, and as one tensor if they are evenly spaced.
+
+    One tensor takes one GPU kernel to fill, where 80 layers would take 80.
+    """
+    views = []
+    # Layers that share their cache are listed once each.
+    for layer in {layer.data_ptr(): layer for layer in layers}.values():
+        if layer.dim() != 4 or len(layer) % blocks:
+            raise Unsupported(f"can't find {blocks} blocks in a KV tensor of {tuple(layer.shape)}")
+        view = layer.unflatten(0, (blocks, -1))
+        views.append(view if view.stride(2) >= view.stride(3) else view.transpose(2, 3))
+    first = views[0]
+    gap = views[1].storage_offset() - first.storage_offset() if len(views) > 1 else 0
+    if gap <= 0 or any(
+        (view.untyped_storage().data_ptr(), view.dtype, view.shape, view.stride())
+        != (first.untyped_storage().data_ptr(), first.dtype, first.shape, first.stride())
+        or view.storage_offset() != first.storage_offset() + i * gap
+        for i, view in enumerate(views)
+    ):
+        return views
+    return [first.as_strided((len(views), *first.shape), (gap, *first.stride())).transpose(0, 1)]
 
 
 class Mover(Protocol):

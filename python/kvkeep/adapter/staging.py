@@ -11,7 +11,7 @@ from __future__ import annotations
 import queue
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import torch
@@ -64,10 +64,10 @@ class _Lane:
 
     def _slices(self, pages: Pages, count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Each of the engine's tensors, with its part of the first `count` staged pages."""
-        staged = self._gpu.view(-1, pages.page_bytes)[:count]
-        parts = staged.split([tensor[0].nbytes for tensor in pages.tensors], dim=1)
+        staged = self._gpu.view(-1, pages.page_bytes)[:count].view(pages.tensors[0].dtype)
+        parts = staged.split([tensor.numel() // len(tensor) for tensor in pages.tensors], dim=1)
         for tensor, part in zip(pages.tensors, parts, strict=True):
-            yield tensor, part.view(tensor.dtype).unflatten(1, tensor.shape[1:])
+            yield tensor, part.unflatten(1, tensor.shape[1:])
 
     @contextmanager
     def _on_stream(self) -> Iterator[None]:
@@ -81,6 +81,7 @@ class _Lane:
 
 class _Lanes:
     def __init__(self, count: int, device: torch.device, object_bytes: int) -> None:
+        self._count = count
         self._batch = max(1, _BATCH_BYTES // object_bytes)
         self._threads = ThreadPoolExecutor(count, "kvkeep-lane")
         self._free: queue.SimpleQueue[_Lane] = queue.SimpleQueue()
@@ -89,7 +90,6 @@ class _Lanes:
 
     def run(self, total: int, move: Callable[[_Lane, int, int], int]) -> int:
         """Calls `move(lane, start, end)` for each batch. Returns the unbroken prefix moved."""
-        batches = [(at, min(at + self._batch, total)) for at in range(0, total, self._batch)]
         prefix = total
         lock = threading.Lock()
 
@@ -104,7 +104,22 @@ class _Lanes:
                 with lock:
                     prefix = min(prefix, start + moved)
 
-        wait([self._threads.submit(run_batch, *batch) for batch in batches])
+        pending: set[Future[None]] = set()
+        try:
+            for start in range(0, total, self._batch):
+                # Only one batch waits for a lane, so calls take turns, and a short one passes a long one.
+                if len(pending) > self._count:
+                    pending = wait(pending, return_when=FIRST_COMPLETED).not_done
+                if start >= prefix:
+                    break
+                pending.add(self._threads.submit(run_batch, start, min(start + self._batch, total)))
+            wait(pending)
+        except BaseException:
+            # Even after Ctrl-C, no lane may touch the pages once the caller has them back.
+            with lock:
+                prefix = 0
+            wait(pending)
+            raise
         return prefix
 
     def close(self) -> None:

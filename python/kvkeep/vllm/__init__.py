@@ -91,8 +91,14 @@ class KvkeepConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def get_handshake_metadata(self) -> Layout:
         return Layout(self._worker.keyspace)
 
+    def bind_connector_metadata(self, connector_metadata: Plan) -> None:
+        # This precedes the forward pass. `start_load_kv` follows it, and a load started there could put
+        # nothing on the GPU until the whole pass had run.
+        super().bind_connector_metadata(connector_metadata)
+        self._worker.start_loads(connector_metadata)
+
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
-        self._worker.start_loads(self._get_connector_metadata())
+        pass
 
     def wait_for_layer_load(self, layer_name: str) -> None:
         pass

@@ -14,7 +14,7 @@ import torch
 from vllm.v1.kv_cache_interface import iter_layer_specs
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.pages import DISCARD, Pages
+from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
 from ..adapter.staging import mover_for
 from ..adapter.store import Settings, Store, log
 from .identity import worker_keyspace
@@ -30,6 +30,7 @@ class Worker:
         self._config = config
         self._cache = cache
         self._store = Store(settings)
+        self._mover: Mover = HostMover(self._store)
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
         self._loads: dict[str, tuple[Transfer, Future[int]]] = {}
@@ -38,7 +39,7 @@ class Worker:
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
         self.keyspace = worker_keyspace(self._config, self._cache, tensors)
-        self._pages = Pages(_stack_layers(list(tensors.values()), self._cache.num_blocks))
+        self._pages = Pages(stack_layers(list(tensors.values()), self._cache.num_blocks))
         group = self._cache.kv_cache_groups[0]
         specs = iter_layer_specs(group.kv_cache_spec)
         if self._pages.page_bytes > len(tensors) * max(spec.page_size_bytes for spec in specs):
@@ -47,6 +48,7 @@ class Worker:
         self._mover = mover_for(self._store, self._pages.device, blocks * self._pages.page_bytes)
 
     def start_loads(self, plan: Plan) -> None:
+        """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         for request_id, load in plan.loads.items():
             future = self._load_threads.submit(self._mover.load, *self._arguments(load))
             self._loads[request_id] = (load, future)
@@ -80,6 +82,7 @@ class Worker:
     def close(self) -> None:
         self._load_threads.shutdown(cancel_futures=True)
         self._save_threads.shutdown()
+        self._mover.close()
         self._store.close()
 
     def _arguments(
@@ -88,27 +91,3 @@ class Worker:
         keys = [self.keyspace.key(name) for name in transfer.names]
         deadline = time.monotonic() + self._store.timeout
         return keys, self._pages, transfer.blocks, self._pages.written(), deadline
-
-
-def _stack_layers(layers: list[torch.Tensor], blocks: int) -> list[torch.Tensor]:
-    """Views the layers as (blocks, …), in memory order, and as one tensor if they are evenly spaced.
-
-    One tensor takes one GPU kernel to fill, where 80 layers would take 80.
-    """
-    views = []
-    # Layers that share their cache are listed once each.
-    for layer in {layer.data_ptr(): layer for layer in layers}.values():
-        if layer.dim() != 4 or len(layer) % blocks:
-            raise Unsupported(f"can't find {blocks} blocks in a KV tensor of {tuple(layer.shape)}")
-        view = layer.unflatten(0, (blocks, -1))
-        views.append(view if view.stride(2) >= view.stride(3) else view.transpose(2, 3))
-    first = views[0]
-    gap = views[1].storage_offset() - first.storage_offset() if len(views) > 1 else 0
-    if gap <= 0 or any(
-        (view.untyped_storage().data_ptr(), view.dtype, view.shape, view.stride())
-        != (first.untyped_storage().data_ptr(), first.dtype, first.shape, first.stride())
-        or view.storage_offset() != first.storage_offset() + i * gap
-        for i, view in enumerate(views)
-    ):
-        return views
-    return [first.as_strided((len(views), *first.shape), (gap, *first.stride())).transpose(0, 1)]

@@ -1,0 +1,377 @@
+"""Pages to and from a real cluster: on the CPU, through lanes without CUDA, and on a GPU if there is one.
+
+Every test compares all the bytes of the pool, those that no transfer should touch included.
+"""
+
+import itertools
+import signal
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import MagicMock
+
+import pytest
+import torch
+from harness import wait_for
+
+from kvkeep.adapter import staging
+from kvkeep.adapter.identity import Keyspace
+from kvkeep.adapter.pages import DISCARD, Pages, stack_layers
+from kvkeep.adapter.store import Settings, Store
+
+GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
+on_gpu = pytest.mark.parametrize("site", [GPU], indirect=True)
+in_lanes = pytest.mark.parametrize("site", ["lanes-without-cuda", GPU], indirect=True)
+
+PAGES, OBJECTS = 96, 40
+#: Two scattered pages each. 16 pages belong to no object.
+SAVED = [[95 - 2 * n, 2 * n] for n in range(OBJECTS)]
+LOADED = [[(7 * n) % 48, 48 + (11 * n) % 48] for n in range(OBJECTS)]
+
+
+def paged(order, dtype=torch.bfloat16, heads=2, width=64, split=1, padding=0):
+    """vLLM's pool: one buffer, with `order` naming its axes. A kernel may see a block as `split` smaller ones."""
+    sizes = {"L": 3, "B": PAGES * split, "H": heads, "N": 16 // split, "C": width + padding}
+
+    def layers(raw):
+        shape = [sizes[axis] for axis in order]
+        pool = raw.view(dtype)[: torch.Size(shape).numel()].view(shape)
+        return list(pool.permute([order.index(axis) for axis in "LBHNC"])[..., :width])
+
+    return lambda raw: stack_layers(layers(raw), PAGES)
+
+
+def uneven_layers(raw):
+    layers = raw.view(torch.float16).view(-1, PAGES, 2, 16, 64)
+    return stack_layers([layers[0], layers[3], layers[1], layers[3]], PAGES)
+
+
+def token_major(raw):
+    """SGLang's pool: keys and values of each layer apart, as (tokens, heads, head size)."""
+    return [part.unflatten(0, (PAGES, 16)) for part in raw.view(torch.bfloat16).view(-1, PAGES * 16, 2, 64)]
+
+
+def odd_sizes(raw):
+    return [raw[: PAGES * 3].view(PAGES, 3), raw[1024:][: PAGES * 512].view(torch.bfloat16).view(PAGES, 256)]
+
+
+LAYOUTS = {order: paged(order) for order in ("LBHNC", "LBNHC", "LHBNC", "BLHNC", "BLNHC", "BHLNC")} | {
+    "fp8": paged("LBNHC", torch.float8_e4m3fn),
+    "fp8-mla": paged("LBHNC", torch.uint8, heads=1, width=328),
+    "split-blocks": paged("LBNHC", split=2),
+    "padded": paged("LBHNC", padding=3),
+    "uneven-layers": uneven_layers,
+    "token-major": token_major,
+    "odd-sizes": odd_sizes,
+}
+
+
+class Pool:
+    """Random bytes, and an engine's view of them."""
+
+    def __init__(self, device, layout=LAYOUTS["LBNHC"], size=PAGES * 16384):
+        self.raw = torch.randint(256, (size,), dtype=torch.uint8, device=device)
+        self.layout = layout
+        self.pages = Pages(layout(self.raw))
+
+    def views(self, raw=None):
+        return [tensor.view(torch.uint8) for tensor in self.layout(self.raw if raw is None else raw)]
+
+    def after_loading(self, source, count=OBJECTS, objects=LOADED):
+        """What the bytes should become, worked out page by page."""
+        expected = self.raw.clone()
+        for to, origin in zip(self.views(expected), source.views(), strict=True):
+            for page, saved in zip(itertools.chain(*objects[:count]), itertools.chain(*SAVED), strict=False):
+                if page != DISCARD:
+                    to[page] = origin[saved]
+        return expected
+
+
+class Site:
+    """A mover for each size of object, and a pool that is ready to be saved."""
+
+    def __init__(self, options, kind):
+        settings = Settings.parse(options)
+        self.store, self.client = Store(settings), settings.connect()
+        self.device = torch.device("cuda" if kind == "cuda" else "cpu")
+        self._make = staging.mover_for if kind == "cpu" else staging.StagedMover
+        self._movers = {}
+        self.keys = self.new_keys()
+        self.source, self.target = Pool(self.device), Pool(self.device)
+        self.mover(self.source)
+
+    def new_keys(self):
+        return Keyspace().narrow(run=uuid.uuid4().hex).chain(range(OBJECTS), 1)
+
+    def mover(self, pool):
+        if (size := 2 * pool.pages.page_bytes) not in self._movers:
+            self._movers[size] = self._make(self.store, self.device, size)
+        return self._movers[size]
+
+    def save(self, pool=None, objects=SAVED, **how):
+        return self._move("save", pool or self.source, objects, **how)
+
+    def load(self, pool=None, objects=LOADED, **how):
+        return self._move("load", pool or self.target, objects, **how)
+
+    def _move(self, call, pool, objects, keys=None, after=None, seconds=60):
+        after = after or pool.pages.written()
+        keys = (keys or self.keys)[: len(objects)]
+        return getattr(self.mover(pool), call)(keys, pool.pages, objects, after, time.monotonic() + seconds)
+
+    def close(self):
+        for part in (*self._movers.values(), self.store, self.client):
+            part.close()
+
+
+@pytest.fixture(params=["cpu", "lanes-without-cuda", GPU])
+def site(options, request, monkeypatch):
+    # Two objects to a batch, so that every lane is used several times.
+    monkeypatch.setattr(staging, "_BATCH_BYTES", 64 << 10)
+    if request.param == "lanes-without-cuda":
+        # This checks the lanes' batching and indexing, and says nothing of streams or pinned memory.
+        for name in ("Stream", "Event", "current_stream", "stream"):
+            monkeypatch.setattr(torch.cuda, name, MagicMock(return_value=MagicMock(__exit__=lambda *_: False)))
+        empty = torch.empty
+        monkeypatch.setattr(torch, "empty", lambda *shape, pin_memory=False, **rest: empty(*shape, **rest))
+    site = Site(options, request.param)
+    yield site
+    site.close()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_pages_round_trip(site, layout):
+    source, target = Pool(site.device, LAYOUTS[layout]), Pool(site.device, LAYOUTS[layout])
+    objects = [[DISCARD, LOADED[0][1]], *LOADED[1:]]
+    expected, unchanged = target.after_loading(source, objects=objects), source.raw.clone()
+    assert site.save(source) == OBJECTS
+    assert site.load(target, objects) == OBJECTS
+    assert torch.equal(target.raw, expected)
+    assert torch.equal(source.raw, unchanged)
+
+    # An object's bytes are the same from any device.
+    for key, pages in zip(site.keys, SAVED, strict=True):
+        stored = torch.cat([view[page].flatten() for page in pages for view in source.views()])
+        assert site.client.get(key) == stored.cpu().numpy().tobytes()
+
+
+def assert_loaded_prefix(site, before, count):
+    """Past the prefix, a byte is as it was, or is the right one."""
+    got, target = site.target.raw.clone(), site.target
+    target.raw.copy_(before)
+    least, most = target.after_loading(site.source, count), target.after_loading(site.source)
+    assert ((got == least) | (got == most)).all()
+
+
+def test_a_load_stops_at_a_hole(site):
+    assert site.save() == OBJECTS
+    site.client.remove(site.keys[25])
+    before = site.target.raw.clone()
+    assert site.load() == 25
+    assert torch.equal(site.target.views()[0][LOADED[25]], site.target.views(before)[0][LOADED[25]])
+    assert_loaded_prefix(site, before, 25)
+
+
+def test_an_object_of_another_size_is_a_miss(site):
+    assert site.save() == OBJECTS
+    site.client.remove(site.keys[30])
+    site.client.put(site.keys[30], b"short")
+    before = site.target.raw.clone()
+    assert (loaded := site.load()) <= 30
+    assert_loaded_prefix(site, before, loaded)
+
+
+def test_a_page_out_of_range_is_a_miss(site):
+    assert site.save() == OBJECTS
+    before = site.target.raw.clone()
+    assert site.load(objects=[*LOADED[:-1], [0, PAGES]]) == 0
+    assert torch.equal(site.target.raw, before)
+
+
+def test_a_frozen_node_ends_a_load_with_its_prefix(site, cluster):
+    assert site.save() == OBJECTS
+    node = cluster.status()["namespaces"][0]["address"]
+    before = site.target.raw.clone()
+    cluster.signal(node, signal.SIGSTOP)
+    try:
+        loaded = site.load(seconds=0.3)
+    finally:
+        cluster.signal(node, signal.SIGCONT)
+    assert_loaded_prefix(site, before, loaded)
+    wait_for(lambda: site.load() == OBJECTS, "a whole load")
+    assert_loaded_prefix(site, before, OBJECTS)
+
+
+def test_calls_at_once_do_not_mix(site):
+    def round_trips(_):
+        for _ in range(3):
+            keys, source, target = site.new_keys(), Pool(site.device), Pool(site.device)
+            expected = target.after_loading(source)
+            assert site.save(source, keys=keys) == OBJECTS
+            assert site.load(target, keys=keys) == OBJECTS
+            assert torch.equal(target.raw, expected)
+
+    with ThreadPoolExecutor(6) as threads:
+        list(threads.map(round_trips, range(6)))
+
+
+@in_lanes
+def test_a_short_load_passes_a_long_one(site, monkeypatch):
+    began, passed, batches = threading.Event(), threading.Event(), []
+
+    def slow_until_passed(keys, buffers, deadline):
+        batches.append(keys[0])
+        began.set()
+        if keys[0] == b"short":
+            passed.set()
+        return 0 if passed.wait(0.1) else len(keys)
+
+    monkeypatch.setattr(site.store, "load", slow_until_passed)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)
+        assert began.wait(60)
+        site.load(objects=LOADED[:1], keys=[b"short"])
+    assert batches.index(b"short") < 1000
+
+
+@in_lanes
+def test_an_interrupted_load_has_stopped_when_it_raises(site, monkeypatch):
+    assert site.save() == OBJECTS
+    load, running = site.store.load, []
+
+    def interrupt_once(keys, buffers, deadline):
+        running.append(keys)
+        if keys[0] == site.keys[0]:
+            time.sleep(0.2)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        time.sleep(0.5)
+        running.remove(keys)
+        return load(keys, buffers, deadline)
+
+    monkeypatch.setattr(site.store, "load", interrupt_once)
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            site.load()
+    finally:
+        signal.signal(signal.SIGINT, previous)
+    assert not running
+    before = site.target.raw.clone()
+    site.mover(site.target).close()
+    assert torch.equal(site.target.raw, before)
+
+
+# The order of streams. The engine's stream is held up by a kernel that only waits.
+
+
+@pytest.fixture
+def engine(site):
+    """Runs the test on a stream other than the default, as engines do, with every kernel already loaded.
+
+    Loading a kernel waits for the whole GPU, which would hide a missing wait.
+    """
+    keys, scratch = site.new_keys(), Pool(site.device)
+    assert site.save(keys=keys) == site.load(scratch, keys=keys) == OBJECTS
+    scratch.raw.add_(1).zero_()
+    torch.cuda._sleep(1)
+    torch.cuda.synchronize()
+    with torch.cuda.stream(stream := torch.cuda.Stream()):
+        yield stream
+    torch.cuda.synchronize()
+
+
+def stall(seconds=0.5):
+    torch.cuda._sleep(int(seconds * 2e9))
+
+
+def seen_now(pool):
+    """The bytes as a stream that waits for nothing finds them."""
+    with torch.cuda.stream(torch.cuda.Stream()):
+        return pool.raw.cpu()
+
+
+@on_gpu
+@pytest.mark.parametrize("launch", ["eager", "graph"])
+def test_a_save_follows_the_step_that_fills_its_pages(site, engine, launch):
+    def step():
+        stall()
+        site.source.raw.add_(1)
+
+    if launch == "graph":
+        with torch.cuda.graph(graph := torch.cuda.CUDAGraph()):
+            step()
+    (graph.replay if launch == "graph" else step)()
+    assert site.save() == OBJECTS
+    expected = site.target.after_loading(site.source)
+    assert site.load() == OBJECTS
+    assert torch.equal(site.target.raw, expected)
+
+
+@on_gpu
+def test_a_load_follows_the_last_owner_of_its_pages_and_has_landed_when_it_returns(site, engine):
+    """The stall also leaves every lane with a copy in flight while more batches wait for it."""
+    assert site.save() == OBJECTS
+    site.target.raw.zero_()
+    expected = site.target.after_loading(site.source).cpu()
+    stall()
+    site.target.raw.zero_()
+    assert site.load() == OBJECTS
+    assert torch.equal(seen_now(site.target), expected)
+    assert torch.equal(site.target.raw.cpu(), expected)
+
+
+@on_gpu
+def test_transfers_do_not_wait_for_later_steps(site, engine):
+    expected = site.target.after_loading(site.source).cpu()
+    after = site.source.pages.written()
+    stall(4)
+    assert site.save(after=after) == site.load(after=after) == OBJECTS
+    assert not engine.query()
+    assert torch.equal(seen_now(site.target), expected)
+
+
+@on_gpu
+@pytest.mark.parametrize("ending", ["deadline", "exception"])
+def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, monkeypatch):
+    assert site.save() == OBJECTS
+    slices = staging._Lane._slices
+
+    def fail_after_queueing(*arguments):
+        yield from slices(*arguments)
+        raise MemoryError
+
+    before = site.target.raw.clone()
+    with monkeypatch.context() as patch:
+        if ending == "exception":
+            patch.setattr(staging._Lane, "_slices", fail_after_queueing)
+        stall(1)
+        loaded = site.load(seconds=0.3)
+    assert loaded < OBJECTS
+    at_return = seen_now(site.target)
+    torch.cuda.synchronize()
+    assert torch.equal(site.target.raw.cpu(), at_return)
+    assert_loaded_prefix(site, before, loaded)
+    assert site.load() == OBJECTS
+    assert_loaded_prefix(site, before, OBJECTS)
+
+
+@on_gpu
+def test_a_pool_past_32_bit_offsets(site):
+    def spread(raw):
+        layers = raw.view(torch.bfloat16).view(3, PAGES, -1)[..., -2048:]
+        return stack_layers(list(layers.unflatten(2, (2, 16, 64))), PAGES)
+
+    size = 3 * PAGES * (128 << 20)
+    if torch.cuda.mem_get_info()[0] < 1.1 * size:
+        pytest.skip("needs 40 GiB on the GPU")
+    # Only the pages are ever read, so the rest needs no contents.
+    far = Pool(site.device)
+    far.raw, far.layout = torch.empty(size, dtype=torch.uint8, device="cuda"), spread
+    far.pages = Pages(spread(far.raw))
+    source, target = Pool(site.device, LAYOUTS["LBHNC"]), Pool(site.device, LAYOUTS["LBHNC"])
+    expected, keys = target.after_loading(source), site.new_keys()
+    assert site.save(source) == site.load(far, SAVED) == OBJECTS
+    assert torch.equal(far.views()[0][SAVED[0]], source.views()[0][SAVED[0]])
+    assert site.save(far, keys=keys) == site.load(target, keys=keys) == OBJECTS
+    assert torch.equal(target.raw, expected)
