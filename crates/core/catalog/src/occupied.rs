@@ -27,8 +27,8 @@ impl Occupied {
         Self(runs.into_iter().collect())
     }
 
-    pub fn warm<'a>(ranges: impl Iterator<Item = (&'a Self, Extent)>) {
-        PairSet::warm(ranges.map(|(occupied, extent)| (&occupied.0, blocks(extent))));
+    pub fn warm(ranges: &[(&Self, Extent)]) {
+        PairSet::warm(ranges.iter().map(|&(occupied, extent)| (&occupied.0, blocks(extent))));
     }
 
     fn last_before(&self, block: u32) -> Option<Pair> {

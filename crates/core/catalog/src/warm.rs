@@ -103,7 +103,8 @@ impl Catalog {
         let arriving =
             places.filter_map(|place| Some((self.namespace_number(place.namespace)?, *place.extents.first()?)));
         let ranges: Vec<_> = arriving.chain(extents.iter().copied()).collect();
-        Occupied::warm(ranges.into_iter().map(|(home, extent)| (&self.namespace(home).occupied, extent)));
+        let occupied = |(home, extent)| (&self.namespace(home).occupied, extent);
+        Occupied::warm(&ranges.into_iter().map(occupied).collect::<Vec<_>>());
         Leaving { slots, extents }
     }
 }

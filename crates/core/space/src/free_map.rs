@@ -7,6 +7,7 @@ use kvkeep_protocol::{
     Extent,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
 };
+use smallvec::SmallVec;
 
 use crate::{Pair, PairSet};
 
@@ -129,12 +130,12 @@ impl FreeMap {
     /// Takes `bytes`, rounded up to whole blocks, in as few extents as can hold them, listed in offset order.
     ///
     /// Takes nothing if that needs more than `max_extents` or [`MAX_EXTENTS`], or if `bytes` is zero.
-    pub fn take(&mut self, bytes: u64, max_extents: usize) -> Option<Vec<Extent>> {
+    pub fn take(&mut self, bytes: u64, max_extents: usize) -> Option<SmallVec<[Extent; 1]>> {
         if !self.can_take(bytes, max_extents) {
             return None;
         }
         let mut wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
-        let mut extents = Vec::new();
+        let mut extents = SmallVec::new();
         while wanted > 0 {
             let best_fit = self.by_length.from((wanted, 0)).next();
             let (length, start) =
@@ -172,8 +173,13 @@ impl FreeMap {
         self.add_hole(freed);
     }
 
+    /// Reads ahead for takes of these sizes, so that their cache misses overlap.
+    pub fn warm_takes(takes: &[(&Self, u64)]) {
+        PairSet::warm(takes.iter().map(|&(map, bytes)| (&map.by_length, (bytes.div_ceil(BLOCK_BYTES) as u32, 0))));
+    }
+
     /// Reads ahead for these releases, so that their cache misses overlap.
-    pub fn warm(releases: &[(&Self, Extent)]) {
+    pub fn warm_releases(releases: &[(&Self, Extent)]) {
         PairSet::warm(releases.iter().map(|&(map, extent)| (&map.by_start, Run::of(extent).start_first())));
         let mut searches = Vec::with_capacity(2 * releases.len());
         for &(map, extent) in releases {

@@ -178,7 +178,7 @@ impl Cache {
         self.counts.waited += u64::from(!self.disks[disk].map.can_take(bytes, max_extents));
         let extents = loop {
             match self.disks[disk].map.take(bytes, max_extents) {
-                Some(extents) => break extents,
+                Some(extents) => break extents.into_vec(),
                 None => self.evict(now, disk)?,
             }
         };

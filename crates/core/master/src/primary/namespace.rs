@@ -287,7 +287,7 @@ impl Namespaces {
             State::Serving(serving) => Some((&serving.free, extent)),
             _ => None,
         };
-        FreeMap::warm(&extents.iter().filter_map(release).collect::<Vec<_>>());
+        FreeMap::warm_releases(&extents.iter().filter_map(release).collect::<Vec<_>>());
     }
 
     pub fn free_record(&mut self, gone: &Gone) {
