@@ -14,6 +14,8 @@ const PLACEMENT_PERIOD: u64 = 16;
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub evict_ahead: bool,
+    /// How many victims to keep chosen ahead on each disk.
+    pub stock: Option<u32>,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
     pub seed: u64,
@@ -211,8 +213,16 @@ impl Cache {
         self.records[slot.0 as usize] = Some(record);
     }
 
+    fn victim(&mut self, now: Time, queues: &[Queue]) -> Option<Slot> {
+        let Some(stock) = self.settings.stock else { return self.policy.pop_victim(now, queues) };
+        let mut victim = Vec::new();
+        self.policy.stock(now, &[(queues, stock as usize)], |_| false);
+        self.policy.pop_doomed(queues, 1, &mut victim);
+        victim.pop()
+    }
+
     fn evict(&mut self, now: Time, disk: usize) -> Option<()> {
-        let slot = self.policy.pop_victim(now, &[Queue(disk as u32)])?;
+        let slot = self.victim(now, &[Queue(disk as u32)])?;
         let record = self.records[slot.0 as usize].take().expect("a victim is stored");
         self.policy.evicted(slot, &digest(record.block));
         self.index.remove(&record.block);

@@ -3,6 +3,7 @@
 mod baselines;
 mod cache;
 mod curve;
+mod puts;
 mod space;
 mod speed;
 
@@ -37,6 +38,10 @@ pub struct Args {
     /// Take the capacity as raw disk, as a master does: keep 4% free, and evict before each save, not after
     #[arg(long)]
     evict_ahead: bool,
+    /// Keep this many victims chosen ahead on each disk, as a master of a large cache does
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]
+    #[arg(conflicts_with_all = ["space", "speed", "puts"])]
+    stock: Option<u32>,
     /// The most that each disk may be written, in drive writes a day
     #[arg(long = "write-budget", value_name = "DWPD", value_parser = positive)]
     drive_writes_per_day: Option<f64>,
@@ -51,6 +56,10 @@ pub struct Args {
     #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(10_000..=1_000_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day"])]
     speed: Option<u32>,
+    /// Time the policy's share of a put on 400 full disks with this many records, in place of hit rates
+    #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=1_000_000_000))]
+    #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
+    puts: Option<u32>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -69,6 +78,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(records) = args.speed {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
+    }
+    if let Some(records) = args.puts {
+        return print(out, args.json, &puts::measure(records, args.seed), puts::print);
     }
     let requests = match &args.trace {
         Some(path) => read_trace(path)?,
