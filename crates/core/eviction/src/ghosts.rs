@@ -3,14 +3,16 @@
 //! A chain comes back as a whole, so one key can speak for many: only tips and a sample of other keys are kept.
 //! Invariant: the table takes about four bytes for each record. A false match only misjudges a block.
 
-use kvkeep_protocol::KeyDigest;
+use kvkeep_protocol::{KeyDigest, prefetch};
 
-use crate::history::History;
+use crate::{history::History, paged::Paged};
 
 const WAYS: usize = 8;
 const RECORDS_PER_GHOST: usize = 2;
 /// One key in this many is kept although it is no tip, so that a shared document is recognised too.
 const SAMPLE: u8 = 16;
+/// Sets made ready at each eviction. Touching fresh memory is slow, so all at once would stall the master.
+const SETS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Ghost {
@@ -19,65 +21,90 @@ pub struct Ghost {
 }
 
 impl Ghost {
-    fn unpack(word: u64) -> Self {
-        Self { history: History::unpack(word as u32), used: (word >> 32) as u32 }
+    fn unpack(word: u64) -> Option<Self> {
+        (word != 0).then(|| Self { history: History::unpack(word as u32), used: (word >> 32) as u32 })
     }
 }
 
-/// Sets of words: the tick of last use, a fingerprint that is never zero, and the history.
+/// A cache line of words: the tick of last use, a fingerprint that is never zero, and the history.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Set([u64; WAYS]);
+
+impl Set {
+    fn way(&self, key: &KeyDigest) -> Option<usize> {
+        let fingerprint = fingerprint(key);
+        self.0.iter().position(|&word| word as u32 >> History::BITS == fingerprint)
+    }
+}
+
 #[derive(Default)]
 pub struct Ghosts {
-    words: Vec<u64>,
+    sets: Paged<Set, 4096>,
+    /// Keys are spread over this many sets, of which only the first are in use yet.
+    planned: usize,
+    ready: usize,
 }
 
 impl Ghosts {
     pub fn len(&self) -> usize {
-        self.words.len()
+        self.ready * WAYS
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.sets.memory_bytes()
     }
 
     pub fn at(&self, index: usize) -> Option<Ghost> {
-        Some(self.words[index]).filter(|&word| word != 0).map(Ghost::unpack)
+        Ghost::unpack(self.sets[index / WAYS].0[index % WAYS])
     }
 
-    pub fn prefetch(&self, keys: &[KeyDigest]) {
-        let sets = keys.iter().map(|key| &self.words[self.set(key)]);
-        std::hint::black_box(sets.filter_map(|set| Some(set.first()? ^ set.last()?)).fold(0, |sum, word| sum ^ word));
+    pub fn warm(&self, keys: &[KeyDigest]) {
+        keys.iter().filter_map(|key| self.set(key)).for_each(|set| prefetch(&self.sets[set]));
     }
 
     pub fn find(&self, key: &KeyDigest) -> Option<Ghost> {
-        self.at(self.position(key)?)
+        let set = &self.sets[self.set(key)?];
+        Ghost::unpack(set.0[set.way(key)?])
     }
 
     pub fn take(&mut self, key: &KeyDigest) -> Option<Ghost> {
-        let index = self.position(key)?;
-        Some(Ghost::unpack(std::mem::take(&mut self.words[index])))
+        let index = self.set(key)?;
+        let set = &mut self.sets[index];
+        Ghost::unpack(std::mem::take(&mut set.0[set.way(key)?]))
     }
 
     /// Displaces the ghost of least `worth` in the key's set.
     pub fn remember<W: Ord>(&mut self, key: &KeyDigest, ghost: Ghost, records: usize, worth: impl Fn(Ghost) -> W) {
-        if !ghost.history.tip && !key.0[15].is_multiple_of(SAMPLE) {
+        self.grow(records);
+        let Some(index) = self.set(key).filter(|_| ghost.history.tip || key.0[15].is_multiple_of(SAMPLE)) else {
             return;
-        }
-        // Fingerprints cannot be rehashed, so growth forgets. It is rare, as eviction begins when the disks are full,
-        // and it does not pause, as zeroed pages are mapped on first use.
-        let wanted = (records / RECORDS_PER_GHOST + 1).next_multiple_of(WAYS);
-        if wanted > self.len() + self.len() / 4 {
-            self.words = vec![0; wanted];
-        }
-        let index = self.position(key).or_else(|| self.set(key).min_by_key(|&index| self.at(index).map(&worth)));
-        self.words[index.expect("a set has ways")] =
+        };
+        let set = &mut self.sets[index];
+        let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| Ghost::unpack(set.0[way]).map(&worth)));
+        set.0[way.expect("a set has ways")] =
             u64::from(ghost.used) << 32 | u64::from(fingerprint(key) << History::BITS | ghost.history.pack());
     }
 
-    fn position(&self, key: &KeyDigest) -> Option<usize> {
-        let fingerprint = fingerprint(key);
-        self.set(key).find(|&index| self.words[index] as u32 >> History::BITS == fingerprint)
+    /// Fingerprints cannot be rehashed, so growth forgets. It is rare, as eviction begins when the disks are full.
+    fn grow(&mut self, records: usize) {
+        let wanted = (records / RECORDS_PER_GHOST + 1).div_ceil(WAYS);
+        if wanted > self.planned + self.planned / 4 {
+            (self.planned, self.ready) = (wanted, 0);
+        }
+        for set in self.ready..self.planned.min(self.ready + SETS_AT_ONCE) {
+            if set < self.sets.len() {
+                self.sets[set] = Set::default();
+            } else {
+                self.sets.push(Set::default());
+            }
+            self.ready += 1;
+        }
     }
 
-    fn set(&self, key: &KeyDigest) -> std::ops::Range<usize> {
+    fn set(&self, key: &KeyDigest) -> Option<usize> {
         let hash = u64::from(u128::from_le_bytes(key.0) as u32);
-        let start = ((hash * (self.len() / WAYS) as u64) >> 32) as usize * WAYS;
-        start..(start + WAYS).min(self.len())
+        Some(((hash * self.planned as u64) >> 32) as usize).filter(|&set| set < self.ready)
     }
 }
 

@@ -12,6 +12,7 @@ mod budget;
 mod ghosts;
 mod history;
 mod model;
+mod paged;
 mod pins;
 mod policy;
 mod table;

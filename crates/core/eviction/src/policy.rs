@@ -2,10 +2,13 @@
 //!
 //! Invariant: the work of a call is bounded by its arguments and [`MAX_WALK`], however many records there are.
 
+mod stock;
 mod victims;
 
 use kvkeep_protocol::{KeyDigest, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stock::Stocking;
+use victims::Worth;
 
 use crate::{
     Hint, Queue, Rank, Save, Slot, WriteBudget,
@@ -14,7 +17,7 @@ use crate::{
     history::{History, growth},
     model::Model,
     pins::{PinClock, Size},
-    table::{Entry, Place, Table},
+    table::{Descendant, Entry, Place, Table},
 };
 
 /// The most links followed at once. The rest of a longer chain follows as these blocks go.
@@ -48,6 +51,9 @@ pub struct Policy {
     victim_level: u32,
     /// Blocks passed over since the last [`Self::stop_sparing`]. They stand as victims meanwhile, so no sample draws them.
     spared: Vec<Slot>,
+    stocking: Stocking,
+    /// A buffer for one walk down a chain.
+    descendants: Vec<Descendant>,
 }
 
 impl Policy {
@@ -63,6 +69,8 @@ impl Policy {
             doomed_per_choice: 1.0,
             victim_level: 0,
             spared: Vec::new(),
+            stocking: Stocking::default(),
+            descendants: Vec::new(),
         }
     }
 
@@ -76,8 +84,9 @@ impl Policy {
     /// Like [`Self::assess`], but appends the ranks to `out`.
     pub fn assess_into(&mut self, _now: Time, save: &Save, out: &mut Vec<Rank>) {
         let parent = save.parent.and_then(|parent| self.table.stored(parent));
-        let ghosts: Vec<_> = save.keys.iter().map(|key| self.ghosts.find(key)).collect();
-        let deepest = ghosts.iter().enumerate().rev().find_map(|(index, ghost)| Some((index + 1, (*ghost)?)));
+        self.ghosts.warm(save.keys);
+        let deepest =
+            save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, self.ghosts.find(key)?)));
         let returning = deepest.map_or(0, |(count, _)| count);
         // New blocks carry on the count of the conversation that they extend, but not of a prompt that they branch off.
         let extended = match deepest {
@@ -98,7 +107,8 @@ impl Policy {
         out.resize(start + save.keys.len(), Rank::default());
         let ranks = &mut out[start..];
         for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
-            if let Some(ghost) = ghosts[index].filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
+            let ghost = save.keys[..returning].get(index).and_then(|key| self.ghosts.find(key));
+            if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
                 history = ghost.history.reused();
             }
             let is_head = index == 0 && save.depth == 0;
@@ -150,10 +160,26 @@ impl Policy {
         }
     }
 
-    /// Reads ahead for calls about these slots, and about these keys' saves, so that their cache misses overlap.
-    pub fn warm(&self, slots: &[Slot], saved: &[KeyDigest]) {
-        self.table.prefetch(slots);
-        self.ghosts.prefetch(saved);
+    /// Reads ahead for calls that insert, remove or follow on from these slots, and that assess, insert or evict these
+    /// keys, so that their cache misses overlap. Some 64 at a time is best.
+    pub fn warm(&self, slots: &[Slot], keys: &[KeyDigest]) {
+        self.table.warm_entries(slots);
+        self.ghosts.warm(keys);
+        if !slots.is_empty() {
+            self.table.warm_neighbours(slots);
+            self.table.warm_moves(slots, Place::Vacant);
+        }
+    }
+
+    /// Reads ahead for touches of these slots, which need far less than [`Self::warm`] fetches.
+    pub fn warm_reads(&self, slots: &[Slot]) {
+        self.table.warm_entries(slots);
+    }
+
+    /// Reads ahead for inserts into these queues.
+    pub fn warm_queues(&self, queues: &[Queue]) {
+        queues.iter().for_each(|&queue| self.table.warm_queue(queue));
+        queues.iter().for_each(|&queue| self.table.warm_list_end(queue, Place::Live));
     }
 
     /// What to store for this slot in a snapshot.
@@ -169,7 +195,7 @@ impl Policy {
     /// Notes a read of consecutive blocks of one chain, head first. Unknown slots are skipped.
     pub fn touch_chain(&mut self, now: Time, chain: &[Slot]) {
         self.advance(now);
-        self.table.prefetch(chain);
+        self.table.warm_entries(chain);
         let mut unlinked = None;
         for (index, &slot) in chain.iter().enumerate() {
             let Some(entry) = self.table.stored(slot) else { continue };
@@ -212,7 +238,8 @@ impl Policy {
 
     /// Moves all that is known of each first slot to the second, which must be vacant.
     pub fn rename(&mut self, moves: &[(Slot, Slot)]) {
-        self.table.prefetch_neighbours(moves.iter().map(|&(from, _)| from));
+        let sources: Vec<_> = moves.iter().map(|&(from, _)| from).collect();
+        self.warm(&sources, &[]);
         moves.iter().for_each(|&(from, to)| self.table.rename(from, to));
     }
 
@@ -232,7 +259,7 @@ impl Policy {
 
     /// The memory that grows with the records.
     pub fn memory_bytes(&self) -> usize {
-        self.table.memory_bytes() + self.ghosts.len() * size_of::<u64>()
+        self.table.memory_bytes() + self.ghosts.memory_bytes()
     }
 
     fn age(&self, used: u32) -> u32 {
@@ -256,7 +283,7 @@ impl Policy {
         let (model, tick) = (&self.model, self.tick);
         self.ghosts.remember(key, ghost, self.table.records(), |ghost| {
             let age = tick.wrapping_sub(ghost.used);
-            (model.level(ghost.history, age), !age)
+            Worth::new(model.level(ghost.history, age), age)
         });
     }
 
@@ -298,7 +325,7 @@ impl Policy {
         if self.table.span() > 0 {
             let slots = &mut [Slot(0); LOOKS_AT_ONCE][..looks];
             slots.fill_with(|| Slot(self.rng.random_range(0..self.table.span())));
-            self.table.prefetch(slots);
+            self.table.warm_entries(slots);
             for &mut slot in slots {
                 if let Some(entry) = self.table.stored(slot) {
                     self.count_waiting(slot, entry, ticks);

@@ -3,6 +3,7 @@
 //! Invariant: a slot that is live or doomed is listed once, at its position in its queue's list of that name.
 
 mod links;
+mod warm;
 
 use kvkeep_protocol::Geometry;
 pub use links::Descendant;
@@ -11,11 +12,12 @@ use links::{FORKED, Fork};
 use crate::{
     Queue, Slot,
     history::History,
+    paged::Paged,
     pins::{Shares, Size},
 };
 
-/// The table grows by this many slots at a time, so it never moves.
-const CHUNK: usize = 1024;
+/// Large, since the table of pages must stay in the CPU's cache.
+const ENTRIES_PER_PAGE: usize = 16_384;
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
@@ -32,7 +34,12 @@ pub enum Place {
     Vacant,
 }
 
+pub type List = Paged<Slot, 4096>;
+static EMPTY: List = List::EMPTY;
+
+/// What its worth depends on comes first.
 #[derive(Clone, Copy)]
+#[repr(C)]
 pub struct Entry {
     /// The tick of its last use.
     pub used: u32,
@@ -58,33 +65,47 @@ impl Entry {
         Size::unpack(self.place_size_position >> POSITION_BITS)
     }
 
-    fn queue(self) -> usize {
-        (self.queue_and_history >> History::BITS) as usize
+    fn queue(self) -> Queue {
+        Queue(self.queue_and_history >> History::BITS)
+    }
+
+    fn position(self) -> usize {
+        (self.place_size_position & POSITION) as usize
+    }
+
+    fn set_place(&mut self, place: Place, position: usize) {
+        self.place_size_position =
+            (place as u32) << PLACE_SHIFT | self.size().pack() << POSITION_BITS | position as u32;
     }
 }
 
 #[derive(Default)]
 pub struct Table {
-    chunks: Vec<Box<[Entry; CHUNK]>>,
-    queues: Vec<Members>,
-    forks: Vec<Fork>,
+    entries: Paged<Entry, ENTRIES_PER_PAGE>,
+    queues: Paged<Members, 512>,
+    forks: Paged<Fork, 16_384>,
     vacant_fork: Option<u32>,
-    /// One more than the highest slot ever stored.
-    span: u32,
     records: usize,
 }
 
-/// One queue, in one cache line.
+/// One queue. All that an insert touches is in the first of its two cache lines.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Members {
-    /// Its live slots and its doomed ones.
-    lists: [Vec<Slot>; 2],
     shares: Shares,
+    /// Its live slots and its doomed ones.
+    lists: [List; 2],
 }
 
 impl Table {
+    /// One more than the highest slot ever stored.
     pub fn span(&self) -> u32 {
-        self.span
+        self.entries.len() as u32
+    }
+
+    /// One more than the highest queue ever used.
+    pub fn queues(&self) -> usize {
+        self.queues.len()
     }
 
     pub fn records(&self) -> usize {
@@ -96,36 +117,38 @@ impl Table {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let listed: usize = self.queues.iter().flat_map(|members| &members.lists).map(Vec::capacity).sum();
-        self.chunks.len() * size_of::<[Entry; CHUNK]>()
-            + size_of_val(&self.queues[..])
-            + listed * size_of::<Slot>()
-            + size_of_val(&self.forks[..])
+        let lists = (0..self.queues()).flat_map(|queue| &self.queues[queue].lists);
+        let listed: usize = lists.map(List::memory_bytes).sum();
+        self.entries.memory_bytes() + self.queues.memory_bytes() + listed + self.forks.memory_bytes()
     }
 
     /// A vacant entry for any slot that is not stored.
     pub fn get(&self, slot: Slot) -> Entry {
-        self.chunks.get(slot.0 as usize / CHUNK).map_or(Entry::VACANT, |chunk| chunk[slot.0 as usize % CHUNK])
+        *self.entries.get(slot.0 as usize).unwrap_or(&Entry::VACANT)
     }
 
     pub fn stored(&self, slot: Slot) -> Option<Entry> {
         Some(self.get(slot)).filter(|entry| entry.place() != Place::Vacant)
     }
 
-    /// Reads these entries in a loop so tight that their cache misses overlap.
-    pub fn prefetch(&self, slots: &[Slot]) {
-        std::hint::black_box(slots.iter().fold(0, |sum, &slot| {
-            let entry = self.get(slot);
-            sum ^ entry.used ^ entry.child
-        }));
+    /// Empty for a place that has no list.
+    pub fn list(&self, queue: Queue, place: Place) -> &List {
+        self.queues.get(queue.0 as usize).and_then(|members| members.lists.get(place as usize)).unwrap_or(&EMPTY)
     }
 
-    pub fn live(&self, queue: Queue) -> &[Slot] {
-        self.queues.get(queue.0 as usize).map_or(&[], |members| &members.lists[Place::Live as usize])
-    }
-
-    pub fn doomed(&self, queue: Queue) -> &[Slot] {
-        self.queues.get(queue.0 as usize).map_or(&[], |members| &members.lists[Place::Doomed as usize])
+    /// Makes victims of the newest doomed slots of these queues, and appends them to `out`.
+    pub fn pop_doomed(&mut self, queues: &[Queue], count: usize, out: &mut Vec<Slot>) {
+        let start = out.len();
+        queues.iter().for_each(|&queue| self.warm_queue(queue));
+        queues.iter().for_each(|&queue| self.warm_list_end(queue, Place::Doomed));
+        for &queue in queues {
+            for _ in 0..self.list(queue, Place::Doomed).len().min(count - (out.len() - start)) {
+                let slot = self.queues[queue.0 as usize].lists[Place::Doomed as usize].pop().expect("it was counted");
+                self.warm_entry(slot);
+                out.push(slot);
+            }
+        }
+        out[start..].iter().for_each(|&slot| self.entry(slot).set_place(Place::Victim, 0));
     }
 
     /// Replaces whatever the slot held.
@@ -133,8 +156,8 @@ impl Table {
         assert!(queue.0 < Queue::LIMIT, "{queue:?} is out of range");
         self.remove(slot);
         self.grow_to(slot);
-        if self.queues.len() <= queue.0 as usize {
-            self.queues.resize_with(queue.0 as usize + 1, Default::default);
+        while self.queues.len() <= queue.0 as usize {
+            self.queues.push(Members::default());
         }
         self.records += 1;
         self.queues[queue.0 as usize].shares.all += size.weight();
@@ -147,10 +170,7 @@ impl Table {
 
     fn grow_to(&mut self, slot: Slot) {
         assert!(slot.0 < NO_SLOT, "{slot:?} is out of range");
-        while self.chunks.len() <= slot.0 as usize / CHUNK {
-            self.chunks.push(Box::new([Entry::VACANT; CHUNK]));
-        }
-        self.span = self.span.max(slot.0 + 1);
+        (self.span()..=slot.0).for_each(|_| self.entries.push(Entry::VACANT));
     }
 
     pub fn rename(&mut self, from: Slot, to: Slot) {
@@ -158,15 +178,15 @@ impl Table {
         assert!(self.stored(to).is_none(), "{to:?} is in use");
         self.grow_to(to);
         self.relink(from, to);
-        if let Some(list) = self.queues[entry.queue()].lists.get_mut(entry.place() as usize) {
-            list[(entry.place_size_position & POSITION) as usize] = to;
+        if let Some(list) = self.queues[entry.queue().0 as usize].lists.get_mut(entry.place() as usize) {
+            list[entry.position()] = to;
         }
         *self.entry(to) = std::mem::replace(self.entry(from), Entry::VACANT);
     }
 
     pub fn remove(&mut self, slot: Slot) {
         if let Some(entry) = self.stored(slot) {
-            self.queues[entry.queue()].shares.all -= entry.size().weight();
+            self.queues[entry.queue().0 as usize].shares.all -= entry.size().weight();
             self.leave_siblings(slot);
             self.leave_children(slot);
             self.update(slot, History::default(), 0);
@@ -183,39 +203,31 @@ impl Table {
         entry.used = used;
         if history.pinned != was_pinned {
             let (queue, weight) = (entry.queue(), entry.size().weight());
-            let pinned = &mut self.queues[queue].shares.pinned;
+            let pinned = &mut self.queues[queue.0 as usize].shares.pinned;
             *pinned = if was_pinned { *pinned - weight } else { *pinned + weight };
         }
     }
 
     pub fn move_to(&mut self, slot: Slot, place: Place) {
-        let entry = self.get(slot);
-        if let Some(list) = self.queues[entry.queue()].lists.get_mut(entry.place() as usize) {
-            let position = (entry.place_size_position & POSITION) as usize;
-            list.swap_remove(position);
-            let moved = list.get(position).copied();
-            if list.capacity() > list.len() * 3 / 2 + 64 {
-                list.shrink_to(list.len() * 9 / 8);
-            }
-            if let Some(moved) = moved {
-                let bits = &mut self.entry(moved).place_size_position;
-                *bits = *bits & !POSITION | position as u32;
-            }
-        }
-        let position = self.queues[entry.queue()].lists.get_mut(place as usize).map_or(0, |list| {
-            // Doubling would waste up to four bytes a record.
-            if list.len() == list.capacity() {
-                list.reserve_exact(list.len() / 8 + 4);
-            }
+        let entry = &mut self.entries[slot.0 as usize];
+        let (old, lists) = (*entry, &mut self.queues[entry.queue().0 as usize].lists);
+        let filler = lists.get_mut(old.place() as usize).and_then(|list| {
+            let filler = list.pop().filter(|&last| last != slot)?;
+            list[old.position()] = filler;
+            Some(filler)
+        });
+        let position = lists.get_mut(place as usize).map_or(0, |list| {
             list.push(slot);
             list.len() - 1
         });
         assert!(position < 1 << POSITION_BITS, "a queue is full");
-        self.entry(slot).place_size_position =
-            (place as u32) << PLACE_SHIFT | entry.size().pack() << POSITION_BITS | position as u32;
+        entry.set_place(place, position);
+        if let Some(filler) = filler {
+            self.entry(filler).set_place(old.place(), old.position());
+        }
     }
 
     fn entry(&mut self, slot: Slot) -> &mut Entry {
-        &mut self.chunks[slot.0 as usize / CHUNK][slot.0 as usize % CHUNK]
+        &mut self.entries[slot.0 as usize]
     }
 }

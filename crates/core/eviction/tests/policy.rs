@@ -278,7 +278,7 @@ fn a_budget_holds_and_favours_what_comes_back() {
 proptest! {
     /// Whatever the calls, rings of parents included, each stored slot is a victim once, and only of its own queue.
     #[test]
-    fn any_calls_keep_the_queues_exact(calls in vec((0..9, 0..60u32, 0..60u32, any::<u32>()), 0..700)) {
+    fn any_calls_keep_the_queues_exact(calls in vec((0..11, 0..60u32, 0..60u32, any::<u32>()), 0..700)) {
         let (mut policy, now) = (Policy::new(1), Time::default());
         let mut model = BTreeMap::new();
         let pop = |policy: &mut Policy, model: &mut BTreeMap<Slot, (Queue, bool)>, queue| {
@@ -303,6 +303,13 @@ proptest! {
                 6 => {
                     policy.restore(slot);
                     model.entry(slot).and_modify(|state| state.1 = false);
+                }
+                9 => policy.stock(now, &[(&[queue], first as usize % 4)], |slot| slot == other),
+                10 => {
+                    let mut victims = Vec::new();
+                    policy.warm(&[slot, other], &[key(first)]);
+                    policy.pop_doomed(&[queue], first as usize % 4, &mut victims);
+                    victims.into_iter().for_each(|slot| assert_eq!(model.insert(slot, (queue, true)), Some((queue, false))));
                 }
                 _ => {
                     if call == 7 { policy.remove(slot) } else { policy.evicted(slot, &key(first)) }

@@ -146,7 +146,7 @@ impl Fleet {
             for at in 0..BATCH {
                 if at % WARMED_AT_ONCE == 0 {
                     policy.warm(&slots[at..][..WARMED_AT_ONCE], &keys[at..][..WARMED_AT_ONCE]);
-                    //WQ
+                    policy.warm_queues(&queues[at..][..WARMED_AT_ONCE]);
                 }
                 let parent = (at % chain > 0).then(|| slots[at - 1]);
                 policy.insert(NOW, slots[at], queues[at], BYTES, &Hint { key: keys[at], rank: ranks[at], parent });
@@ -172,7 +172,7 @@ impl Fleet {
             for read in ends.windows(2) {
                 if read[1] > warmed {
                     warmed = hits.len().min(read[0] + WARMED_AT_ONCE);
-                    self.policy.warm(&hits[read[0]..warmed], &[]);
+                    self.policy.warm_reads(&hits[read[0]..warmed]);
                 }
                 self.policy.touch_chain(NOW, &hits[read[0]..read[1]]);
             }

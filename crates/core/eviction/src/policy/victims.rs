@@ -11,26 +11,33 @@ use crate::{
     Queue, Slot,
     history::History,
     pins::Shares,
-    table::{Descendant, Entry, Place},
+    table::{Descendant, Entry, List, Place},
 };
 
 /// Blocks looked at for each choice. One choice dooms the rest of a chain, so where chains are long it can afford more.
 const LEAST_SAMPLE: usize = 32;
-const MOST_SAMPLE: usize = 128;
+pub(super) const MOST_SAMPLE: usize = 128;
 const LOOKS_PER_VICTIM: f32 = 16.0;
 /// In the bits of a float, a sixteenth of a doubling. Blocks of one save differ by less, being a few ticks apart.
 const CLEARLY_MORE: u32 = 1 << 19;
 /// How often a choice may be overturned by a better descendant.
-const ATTEMPTS: usize = 8;
+pub(super) const ATTEMPTS: usize = 8;
 /// Bounds the work of one round of choices, after which nothing more is spared.
-const MAX_SPARED: usize = 16_384;
+pub(super) const MAX_SPARED: usize = 16_384;
 const PINNED: u32 = u32::MAX;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Worth {
-    level: u32,
-    youth: u32,
+pub(super) struct Worth(u64);
+
+impl Worth {
+    pub fn new(level: u32, age: u32) -> Self {
+        Self(u64::from(level) << 32 | u64::from(!age))
+    }
+
+    fn level(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
 }
 
 impl Policy {
@@ -50,49 +57,42 @@ impl Policy {
         is_growing: impl Fn(Slot) -> bool,
     ) -> Option<Slot> {
         self.pin_clock.advance(now, self.tick);
-        let doomed = |policy: &Self| queues.iter().find_map(|&queue| policy.table.doomed(queue).last().copied());
-        for attempt in 1..=ATTEMPTS {
-            if doomed(self).is_some() {
-                break;
+        let mut attempt = 1;
+        loop {
+            if let Some(&slot) = queues.iter().find_map(|&queue| self.table.list(queue, Place::Doomed).before_end(0)) {
+                self.table.move_to(slot, Place::Victim);
+                return Some(slot);
             }
-            let (worth, slot, descendants) = loop {
-                let (worth, slot) = self.least_of_sample(queues)?;
-                let descendants = self.descendants(slot);
-                if !self.spare_if_growing(slot, &descendants, &is_growing) {
-                    break (worth, slot, descendants);
-                }
-            };
-            if !self.inherit_from_descendants(slot, worth, &descendants) || attempt == ATTEMPTS {
-                self.table.move_to(slot, Place::Doomed);
-                descendants.iter().for_each(|descendant| self.table.move_to(descendant.slot, Place::Doomed));
-                self.doomed_per_choice += ((descendants.len() + 1) as f32 - self.doomed_per_choice) / 64.0;
-                if worth.level != PINNED && !self.table.get(slot).history().last {
-                    self.victim_level = self.victim_level - self.victim_level / 64 + worth.level / 64;
-                }
-            }
+            let (worth, slot) = self.least_of_sample(queues)?;
+            let may_spare = self.spared.len() < MAX_SPARED;
+            self.choose(slot, worth, attempt >= ATTEMPTS, |slot| may_spare && is_growing(slot));
+            attempt += usize::from(self.table.get(slot).place() == Place::Live);
         }
-        let slot = doomed(self)?;
-        self.table.move_to(slot, Place::Victim);
-        Some(slot)
     }
 
-    /// Dooms blocks ahead of need, until each set of queues holds as many doomed ones as it wants, if it can.
-    pub fn stock(&mut self, now: Time, wants: &[(&[Queue], usize)], is_growing: impl Fn(Slot) -> bool) {
-        for &(queues, count) in wants {
-            let chosen: Vec<_> =
-                std::iter::from_fn(|| self.pop_victim_sparing(now, queues, &is_growing)).take(count).collect();
-            chosen.into_iter().rev().for_each(|slot| self.table.move_to(slot, Place::Doomed));
-        }
-        self.stop_sparing();
-    }
-
-    /// Makes victims of up to `count` blocks that are doomed already, and appends them to `out`, tail first.
-    pub fn pop_doomed(&mut self, queues: &[Queue], count: usize, out: &mut Vec<Slot>) {
-        for _ in 0..count {
-            let Some(slot) = queues.iter().find_map(|&queue| self.table.doomed(queue).last().copied()) else { break };
-            self.table.move_to(slot, Place::Victim);
-            out.push(slot);
-        }
+    /// Dooms a live block with all that follows it, and returns whether it did. A growing chain is spared instead, and
+    /// unless this is the `last_attempt`, a better descendant overturns the choice.
+    pub(super) fn choose(
+        &mut self,
+        slot: Slot,
+        worth: Worth,
+        last_attempt: bool,
+        is_growing: impl Fn(Slot) -> bool,
+    ) -> bool {
+        self.with_descendants(slot, |policy, descendants| {
+            if policy.spare_if_growing(slot, descendants, is_growing)
+                || policy.inherit_from_descendants(slot, worth, descendants) && !last_attempt
+            {
+                return false;
+            }
+            policy.table.move_to(slot, Place::Doomed);
+            descendants.iter().for_each(|descendant| policy.table.move_to(descendant.slot, Place::Doomed));
+            policy.doomed_per_choice += ((descendants.len() + 1) as f32 - policy.doomed_per_choice) / 64.0;
+            if worth.level() != PINNED && !policy.table.get(slot).history().last {
+                policy.victim_level = policy.victim_level - policy.victim_level / 64 + worth.level() / 64;
+            }
+            true
+        })
     }
 
     /// Lets the blocks that were passed over be chosen again.
@@ -103,7 +103,7 @@ impl Policy {
     fn spare_if_growing(&mut self, slot: Slot, descendants: &[Descendant], is_growing: impl Fn(Slot) -> bool) -> bool {
         let onward = || descendants.iter().map(|descendant| descendant.slot).chain([slot]);
         let mut ends = onward().filter(|&slot| self.table.get(slot).child().is_none());
-        if self.spared.len() >= MAX_SPARED || !ends.any(is_growing) {
+        if !ends.any(is_growing) {
             return false;
         }
         // A walk from an earlier block would stop at the spared ones, and never see the growing end.
@@ -119,8 +119,9 @@ impl Policy {
 
     /// Reads ahead for this many calls of [`Self::pop_victim`].
     pub fn warm_victims(&self, queues: &[Queue], count: usize) {
-        let doomed = queues.iter().flat_map(|&queue| self.table.doomed(queue).iter().rev());
-        self.table.prefetch(&doomed.take(count).copied().collect::<Vec<_>>());
+        let lists = queues.iter().map(|&queue| self.table.list(queue, Place::Doomed));
+        let doomed = lists.flat_map(|list| (0..).map_while(|after| list.before_end(after)));
+        doomed.take(count).for_each(|&slot| self.table.warm_entry(slot));
     }
 
     /// Takes back a victim whose eviction never committed. Does nothing to any other slot.
@@ -141,24 +142,29 @@ impl Policy {
     }
 
     pub(super) fn doom_descendants(&mut self, slot: Slot) {
-        for descendant in self.descendants(slot) {
-            self.table.move_to(descendant.slot, Place::Doomed);
+        if self.table.get(slot).child().is_some() {
+            self.with_descendants(slot, |policy, descendants| {
+                descendants.iter().for_each(|descendant| policy.table.move_to(descendant.slot, Place::Doomed));
+            });
         }
     }
 
-    fn descendants(&self, slot: Slot) -> Vec<Descendant> {
-        self.table.descendants(slot, MAX_WALK)
+    fn with_descendants<T>(&mut self, slot: Slot, work: impl FnOnce(&mut Self, &[Descendant]) -> T) -> T {
+        let mut descendants = std::mem::take(&mut self.descendants);
+        self.table.descendants(slot, MAX_WALK, &mut descendants);
+        let result = work(self, &descendants);
+        self.descendants = descendants;
+        result
     }
 
-    fn worth(&self, entry: Entry) -> Worth {
+    pub(super) fn worth(&self, entry: Entry) -> Worth {
         let age = self.age(entry.used);
-        let level = if self.is_pinned(entry) { PINNED } else { self.model.level(entry.history(), age) };
-        Worth { level, youth: !age }
+        Worth::new(if self.is_pinned(entry) { PINNED } else { self.model.level(entry.history(), age) }, age)
     }
 
     fn least_of_sample(&mut self, queues: &[Queue]) -> Option<(Worth, Slot)> {
-        let lists = queues.iter().map(|&queue| self.table.live(queue));
-        let total: usize = lists.clone().map(<[Slot]>::len).sum();
+        let lists = queues.iter().map(|&queue| self.table.list(queue, Place::Live));
+        let total: usize = lists.clone().map(List::len).sum();
         let count = ((self.doomed_per_choice * LOOKS_PER_VICTIM) as usize).clamp(LEAST_SAMPLE, MOST_SAMPLE);
         let positions = &mut [0; MOST_SAMPLE][..count];
         for (index, position) in positions.iter_mut().enumerate() {
@@ -177,14 +183,14 @@ impl Policy {
             passed += live.len();
         }
         let sample = &sample[..sampled];
-        self.table.prefetch(sample);
+        self.table.warm_entries(sample);
         self.bound_pins(queues, sample);
         sample.iter().map(|&slot| (self.worth(self.table.get(slot)), slot)).min()
     }
 
     /// Lifts pins of the sample, the largest first and then the oldest, while too much is pinned both in these queues and in the
     /// sample itself. So a small pin is not lifted for the sake of large ones that were not drawn.
-    fn bound_pins(&mut self, queues: &[Queue], sample: &[Slot]) {
+    pub(super) fn bound_pins(&mut self, queues: &[Queue], sample: &[Slot]) {
         loop {
             let entries = sample.iter().map(|&slot| (slot, self.table.get(slot)));
             let shares = |(_, entry): (Slot, Entry)| {
@@ -199,20 +205,20 @@ impl Policy {
             if !overall.is_overpinned() || !entries.map(shares).sum::<Shares>().is_overpinned() {
                 return;
             }
-            for (slot, entry) in
-                self.descendants(costliest.0).into_iter().map(|found| (found.slot, found.entry)).chain([costliest])
-            {
-                self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
-            }
+            self.with_descendants(costliest.0, |policy, descendants| {
+                for (slot, entry) in descendants.iter().map(|found| (found.slot, found.entry)).chain([costliest]) {
+                    policy.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
+                }
+            });
         }
     }
 
     /// A block is worth as much as any that depends on it. That matters when an engine holds a prompt's head itself,
     /// and reads or saves only the rest. Returns whether the block gained.
     fn inherit_from_descendants(&mut self, slot: Slot, worth: Worth, descendants: &[Descendant]) -> bool {
-        let levels = descendants.iter().map(|descendant| self.worth(descendant.entry).level);
+        let levels = descendants.iter().map(|descendant| self.worth(descendant.entry).level());
         let Some((_, index)) =
-            levels.zip(0..).max().filter(|&(level, _)| level > worth.level.saturating_add(CLEARLY_MORE))
+            levels.zip(0..).max().filter(|&(level, _)| level > worth.level().saturating_add(CLEARLY_MORE))
         else {
             return false;
         };

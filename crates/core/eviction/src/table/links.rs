@@ -49,21 +49,34 @@ impl Table {
         linked(self.links(self.get(slot)).before).filter(|&before| self.get(before).child == slot.0)
     }
 
-    /// The live blocks that follow this one on any branch, each after its parent, from at most `limit` looks.
-    pub fn descendants(&self, root: Slot, limit: usize) -> Vec<Descendant> {
-        let (mut found, mut branches) = (Vec::new(), Vec::new());
+    pub fn older_sibling(&self, entry: Entry) -> Option<Slot> {
+        linked(self.links(entry).older)
+    }
+
+    /// The slots whose links change when this entry goes.
+    pub(super) fn neighbours(&self, entry: Entry) -> impl Iterator<Item = Slot> {
+        let Fork { before, older } = self.links(entry);
+        [before, older, entry.child].into_iter().filter_map(linked)
+    }
+
+    /// Fills `found` with the live blocks that follow this one on any branch, each after its parent, from at most
+    /// `limit` looks.
+    pub fn descendants(&self, root: Slot, limit: usize, found: &mut Vec<Descendant>) {
+        let mut branches = Vec::new();
+        found.clear();
         let mut next = self.get(root).child().map(|child| (child, None));
         for _ in 0..limit {
             let Some((slot, parent)) = next.take().or_else(|| branches.pop()) else { break };
             let entry = self.get(slot);
-            branches.extend(linked(self.links(entry).older).map(|older| (older, parent)));
+            if let Some(older) = self.older_sibling(entry) {
+                branches.push((older, parent));
+            }
             // Keys that a client chained in a ring lead back to the root.
             if entry.place() == Place::Live && slot != root {
                 next = entry.child().map(|child| (child, Some(found.len())));
                 found.push(Descendant { slot, entry, parent });
             }
         }
-        found
     }
 
     /// Makes `child` the newest of `parent`, which must be another slot.
@@ -93,12 +106,6 @@ impl Table {
             self.entry(heir).child = child;
             self.set_before(child, heir.0);
         }
-    }
-
-    /// Reads the entries that these slots link to, so that their cache misses overlap.
-    pub fn prefetch_neighbours(&self, slots: impl Iterator<Item = Slot>) {
-        let neighbours = slots.map(|slot| self.get(slot)).flat_map(|entry| [self.links(entry).before, entry.child]);
-        self.prefetch(&neighbours.filter_map(linked).collect::<Vec<_>>());
     }
 
     /// Points every link that leads to `from` at `to`.
@@ -191,9 +198,12 @@ mod tests {
                     let leading = (0..12).flat_map(|from| [(from, table.get(Slot(from)).child), (from, links(from).older)]);
                     let leading: Vec<_> = leading.filter(|&(_, to)| to == slot).map(|(from, _)| Slot(from)).collect();
                     prop_assert_eq!(leading, Vec::from_iter(linked(links(slot).before)));
-                    prop_assert!(table.descendants(Slot(slot), 100).len() < 12);
+                    let mut descendants = Vec::new();
+                    table.descendants(Slot(slot), 100, &mut descendants);
+                    prop_assert!(descendants.len() < 12);
                 }
-                let mut live = table.live(Queue(0)).to_vec();
+                let list = table.list(Queue(0), Place::Live);
+                let mut live: Vec<_> = (0..list.len()).map(|position| list[position]).collect();
                 live.sort_unstable();
                 prop_assert_eq!(live, Vec::from_iter((0..12).map(Slot)));
                 prop_assert!(table.forks.len() <= 12);
