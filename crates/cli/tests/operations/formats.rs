@@ -54,7 +54,7 @@ fn store_a_cluster() {
     site.cluster.wait_ready().unwrap();
     let (client, master) = (site.client("acme"), site.cluster.masters[0].data.clone());
     let put = |key| assert_eq!(client.put(key, value(key)).unwrap().status, Status::Saved);
-    succeed(&mut site.command(&["quota", "acme", "1GiB"]));
+    site.run(&["quota", "acme", "1GiB"]).succeeds();
     put("in the snapshot");
     put("removed");
     site.cluster.masters[0].ask_for_snapshot();

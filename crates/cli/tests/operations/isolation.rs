@@ -162,10 +162,8 @@ fn a_tenant_is_no_operator_and_no_node() {
     assert!(holds(&acme, "secret"));
 
     let file = site.credentials().unwrap().join("tenant-rival.pem");
-    assert!(
-        fail(site.command(&["status"]).arg("--credentials").arg(&file)).contains("not a credential for an operator")
-    );
-    assert!(fail(site.command(&["status"]).env_remove("KVKEEP_CREDENTIALS")).contains("needs credentials"));
+    site.run(&["status", "--credentials", file.to_str().unwrap()]).fails(1, "not a credential for an operator");
+    kvkeep(["status", "--timeout=60s", "--masters", &site.cluster.masters_flag()]).fails(1, "needs credentials");
     assert!(Client::new(Config { credentials: Some(file), ..site.config("acme") }).is_err());
     let anonymous = Client::new(Config { credentials: None, ..site.config("acme") }).unwrap();
     assert!(anonymous.get("secret").unwrap_err().to_string().contains("needs credentials"));

@@ -148,7 +148,7 @@ fn with_few_descriptors_a_crowd_is_turned_away_and_silent_peers_are_dropped() {
     // The last frame is a refusal, and its reason is that the master is full.
     assert!(last_words(raw_peer(&master, GREETING)).ends_with(b"\x02\0\0\0\0\x05"));
     // A full master still hears its operator, its nodes and the workers that it has.
-    succeed(&mut site.command(&["status"]));
+    site.run(&["status"]).succeeds();
     assert!(!holds(&client, "absent"));
     drop((crowd, workers));
 

@@ -1,5 +1,7 @@
 //! What an operator does to a cluster of real processes: securing it, limiting it, watching it and maintaining it.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod formats;
 mod isolation;
 mod limits;

@@ -28,7 +28,8 @@ fn https(site: &Site, address: &Address, role: &str, holder: Option<&str>, path:
     if let Some(holder) = holder {
         curl.arg("--cert").arg(file(holder));
     }
-    succeed(curl.arg(format!("https://{role}.kvkeep.invalid{path}")))
+    curl.arg(format!("https://{role}.kvkeep.invalid{path}"));
+    Ran::from(curl.output().unwrap()).succeeds()
 }
 
 fn sources(dir: &Path) -> String {
@@ -115,7 +116,7 @@ fn with_credentials_only_a_monitor_or_an_operator_sees_more_than_health() {
 #[test]
 fn every_metric_in_the_dashboard_the_alerts_and_the_docs_is_served() {
     let site = Site::secured(spec(1, 1));
-    succeed(&mut site.command(&["quota", "acme", "1GiB"]));
+    site.run(&["quota", "acme", "1GiB"]).succeeds();
     save(&site.client("acme"), "key");
     assert!(holds(&site.client("acme"), "key"));
     let named = ["deploy/grafana-dashboard.json", "deploy/alerts.yml", "docs/monitoring.md"];

@@ -87,7 +87,7 @@ fn under_load(site: &mut Site, work: impl FnOnce(&mut Site, &Load)) -> usize {
     });
     let (fresh, saved) = (site.client("acme"), load.saved.into_inner().unwrap());
     assert!(saved.len() >= 40 && saved.iter().all(|key| read_back(&fresh, key)));
-    succeed(&mut site.command(&["check"]));
+    site.run(&["check"]).succeeds();
     load.unavailable.into_inner()
 }
 
@@ -102,9 +102,9 @@ fn a_node_is_drained_and_forgotten() {
         let disks = site.cluster.status().unwrap().namespaces;
         let disk = disks.iter().find(|disk| disk.address == address).unwrap();
         assert!(disk.objects > 0);
-        succeed(&mut site.command(&["drain", address.as_str()]));
+        site.run(&["drain", address.as_str()]).succeeds();
         assert!(site.cluster.nodes[0].stop().unwrap().success());
-        succeed(&mut site.command(&["forget", &disk.id.to_string()]));
+        site.run(&["forget", &disk.id.to_string()]).succeeds();
         assert_eq!(site.cluster.status().unwrap().namespaces.len(), 2);
     });
 }
@@ -114,7 +114,7 @@ fn the_primary_is_handed_round() {
     let unavailable = under_load(&mut Site::open(roomy()), |site, load| {
         for master in site.cluster.addresses().iter().cycle().take(5) {
             site.cluster.wait_ready().unwrap();
-            succeed(&mut site.command(&["handover", "--to", master.as_str()]));
+            site.run(&["handover", "--to", master.as_str()]).succeeds();
             load.let_run();
         }
     });
@@ -141,11 +141,12 @@ fn certificates_and_the_authority_are_rotated_with_no_restart() {
         let old = site.cluster.dir().join("old-operator.pem");
         std::fs::copy(site.credentials().unwrap().join("operator.pem"), &old).unwrap();
         for step in [&["renew"][..], &["rotate", "trust"], &["rotate", "switch"], &["rotate", "retire"]] {
-            succeed(kvkeep().arg("credentials").args(step).arg("--dir").arg(site.credentials().unwrap()));
-            succeed(&mut site.command(&["status"]));
+            kvkeep([&["credentials"], step, &["--dir", site.credentials().unwrap().to_str().unwrap()]].concat())
+                .succeeds();
+            site.run(&["status"]).succeeds();
             load.let_run();
         }
-        assert!(fail(site.command(&["status"]).arg("--credentials").arg(old)).contains("bad credential"));
+        site.run(&["status", "--credentials", old.to_str().unwrap()]).fails(1, "bad credential");
         // Connections that the old authority vouched for would end within twelve seconds.
         thread::sleep(Duration::from_secs(12));
         assert_eq!(site.cluster.status().unwrap().epoch, epoch);

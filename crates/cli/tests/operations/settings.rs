@@ -39,8 +39,8 @@ fn a_mistake_is_named_and_nothing_is_made() {
     let dir = TempDir::new().unwrap();
     let master = |text: &str| {
         fs::write(dir.path().join("settings.toml"), text).unwrap();
-        let mut command = kvkeep();
-        command.current_dir(dir.path()).args(["master", "--dir=data", "--config=settings.toml"]);
+        let mut command = command(["master", "--dir=data", "--config=settings.toml"]);
+        command.current_dir(dir.path());
         command
     };
     for (text, named) in [
@@ -53,10 +53,12 @@ fn a_mistake_is_named_and_nothing_is_made() {
         ("lease = ", "line 1"),
         ("listen = '0.0.0.0:0'\nadvertise = '127.0.0.1:1'", "needs credentials"),
     ] {
-        let error = fail(&mut master(text));
-        assert!(error.contains(named), "{text}: {error}");
+        let Ran { code, error, .. } = Ran::to_the_end(master(text));
+        assert!(matches!(code, Some(1 | 2)) && error.contains(named), "{text}: {code:?}, {error}");
     }
-    assert!(fail(master("").env("KVKEEP_LISTN", "127.0.0.1:1")).contains("did you mean KVKEEP_LISTEN"));
+    let mut misspelt = master("");
+    misspelt.env("KVKEEP_LISTN", "127.0.0.1:1");
+    Ran::to_the_end(misspelt).fails(2, "did you mean KVKEEP_LISTEN");
     assert!(!dir.path().join("data").exists());
 }
 
@@ -64,15 +66,15 @@ fn a_mistake_is_named_and_nothing_is_made() {
 fn one_command_makes_every_roles_credentials() {
     let dir = TempDir::new().unwrap();
     let credentials = |words: &[&str]| {
-        let mut command = kvkeep();
-        command.current_dir(dir.path()).arg("credentials").args(words);
-        command
+        let mut command = command(["credentials"]);
+        command.current_dir(dir.path()).args(words);
+        Ran::to_the_end(command)
     };
-    assert!(fail(&mut credentials(&["create", "--tenant="])).contains("1 to 64 bytes"));
-    let made = succeed(&mut credentials(&["create", "--tenant=acme"])) + &succeed(&mut credentials(&["tenant", "a b"]));
+    credentials(&["create", "--tenant="]).fails(1, "1 to 64 bytes");
+    let made = credentials(&["create", "--tenant=acme"]).succeeds() + &credentials(&["tenant", "a b"]).succeeds();
     let holders = ["master", "node", "operator", "monitor", "tenant-acme", "tenant-a%20b"];
     assert_eq!(made, holders.map(|holder| format!("credentials/{holder}.pem\n")).concat());
-    assert!(fail(&mut credentials(&["create"])).contains("already there"));
+    credentials(&["create"]).fails(1, "already there");
 }
 
 #[test]
@@ -81,7 +83,7 @@ fn the_sample_settings_are_all_known() {
         let (dir, sample) =
             (TempDir::new().unwrap(), format!("{}/../../deploy/{role}.toml", env!("CARGO_MANIFEST_DIR")));
         // Credentials are read after every setting has been accepted, and before anything else is touched.
-        let error = fail(kvkeep().args([role, "--config", &sample, "--credentials"]).arg(dir.path()));
-        assert!(error.contains("can't use the credentials"), "{error}");
+        kvkeep([role, "--config", &sample, "--credentials", dir.path().to_str().unwrap()])
+            .fails(1, "can't use the credentials");
     }
 }

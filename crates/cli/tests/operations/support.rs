@@ -4,7 +4,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     path::{Path, PathBuf},
-    process::{Command, Output},
+    process::Command,
     sync::mpsc::{self, Receiver},
     thread,
     time::Duration,
@@ -20,27 +20,11 @@ use kvkeep_protocol::{
     objects::{Reply, Request, Reserve, Reserved, Wanted},
 };
 
+use crate::common::PROGRAM;
+pub use crate::common::{Ran, command, kvkeep};
+
 /// Two chunks.
 pub const SIZE: usize = 300_000;
-
-pub fn kvkeep() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_kvkeep"))
-}
-
-#[track_caller]
-pub fn succeed(command: &mut Command) -> String {
-    let Output { status, stdout, stderr } = command.output().unwrap();
-    assert!(status.success(), "{command:?}: {}", String::from_utf8_lossy(&stderr));
-    String::from_utf8(stdout).unwrap()
-}
-
-/// What it said on standard error.
-#[track_caller]
-pub fn fail(command: &mut Command) -> String {
-    let Output { status, stderr, .. } = command.output().unwrap();
-    assert!(matches!(status.code(), Some(1 | 2)), "{command:?}: {status}");
-    String::from_utf8(stderr).unwrap()
-}
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
@@ -48,7 +32,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 pub fn spec(masters: usize, nodes: usize) -> Spec {
-    kvkeep_cluster::set_program(Path::new(env!("CARGO_BIN_EXE_kvkeep")));
+    kvkeep_cluster::set_program(Path::new(PROGRAM));
     Spec { masters, nodes, disk_size: 64 << 20, ..Spec::default() }
 }
 
@@ -93,10 +77,14 @@ impl Site {
 
     /// An operator's command against this cluster.
     pub fn command(&self, words: &[&str]) -> Command {
-        let mut command = kvkeep();
-        command.args(words).args(["--timeout=60s", "--masters", &self.cluster.masters_flag()]);
+        let mut command = command(words);
+        command.args(["--timeout=60s", "--masters", &self.cluster.masters_flag()]);
         command.envs(self.credentials().map(|dir| ("KVKEEP_CREDENTIALS", dir)));
         command
+    }
+
+    pub fn run(&self, words: &[&str]) -> Ran {
+        Ran::to_the_end(self.command(words))
     }
 }
 

@@ -4,6 +4,8 @@ mod bad_input;
 mod bench_io;
 mod chaos;
 mod commands;
+#[path = "../common/mod.rs"]
+mod common;
 mod eviction;
 mod failing_disks;
 mod failover;

@@ -1,6 +1,5 @@
 //! What the tests share.
 
-mod command;
 mod lender;
 mod load;
 mod relay;
@@ -8,8 +7,8 @@ mod rig;
 
 use std::time::Duration;
 
+pub use crate::common::{Ran, command, kvkeep};
 pub use anyhow::Result;
-pub use command::{Ran, command, kvkeep};
 pub use kvkeep::Status;
 pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};

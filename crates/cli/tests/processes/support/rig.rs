@@ -16,7 +16,8 @@ use kvkeep_protocol::{
 };
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use super::{Objects, Ran, command::PROGRAM, eventually, kvkeep};
+use super::{Objects, Ran, eventually, kvkeep};
+use crate::common::PROGRAM;
 
 pub const TENANT: &str = "default";
 /// Shorter than a real cluster's, since many tests wait for it to end.

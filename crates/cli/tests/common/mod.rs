@@ -1,4 +1,4 @@
-//! Running `kvkeep` as a user would.
+//! Running `kvkeep` as a user would, for both suites of process tests.
 
 use std::{
     env,
