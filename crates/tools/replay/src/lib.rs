@@ -4,6 +4,7 @@ mod args;
 mod buffers;
 mod drive;
 mod fault;
+mod losses;
 mod reference;
 mod report;
 mod score;
@@ -24,6 +25,7 @@ pub use crate::args::{Args, DemoArgs};
 use crate::{
     drive::{Pass, Replay},
     fault::Fault,
+    losses::Losses,
     report::{FaultReport, Report},
     score::{ByNeed, Resumed, Second, Share, Totals},
     servers::Servers,
@@ -59,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         totals: Totals::of(outcomes),
         lru_hit_bytes: lru[warmup..].iter().sum(),
         on_time_share: Share::of(outcomes, &lru[warmup..]),
+        lost_bytes: Losses::of(&requests, &measured.pass.outcomes, &lru, warmup),
         on_time_share_of_own_hits: control.as_ref().map(|control| Share::of(outcomes, &own_hits(control)[warmup..])),
         without_fault: control.as_ref().map(|control| Totals::of(&control.pass.outcomes[warmup..])),
         fault: args.fault.zip(measured.pass.struck).map(|(kind, (sent, held))| FaultReport {

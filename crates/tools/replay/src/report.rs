@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::{
     fault::Fault,
+    losses::Losses,
     score::{ByNeed, Resumed, Second, Share, Times, Totals},
     servers::Servers,
 };
@@ -20,6 +21,7 @@ pub struct Report {
     pub lru_hit_bytes: u64,
     /// Against a fault-free LRU cache of the same size. It is above 1 where eviction here does better than that.
     pub on_time_share: Share,
+    pub lost_bytes: Losses,
     /// Against all that kvkeep hit, on time or not, in the pass without the fault.
     pub on_time_share_of_own_hits: Option<Share>,
     pub without_fault: Option<Totals>,
@@ -85,6 +87,10 @@ impl Report {
             ("on-time share", share(&self.on_time_share, "a fault-free LRU would hit")),
         ]);
         rows.extend(self.on_time_share_of_own_hits.iter().map(|own| ("", share(own, "kvkeep hit without the fault"))));
+        let of_lru = |bytes: u64| 100.0 * bytes as f64 / self.lru_hit_bytes as f64;
+        let lost = self.lost_bytes.named().into_iter().filter(|(_, bytes)| *bytes > 0 && self.lru_hit_bytes > 0);
+        let lost: Vec<_> = lost.map(|(cause, bytes)| format!("{:.2}% {cause}", of_lru(bytes))).collect();
+        rows.extend((!lost.is_empty()).then(|| ("lost of LRU's", lost.join(", "))));
         if let Some(ByNeed { needed_it, others }) = self.fault.as_ref().and_then(|fault| fault.by_need.as_ref()) {
             for (name, times) in [("needed it", needed_it), ("did not", others)] {
                 rows.extend(times.iter().map(|Times { requests, p99_ms, max_ms, .. }| {

@@ -36,7 +36,7 @@ impl Outcome {
     }
 
     /// On time is within 100 ms, plus 1 ms for each MB delivered.
-    fn on_time_bytes(&self) -> u64 {
+    pub fn on_time_bytes(&self) -> u64 {
         let allowed = Duration::from_millis(100) + Duration::from_nanos(self.hit_bytes);
         if self.wrong_bytes == 0 && self.load_time() <= allowed { self.hit_bytes } else { 0 }
     }
