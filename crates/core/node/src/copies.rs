@@ -1,6 +1,7 @@
 //! The index in memory: every copy that is on the disk or on its way there. No two overlap.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     io,
 };
@@ -38,7 +39,8 @@ pub(crate) struct Held {
 
 pub(crate) struct Copies {
     namespace: NamespaceId,
-    held: FxHashMap<ExtentGeneration, Held>,
+    /// Boxed, since a table is up to half empty, and is moved whole under the node's lock when it grows.
+    held: FxHashMap<ExtentGeneration, Box<Held>>,
     owners: Ranges,
     not_durable: BTreeSet<ExtentGeneration>,
     free: FreeSlots,
@@ -49,18 +51,22 @@ pub(crate) struct Copies {
 
 impl Copies {
     pub fn load(disk: &impl Disk, superblock: &Superblock) -> io::Result<Self> {
-        let scan = index::scan(disk, superblock)?;
-        let mut held = FxHashMap::with_capacity_and_hasher(scan.entries.len(), Default::default());
+        let mut found = Vec::new();
+        let keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
+        let scan = index::scan(disk, superblock, keep)?;
+        found.sort_unstable_by_key(|copy| (Reverse(copy.entry.generation), copy.entry.identity.object));
+        let mut held = FxHashMap::with_capacity_and_hasher(found.len(), Default::default());
         let mut owners = Ranges::default();
         let mut dirty: BTreeMap<_, _> = scan.damaged.iter().map(|slot| (*slot, CLEARED)).collect();
-        for (entry, slots) in scan.entries {
+        for copy in found {
+            let Held { entry, slots, .. } = &*copy;
             if held.contains_key(&entry.generation) || owners.overlapping(&entry.extents).next().is_some() {
                 probe::reached("node: an overwritten entry outlived a crash");
                 dirty.extend(slots.iter().map(|slot| (*slot, CLEARED)));
                 continue;
             }
             entry.extents.iter().for_each(|extent| owners.set(*extent, entry.generation));
-            held.insert(entry.generation, Held { entry, stage: Stage::Durable, serial: 0, slots });
+            held.insert(entry.generation, copy);
         }
         let taken = held.values().flat_map(|held| held.slots.iter().copied());
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
@@ -69,7 +75,7 @@ impl Copies {
     }
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
-        self.held.get(&generation)
+        self.held.get(&generation).map(Box::as_ref)
     }
 
     pub fn durable_count(&self) -> usize {
@@ -91,7 +97,7 @@ impl Copies {
     /// Durable copies in the order of their first extents, from this offset on.
     pub fn durable_from(&self, offset: u64) -> impl Iterator<Item = &Entry> {
         self.owners.starting_from(offset).filter_map(|(offset, generation)| {
-            let Held { entry, stage, .. } = &self.held[&generation];
+            let Held { entry, stage, .. } = &*self.held[&generation];
             (*stage == Stage::Durable && entry.extents[0].offset == offset).then_some(entry)
         })
     }
@@ -108,7 +114,8 @@ impl Copies {
         let Some(slots) = self.free.take(entry.slots_needed()) else { return false };
         entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
         self.not_durable.insert(entry.generation);
-        let replaced = self.held.insert(entry.generation, Held { entry, stage: Stage::Writing, serial, slots });
+        let replaced =
+            self.held.insert(entry.generation, Box::new(Held { entry, stage: Stage::Writing, serial, slots }));
         assert!(replaced.is_none(), "admitted one generation twice");
         true
     }
@@ -132,7 +139,7 @@ impl Copies {
             self.free.give_back(*slot);
             self.dirty.insert(*slot, CLEARED);
         }
-        Some(held)
+        Some(*held)
     }
 
     pub fn is_dirty(&self) -> bool {

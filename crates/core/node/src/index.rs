@@ -4,7 +4,7 @@
 //! can outlive a crash. That is harmless: a higher generation on the same range displaces it, and a report never
 //! creates a record.
 
-use std::{cmp::Reverse, collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
@@ -111,19 +111,23 @@ impl Entry {
     }
 }
 
-/// What a disk's index holds.
+/// What a disk's index holds, beside its entries.
 #[derive(Default)]
 pub(crate) struct Scan {
-    /// Each whole entry with its slots, highest generation first.
-    pub entries: Vec<(Entry, Box<[u32]>)>,
     /// Slots that hold neither a whole entry's part nor nothing.
     pub damaged: Vec<u32>,
     /// No slot from here on has been written.
     pub used_slots: u32,
 }
 
-pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock) -> io::Result<Scan> {
-    let mut scan = Scan::default();
+/// Gives each whole entry to `found`, with its slots. Only the few that take several slots are gathered here first:
+/// touching new memory can cost a start more than all the rest.
+pub(crate) fn scan(
+    disk: &impl Disk,
+    superblock: &Superblock,
+    mut found: impl FnMut(Entry, Box<[u32]>),
+) -> io::Result<Scan> {
+    let (mut scan, data) = (Scan::default(), superblock.geometry().data);
     let mut parts = Vec::new();
     let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
     for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
@@ -137,7 +141,11 @@ pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock) -> io::Result<Scan
             let (checked, tail) = bytes.split_at(CHECKED_BYTES);
             if *bytes == CLEARED {
             } else if tail == checksum(superblock.namespace, checked) {
-                parts.push((borsh::from_slice::<Slot>(checked)?, number));
+                let part = [(borsh::from_slice::<Slot>(checked)?, number)];
+                match Entry::join(&part) {
+                    entry if entry.is_valid(data) => found(entry, [number].into()),
+                    _ => parts.extend(part),
+                }
             } else {
                 scan.damaged.push(number);
             }
@@ -148,12 +156,11 @@ pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock) -> io::Result<Scan
         }
     }
 
-    parts.sort_unstable_by_key(|(slot, number)| (Reverse(slot.generation), slot.object, slot.part, *number));
-    let data = superblock.geometry().data;
+    parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
     for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
         let (entry, slots) = (Entry::join(parts), parts.iter().map(|(_, number)| *number));
         if entry.is_valid(data) {
-            scan.entries.push((entry, slots.collect()));
+            found(entry, slots.collect());
         } else {
             scan.damaged.extend(slots);
         }
