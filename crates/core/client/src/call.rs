@@ -171,7 +171,7 @@ pub enum Cause {
     NotReady,
     #[error("it is held only on disks that are offline")]
     Offline,
-    #[error("the transfer did not finish before the deadline")]
+    #[error("the transfer did not finish in time")]
     Slow,
     #[error("the node could not be reached")]
     Unreachable,

@@ -27,6 +27,17 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_millis(50);
 const MAX_BREAKS: u32 = 3;
 /// A watch visits every slot, and must take far less time than the pause before the next, or nothing else would run.
 const SLOTS_PER_WATCH_PERIOD: usize = 1024;
+/// A prefix is worth 100 ms more than it is due, and then recomputing is quicker. It stops waiting for a lagging node
+/// at the first watch after this, which leaves the caller some of that time.
+const LAGGING_WAIT: Duration = Duration::from_millis(60);
+/// A node is lagging when its lag is this part of the call's timeout, since a patient caller wants every block.
+const LAG_PER_TIMEOUT: u32 = 16;
+const MIN_LAG: Duration = Duration::from_millis(60);
+/// How long past due a prefix waits for a block that is being saved, and how often it asks.
+const SAVE_WAIT: Duration = Duration::from_millis(50);
+/// However long the head is, a put that has not ended by then has stalled.
+const MAX_SAVE_WAIT: Duration = Duration::from_millis(200);
+const SAVE_POLL: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
@@ -57,6 +68,15 @@ pub(crate) struct Load {
     served_by: BTreeSet<NamespaceId>,
     /// The slots from here on have given way to other loads.
     postponed_from: usize,
+    /// The slot at which a prefix missed, while a put of its key was under way.
+    awaited: Option<Awaited>,
+}
+
+#[derive(Clone, Copy)]
+struct Awaited {
+    index: usize,
+    ask_at: Time,
+    until: Time,
 }
 
 #[derive(Default)]
@@ -109,6 +129,7 @@ impl Load {
             to_retry: Vec::new(),
             backoff: Backoff::default(),
             watch_at: None,
+            awaited: None,
         }
     }
 
@@ -130,6 +151,7 @@ impl Load {
         let end = if self.prefix && !answer.is_hit() { self.slots.len() } else { index + 1 };
         for index in index..end {
             self.mark_asked(index);
+            self.awaited.take_if(|awaited| awaited.index == index);
             let slot = &mut self.slots[index];
             slot.wants_lookup = false;
             self.open -= usize::from(slot.answer.replace(answer).is_none());
@@ -185,6 +207,39 @@ impl Load {
             self.settle(cx, index, answer);
         }
         Ok(())
+    }
+
+    /// When the bytes before a slot are due.
+    fn due(&self, index: usize) -> Time {
+        self.terms.due(self.slots[..index].iter().map(|slot| slot.capacity).sum())
+    }
+
+    /// A chat's next turn often comes while its last is being saved. The head of the prefix loads meanwhile.
+    fn await_put(&mut self, cx: &mut Context, index: usize) {
+        probe::reached("client: a prefix waited for a put");
+        // Half of the timeout is kept for reading.
+        let halfway = self.terms.began + (self.terms.deadline - self.terms.began) / 2;
+        let until = (self.due(index).min(self.terms.began + MAX_SAVE_WAIT) + SAVE_WAIT).min(halfway);
+        self.awaited = Some(Awaited { index, ask_at: cx.now + SAVE_POLL, until });
+        (index..self.slots.len()).for_each(|index| self.mark_asked(index));
+    }
+
+    /// Ends a prefix at the first block that it lacks, if only lagging nodes have it and its head would soon be late.
+    fn leave_lagging(&mut self, cx: &mut Context) {
+        let Some(index) = self.slots.iter().position(|slot| slot.answer.is_none()) else { return };
+        let slot = &self.slots[index];
+        let lag = slot.usable_copies().map(|copy| cx.streams.lag(cx.now, &copy.address)).min();
+        let too_long = MIN_LAG.max((self.terms.deadline - self.terms.began) / LAG_PER_TIMEOUT);
+        if lag.is_none_or(|lag| lag < too_long) || cx.now < self.due(index) + LAGGING_WAIT {
+            return;
+        }
+        probe::reached("client: a prefix left a lagging node");
+        metrics::counter!("kvkeep_client_abandoned_prefixes_total").increment(1);
+        if !slot.reported {
+            let copies = slot.usable_copies().map(|copy| (slot.key, copy.namespace)).collect();
+            cx.masters.tell(Request::Slow(copies), &mut cx.effects);
+        }
+        self.settle(cx, index, Cause::Slow.into());
     }
 
     /// Queues every piece that has no job, and asks the masters about objects with no copy left to try.
@@ -356,8 +411,8 @@ impl Slot {
 
 impl Task for Load {
     fn advance(&mut self, cx: &mut Context) -> Step {
-        if self.open == 0 {
-            return Step::Done(self.outcome(cx));
+        if let Some(Awaited { index, .. }) = self.awaited.take_if(|awaited| awaited.until <= cx.now) {
+            self.settle(cx, index, Status::Miss.into());
         }
         if self.goal == Goal::Bytes && self.unasked == 0 && std::mem::take(&mut self.to_read) {
             self.read(cx);
@@ -369,18 +424,26 @@ impl Task for Load {
         if self.watch_at.is_some_and(|at| at <= cx.now) {
             self.watch(cx);
             self.give_way(cx);
+            if self.prefix {
+                self.leave_lagging(cx);
+            }
         }
-        let retry_at = self.backoff.pending(cx.now);
+        if self.open == 0 {
+            return Step::Done(self.outcome(cx));
+        }
+        let ask_at = self.awaited.map(|awaited| awaited.ask_at).filter(|at| *at > cx.now);
+        let retry_at = self.backoff.pending(cx.now).or(ask_at);
         if self.to_look_up && self.lookup.is_none() && retry_at.is_none() {
             self.look_up(cx);
         }
-        Step::Wait(earliest([retry_at, self.watch_at]))
+        Step::Wait(earliest([retry_at, self.watch_at, self.awaited.map(|awaited| awaited.until)]))
     }
 
     fn replied(&mut self, cx: &mut Context, _: RequestId, reply: Reply, _: bool) -> Result<(), CallError> {
-        let (Some((_, indexes)), Reply::Found(found)) = (self.lookup.take(), reply) else {
+        let (Some((_, indexes)), Reply::Found(mut found)) = (self.lookup.take(), reply) else {
             return Err(unexpected_reply());
         };
+        let is_being_put = self.prefix && found.ends_with(&Found::BEING_PUT) && found.pop().is_some();
         self.to_read = true;
         for (index, found) in indexes.into_iter().zip(found) {
             self.mark_asked(index);
@@ -388,8 +451,12 @@ impl Task for Load {
                 continue;
             }
             self.slots[index].obstacle = None;
+            self.awaited.take_if(|awaited| awaited.index == index);
             match found {
                 Found::Hit(stored) => self.found(cx, index, stored)?,
+                Found::Miss if is_being_put && self.goal == Goal::Bytes && self.slots[index].location.is_none() => {
+                    self.await_put(cx, index);
+                }
                 Found::Miss => self.settle(cx, index, Status::Miss.into()),
                 Found::Hidden => self.settle(cx, index, Cause::Offline.into()),
                 Found::Unmounted(disk) if Some(disk) != cx.own_disk => self.settle(cx, index, Cause::Offline.into()),

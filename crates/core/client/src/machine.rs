@@ -147,14 +147,14 @@ impl Machine {
         self.cx.masters.closed(now, connection, &mut self.cx.effects);
     }
 
-    /// A write has sent more of its body. A driver that says so every 50 ms or so keeps it from being taken for stalled.
+    /// A transfer has moved more of its body. A driver that says so every 20 ms or so keeps it from being taken for stalled.
     pub fn progressed(&mut self, now: Time, job: JobId) {
         self.cx.streams.progressed(now, job);
     }
 
     pub fn transferred(&mut self, now: Time, job: JobId, result: Result<(), Failure>) {
         self.cx.now = now;
-        let Some((call, buffer)) = self.cx.streams.finished(now, job, result) else { return };
+        let Some((call, buffer)) = self.cx.streams.finished(now, job, result, self.cx.own_disk) else { return };
         let Some(active) = self.calls.get_mut(&call) else { return };
         active.task.transferred(&mut self.cx, job, buffer, result);
         self.advance(call);

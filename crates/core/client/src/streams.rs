@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_protocol::{Address, Time, data::DataRequest, limits::CHUNK_BYTES};
+use kvkeep_protocol::{Address, NamespaceId, Time, data::DataRequest, limits::CHUNK_BYTES};
 
 use crate::{
     CallId, Effect, Failure, Job, JobId, Settings,
+    lag::Lags,
     timing::{Typical, WATCH_PERIOD},
 };
 
@@ -31,6 +32,10 @@ const POSTPONED_BY: Duration = Duration::from_secs(3600);
 const WRITES_UNDER_LOAD: usize = 2;
 /// Small reads share a stream up to the size of the least piece, since a round trip costs more than their bytes.
 const MAX_SHARED_READS: usize = 64;
+/// A read is outpaced once it has taken this many times as long, for its size, as one from another node.
+const OUTPACED_BY: f64 = 8.0;
+/// A watch that comes this late shows that the client's own machine is busy.
+const LATE_WATCH: Duration = Duration::from_millis(5);
 
 pub(crate) struct Streams {
     settings: Settings,
@@ -38,6 +43,7 @@ pub(crate) struct Streams {
     /// Only nodes with transfers.
     nodes: BTreeMap<Address, Node>,
     suspects: BTreeMap<Address, Time>,
+    lags: Lags,
     /// The streams in use, each named by its first job.
     running: BTreeMap<JobId, Stream>,
     /// For reads and for writes: the streams in use that are not overdue.
@@ -51,6 +57,7 @@ struct Transfer {
     call: CallId,
     buffer: usize,
     address: Address,
+    namespace: NamespaceId,
     kind: usize,
     due: Time,
     /// Its place in the queue: when it is due, unless it was postponed.
@@ -67,6 +74,9 @@ struct Stream {
     /// When a read began, or a write last moved.
     since: Time,
     overdue: bool,
+    bytes: u64,
+    /// Seconds a byte, of the last read from another node to end while this one ran.
+    rival_pace: Option<f64>,
 }
 
 #[derive(Default)]
@@ -76,6 +86,8 @@ struct Node {
     overdue: [usize; 2],
     bytes: u64,
     last_written: Time,
+    /// When it last sent part of a read.
+    last_heard: Time,
 }
 
 impl Node {
@@ -95,6 +107,7 @@ impl Streams {
             jobs: BTreeMap::new(),
             nodes: BTreeMap::new(),
             suspects: BTreeMap::new(),
+            lags: Lags::default(),
             running: BTreeMap::new(),
             counted: [0; 2],
             typical: Default::default(),
@@ -106,14 +119,16 @@ impl Streams {
     pub fn queue(&mut self, call: CallId, buffer: usize, address: Address, request: DataRequest, due: Time) -> JobId {
         self.last_id += 1;
         let id = JobId(self.last_id);
-        let (kind, bytes) = match &request {
-            DataRequest::Read(read) => (READ, read.identity.size.min(u64::from(read.chunks) * CHUNK_BYTES as u64)),
-            DataRequest::Write(write) => (WRITE, write.identity.size),
+        let (kind, namespace, bytes) = match &request {
+            DataRequest::Read(read) => {
+                (READ, read.namespace, read.identity.size.min(u64::from(read.chunks) * CHUNK_BYTES as u64))
+            }
+            DataRequest::Write(write) => (WRITE, write.grant.namespace, write.identity.size),
         };
         let node = self.nodes.entry(address.clone()).or_default();
         node.queued[kind].insert((due, id), request);
         node.bytes += bytes;
-        self.jobs.insert(id, Transfer { call, buffer, address, kind, due, turn: due, bytes, stream: None });
+        self.jobs.insert(id, Transfer { call, buffer, address, namespace, kind, due, turn: due, bytes, stream: None });
         id
     }
 
@@ -141,19 +156,19 @@ impl Streams {
     /// Starts the job at the head of a node's queue, and any small reads right behind it.
     fn start_stream(&mut self, now: Time, first: JobId, out: &mut Vec<Effect>) {
         let Transfer { kind, ref address, .. } = self.jobs[&first];
-        let mut stream = Stream { address: address.clone(), kind, jobs: 0, since: now, overdue: false };
+        let mut stream =
+            Stream { address: address.clone(), kind, jobs: 0, since: now, overdue: false, bytes: 0, rival_pace: None };
         let node = self.nodes.get_mut(address).expect("every transfer has its node");
-        let mut bytes = 0;
         while let Some(head) = node.queued[kind].first_entry() {
             let id = head.key().1;
             let transfer = self.jobs.get_mut(&id).expect("it is queued");
-            bytes += transfer.bytes;
-            let fits = bytes <= u64::from(self.settings.min_piece_chunks) * CHUNK_BYTES as u64;
+            let fits = stream.bytes + transfer.bytes <= u64::from(self.settings.min_piece_chunks) * CHUNK_BYTES as u64;
             if id != first && !(kind == READ && fits && stream.jobs < MAX_SHARED_READS) {
                 break;
             }
             transfer.stream = Some(first);
             stream.jobs += 1;
+            stream.bytes += transfer.bytes;
             let (call, buffer, address) = (transfer.call, transfer.buffer, stream.address.clone());
             out.push(Effect::Start(Job { id, stream: first, call, buffer, address, request: head.remove() }));
         }
@@ -182,22 +197,39 @@ impl Streams {
     }
 
     pub fn progressed(&mut self, now: Time, id: JobId) {
-        if let Some(stream) = self.running.get_mut(&id).filter(|stream| stream.kind == WRITE) {
-            stream.since = now;
+        let Some(stream) = self.jobs.get(&id).and_then(|job| self.running.get_mut(&job.stream?)) else { return };
+        match stream.kind {
+            WRITE => stream.since = now,
+            _ => self.nodes.get_mut(&stream.address).expect("every stream has its node").last_heard = now,
         }
     }
 
     /// The call and buffer of a transfer that has ended, unless it was stopped first.
-    pub fn finished(&mut self, now: Time, id: JobId, result: Result<(), Failure>) -> Option<(CallId, usize)> {
-        let took = now - self.stream_of(id)?.since;
+    pub fn finished(
+        &mut self,
+        now: Time,
+        id: JobId,
+        result: Result<(), Failure>,
+        own_disk: Option<NamespaceId>,
+    ) -> Option<(CallId, usize)> {
+        let &Stream { since, bytes, overdue, .. } = self.stream_of(id)?;
+        let took = now - since;
         let transfer = self.remove(id)?;
         match result {
             Ok(()) => {
                 // Capped, so that one node waking from a freeze does not teach the client to wait that long.
                 let sample = took.min(self.patience(transfer.kind));
                 self.typical[transfer.kind].observe(sample);
-                if let (WRITE, Some(node)) = (transfer.kind, self.nodes.get_mut(&transfer.address)) {
-                    node.last_written = now;
+                if let Some(node) = self.nodes.get_mut(&transfer.address) {
+                    *if transfer.kind == WRITE { &mut node.last_written } else { &mut node.last_heard } = now;
+                }
+                if transfer.kind == READ && !overdue {
+                    self.lags.credit(&transfer.address);
+                }
+                // The client's own disk is no measure of a node across a network, and nor is a read that fits in a burst.
+                if transfer.kind == READ && Some(transfer.namespace) != own_disk && bytes > CHUNK_BYTES as u64 {
+                    let others = self.running.values_mut().filter(|other| other.address != transfer.address);
+                    others.for_each(|other| other.rival_pace = Some(took.as_secs_f64() / bytes as f64));
                 }
             }
             Err(Failure::Broken) => self.suspect(now, transfer.address),
@@ -241,9 +273,7 @@ impl Streams {
 
     /// Finds the transfers that have become overdue.
     pub fn tick(&mut self, now: Time) {
-        if self.watch_at.is_none_or(|at| at > now) {
-            return;
-        }
+        let Some(due) = self.watch_at.filter(|at| *at <= now) else { return };
         self.watch_at = (!self.running.is_empty()).then(|| now + WATCH_PERIOD);
         let overdue = self.running.iter().filter(|(_, stream)| self.has_outlasted(now, stream, 0));
         for first in overdue.map(|(first, _)| *first).collect::<Vec<_>>() {
@@ -253,8 +283,23 @@ impl Streams {
                 self.nodes.get_mut(&stream.address).expect("every stream has its node").overdue[stream.kind] += 1;
             }
             let address = stream.address.clone();
+            if now - due < LATE_WATCH && self.is_to_blame(now, &self.running[&first]) {
+                self.lags.blame(now, address.clone());
+            }
             self.suspect(now, address);
         }
+    }
+
+    /// Whether an overdue stream is a read whose node is silent, or outpaced.
+    fn is_to_blame(&self, now: Time, stream: &Stream) -> bool {
+        let is_silent = now - self.nodes[&stream.address].last_heard > self.patience(READ);
+        let is_outpaced = |pace| (now - stream.since).as_secs_f64() > OUTPACED_BY * pace * stream.bytes as f64;
+        stream.kind == READ && (is_silent || stream.rival_pace.is_some_and(is_outpaced))
+    }
+
+    /// See [`Lags`].
+    pub fn lag(&self, now: Time, node: &Address) -> Duration {
+        self.lags.of(now, node)
     }
 
     fn patience(&self, kind: usize) -> Duration {

@@ -40,7 +40,8 @@ impl Request {
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`.
+    /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
+    /// may be [`Found::BEING_PUT`].
     Found(Vec<Found>),
     /// `None` if this master's word counts toward no majority.
     Peeked(Option<Peeked>),
@@ -74,6 +75,12 @@ pub enum Found {
     Hidden,
     /// Hidden on this lent disk. Its lender may ask before its mount has arrived, and takes this for `Later`.
     Unmounted(NamespaceId),
+}
+
+impl Found {
+    /// Ends a prefix at a key that is a miss now, but has a put under way. A client may ask again shortly, or read no
+    /// further than the miss.
+    pub const BEING_PUT: [Self; 2] = [Self::Miss, Self::Later];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

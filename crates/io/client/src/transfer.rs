@@ -20,7 +20,7 @@ use crate::{
     pool::Pool,
 };
 
-const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(15);
 const CACHE_LINE: usize = 64;
 
 /// Why a connection is of no more use.
@@ -111,7 +111,7 @@ impl Transfer<'_> {
             let result = match &job.request {
                 DataRequest::Read(read) => {
                     stream.write_all(&std::mem::take(&mut requests))?;
-                    self.read(&mut stream, gate, read)?
+                    self.read(&mut stream, gate, job.id, read)?
                 }
                 DataRequest::Write(write) => Ok(self.write(&mut stream, gate, job.id, &requests, &write.identity)?),
             };
@@ -122,9 +122,16 @@ impl Transfer<'_> {
     }
 
     /// A node's refusal ends its reply, so the connection goes on.
-    fn read(&mut self, stream: &mut Stream, gate: &Gate, read: &Read) -> Result<Result<(), Refusal>, Stopped> {
+    fn read(
+        &mut self,
+        stream: &mut Stream,
+        gate: &Gate,
+        job: JobId,
+        read: &Read,
+    ) -> Result<Result<(), Refusal>, Stopped> {
         let indexes = read.first_chunk..read.first_chunk + read.chunks;
         stream.expect(indexes.clone().map(|index| ChunkHeader::BYTES + chunk_length(read.identity.size, index)).sum());
+        let mut reported = Instant::now();
         for index in indexes {
             let staged = self.staging.for_chunk(&read.identity, index);
             stream.read_exact(&mut staged[..ChunkHeader::BYTES])?;
@@ -140,8 +147,16 @@ impl Transfer<'_> {
             stream.read_exact(chunk)?;
             let copy = |offset, chunk: &[u8]| gate.write(offset, chunk);
             chunks::deliver(&read.identity, index, checksum, chunk, copy).map_err(Stopped)??;
+            self.report_progress(job, &mut reported);
         }
         Ok(Ok(()))
+    }
+
+    fn report_progress(&self, job: JobId, last: &mut Instant) {
+        if last.elapsed() > PROGRESS_PERIOD {
+            (self.progressed)(job);
+            *last = Instant::now();
+        }
     }
 
     fn write(
@@ -165,10 +180,7 @@ impl Transfer<'_> {
                 return Err(Stopped(refusal.map_or(Failure::Broken, Failure::Refused)));
             }
             request = &[];
-            if reported.elapsed() > PROGRESS_PERIOD {
-                (self.progressed)(job);
-                reported = Instant::now();
-            }
+            self.report_progress(job, &mut reported);
         }
         stream.read_frame::<WriteReply>()?.map_err(|refusal| Stopped(Failure::Refused(refusal)))
     }

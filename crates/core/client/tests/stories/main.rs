@@ -5,3 +5,4 @@ mod masters;
 mod overload;
 mod saves;
 mod stage;
+mod waiting;

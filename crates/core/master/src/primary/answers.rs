@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use kvkeep_catalog::{Catalog, Held, Holdings, Slot};
+use kvkeep_catalog::{Catalog, Held, Holdings, Name, Slot};
 use kvkeep_protocol::{
     FoundFrame, TenantId, Time,
     mount::Health,
@@ -14,7 +14,10 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use super::namespace::{Namespaces, Visibility};
+use super::{
+    namespace::{Namespaces, Visibility},
+    puts::Reservations,
+};
 use crate::{WARMED_KEYS, retention::ranked, turn::Caller};
 
 pub(super) struct Asked {
@@ -29,6 +32,7 @@ pub(super) struct Asked {
 pub(super) struct View<'a> {
     pub catalog: &'a Catalog,
     pub namespaces: &'a Namespaces,
+    pub reservations: &'a Reservations,
     pub unix_s: u32,
 }
 
@@ -80,13 +84,17 @@ impl View<'_> {
         answers
     }
 
-    fn answer(self, Asked { caller, lookup, .. }: &Asked, held: Held, answers: &mut Answers) {
+    fn answer(self, Asked { caller, tenant, lookup, .. }: &Asked, held: Held, answers: &mut Answers) {
         let Self { catalog, .. } = self;
         let (mut frame, first_hit) = (FoundFrame::new(caller.request, lookup.keys.len()), answers.hits.len());
         for key in 0..lookup.keys.len() {
             let earlier = answers.used.len();
             if let Err(found) = self.find(held.copies(key), &mut answers.used) {
                 frame.push(&found);
+                let name = Name { tenant: *tenant, key: lookup.keys[key] };
+                if found == Found::Miss && lookup.prefix && !lookup.probe && self.reservations.holds(name) {
+                    frame.push(&Found::BEING_PUT[1]);
+                }
                 *match found {
                     Found::Later => &mut answers.quarantined,
                     Found::Hidden | Found::Unmounted(_) => &mut answers.hidden,

@@ -57,7 +57,12 @@ impl Gossip {
 
 impl Primary {
     pub(super) fn view<'a>(&'a self, turn: &Turn<'a>) -> View<'a> {
-        View { catalog: turn.catalog, namespaces: &self.namespaces, unix_s: turn.unix_s }
+        View {
+            catalog: turn.catalog,
+            namespaces: &self.namespaces,
+            reservations: &self.reservations,
+            unix_s: turn.unix_s,
+        }
     }
 
     pub(super) fn answer_lookups(&mut self, turn: &mut Turn, lookups: &[Asked]) {

@@ -61,6 +61,10 @@ impl Reservations {
         self.0.len()
     }
 
+    pub fn holds(&self, name: Name) -> bool {
+        self.0.contains_key(&name)
+    }
+
     /// Reads these reservations in a loop so tight that their cache misses overlap.
     pub fn warm(&self, names: impl Iterator<Item = Name>) {
         let found: SmallVec<[_; WARMED_KEYS]> = names.filter_map(|name| self.0.get(&name)).collect();

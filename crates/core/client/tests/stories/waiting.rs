@@ -1,0 +1,150 @@
+//! How long a prefix waits: for a block that is being saved, and for a node that lags. Calls time out after 5 s.
+
+use std::time::Duration;
+
+use kvkeep_client_core::{Status::*, *};
+use kvkeep_protocol::objects::{Found, Reply, Request};
+
+use crate::stage::*;
+
+/// One piece.
+const SIZE: u64 = MIB / 2;
+
+fn then_being_put(head: &[Found]) -> Reply {
+    Reply::Found([head, &Found::BEING_PUT].concat())
+}
+
+#[test]
+fn a_prefix_loads_its_head_while_it_waits_for_a_put() {
+    let mut stage = Stage::new();
+    let call = stage.get(&[SIZE; 3], true);
+    stage.answer(then_being_put(&[hit(1, SIZE, &[1])]));
+    assert_eq!(stage.end(0, Ok(())).buffer, 0);
+    stage.wait_ms(10);
+    let asked = stage.answer(Reply::Found(vec![hit(2, SIZE, &[1]), Found::Miss]));
+    assert!(matches!(asked, Request::Lookup(lookup) if lookup.keys == keys(3)[1..] && !lookup.probe));
+    stage.wait_ms(100);
+    stage.finish_all();
+    assert_eq!(stage.statuses(call), [Hit, Hit, Miss]);
+}
+
+#[test]
+fn a_put_that_never_ends_is_a_miss_in_good_time() {
+    for (timeout_ms, answered, within_ms) in [(5000, true, 51), (5000, false, 51), (20, true, 11)] {
+        let mut stage = Stage::new();
+        let get = Call::Get { keys: keys(2), capacities: vec![SIZE; 2], prefix: true };
+        let call = stage.machine.start(stage.now, get, Duration::from_millis(timeout_ms)).unwrap();
+        stage.collect();
+        stage.answer(then_being_put(&[]));
+        for _ in 0..within_ms {
+            if answered && !stage.sent.is_empty() {
+                stage.answer(then_being_put(&[]));
+            }
+            stage.wait_ms(1);
+        }
+        assert_eq!(stage.statuses(call), [Miss, Miss]);
+    }
+}
+
+#[test]
+fn a_quarantined_key_after_a_miss_in_a_batch_is_no_put() {
+    let mut stage = Stage::new();
+    let call = stage.get(&[SIZE; 2], false);
+    stage.answer(Reply::Found(vec![Found::Miss, Found::Later]));
+    stage.wait_ms(1);
+    stage.answer(Reply::Found(vec![hit(1, SIZE, &[1])]));
+    stage.finish_all();
+    assert_eq!(stage.statuses(call), [Miss, Hit]);
+}
+
+/// Starts a load of a block from node 2 and then one from these nodes, and ends the first after `head_ms`.
+fn load(stage: &mut Stage, prefix: bool, head_ms: u64, nodes: &[u128]) -> CallId {
+    stage.sent.clear();
+    let call = stage.get(&[SIZE; 2], prefix);
+    stage.answer(Reply::Found(vec![hit(1, SIZE, &[2]), hit(2, SIZE, nodes)]));
+    trickle(stage, head_ms);
+    stage.end(stage.running.iter().position(|job| job.call == call).unwrap(), Ok(()));
+    call
+}
+
+/// Every transfer moves, and none ends.
+fn trickle(stage: &mut Stage, milliseconds: u64) {
+    for _ in 0..milliseconds {
+        stage.running.iter().for_each(|job| stage.machine.progressed(stage.now, job.id));
+        stage.wait_ms(1);
+    }
+}
+
+/// Node 1 has just been given up.
+fn lagging() -> Stage {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, true, 1, &[1]);
+    stage.wait_ms(300);
+    assert_eq!(stage.result(call), None, "a pause is not yet a fault");
+    stage.wait_ms(80);
+    assert_eq!(stage.answers(call), [Answer::hit(SIZE), Cause::Slow.into()]);
+    stage
+}
+
+#[test]
+fn once_a_node_lags_prefixes_leave_it_on_time_and_report_it() {
+    let mut stage = lagging();
+    let call = load(&mut stage, true, 1, &[1]);
+    stage.wait_ms(85);
+    assert_eq!(stage.statuses(call), [Hit, Unavailable]);
+    assert!(stage.sent.iter().any(|sent| matches!(sent.request, Request::Slow(_))));
+}
+
+#[test]
+fn a_lagging_node_is_still_tried_and_is_soon_forgiven() {
+    let mut stage = lagging();
+    for _ in 0..3 {
+        let call = load(&mut stage, true, 1, &[1]);
+        stage.finish_all();
+        assert_eq!(stage.statuses(call), [Hit, Hit]);
+    }
+    let call = load(&mut stage, true, 1, &[1]);
+    stage.wait_ms(100);
+    assert_eq!(stage.result(call), None);
+}
+
+#[test]
+fn a_plain_get_and_a_block_with_a_sound_copy_go_on_waiting() {
+    for (prefix, nodes) in [(false, &[1][..]), (true, &[1, 3])] {
+        let mut stage = lagging();
+        let call = load(&mut stage, prefix, 1, nodes);
+        stage.wait_ms(200);
+        assert_eq!(stage.result(call), None);
+    }
+}
+
+#[test]
+fn a_slow_node_lags_only_beside_a_fast_one() {
+    for (head_ms, is_left) in [(1, true), (300, false)] {
+        let mut stage = Stage::new();
+        let call = load(&mut stage, true, head_ms, &[1]);
+        trickle(&mut stage, 2000);
+        assert_eq!(stage.result(call).is_some(), is_left);
+    }
+}
+
+#[test]
+fn the_clients_own_disk_makes_no_node_look_slow() {
+    let mut stage = Stage::new();
+    stage.machine.set_own_disk(Some(2.into()));
+    let call = load(&mut stage, true, 1, &[1]);
+    trickle(&mut stage, 2000);
+    assert_eq!(stage.result(call), None);
+}
+
+#[test]
+fn a_client_that_is_itself_short_of_cpu_blames_nobody() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, true, 1, &[1]);
+    for _ in 0..100 {
+        stage.now = stage.now + Duration::from_millis(30);
+        stage.machine.tick(stage.now);
+        stage.collect();
+    }
+    assert_eq!(stage.result(call), None);
+}
