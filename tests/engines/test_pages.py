@@ -178,7 +178,8 @@ def test_an_object_of_another_size_is_a_miss(site):
     site.client.remove(site.keys[30])
     site.client.put(site.keys[30], b"short")
     before = site.target.raw.clone()
-    assert (loaded := site.load()) <= 30
+    loaded = site.load()
+    assert loaded <= 30
     assert_loaded_prefix(site, before, loaded)
 
 
@@ -218,11 +219,10 @@ def test_calls_at_once_do_not_mix(site):
 
 @in_lanes
 def test_a_short_load_passes_a_long_one(site, monkeypatch):
-    began, passed, batches = threading.Event(), threading.Event(), []
+    passed, batches = threading.Event(), []
 
     def slow_until_passed(keys, buffers, deadline):
         batches.append(keys[0])
-        began.set()
         if keys[0] == b"short":
             passed.set()
         return 0 if passed.wait(0.1) else len(keys)
@@ -230,7 +230,7 @@ def test_a_short_load_passes_a_long_one(site, monkeypatch):
     monkeypatch.setattr(site.store, "load", slow_until_passed)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)
-        assert began.wait(60)
+        wait_for(lambda: len(batches) > 50, "the long load to be under way")
         site.load(objects=LOADED[:1], keys=[b"short"])
     assert batches.index(b"short") < 1000
 
