@@ -18,7 +18,6 @@ import mmap
 import multiprocessing
 import os
 import random
-import subprocess
 import sys
 import tempfile
 import time
@@ -30,6 +29,7 @@ from pathlib import Path
 from typing import Any
 
 import kvkeep
+from kvkeep._local_cluster import LocalCluster
 
 MIB, GIB = 1 << 20, 1 << 30
 POOL_SLACK = 64 * MIB
@@ -135,12 +135,12 @@ class Rig:
         # Room for the working set and one round of puts, with a margin that keeps eviction out of the measurement.
         held = args.working_set_gib * GIB + max(args.clients) * keys_per_round(args, size) * size
         cluster = stack.enter_context(local_cluster(args, int(1.4 * held / args.nodes) + size))
-        self.cache = stack.enter_context(kvkeep.Client(cluster["masters"], tenant="bench", timeout=60))
-        self.disks = [entry["data"] for entry in cluster["processes"] if entry["role"] == "node"]
+        self.cache = stack.enter_context(kvkeep.Client(cluster.addresses, tenant="bench", timeout=60))
+        self.disks = [entry["data"] for entry in cluster.processes.values() if entry["role"] == "node"]
         self.pids: dict[str, list[int]] = {"master": [], "node": []}
-        for entry in cluster["processes"]:
+        for entry in cluster.processes.values():
             self.pids[entry["role"]].append(entry["pid"])
-        self.masters = cluster["masters"]
+        self.masters = cluster.addresses
         self.names = (hashlib.sha256(str(number).encode()).hexdigest() for number in itertools.count())
         self.start_clients(stack)
 
@@ -232,19 +232,12 @@ class Rig:
 
 
 @contextmanager
-def local_cluster(args: argparse.Namespace, disk_size: int) -> Iterator[dict[str, Any]]:
-    with tempfile.TemporaryDirectory(prefix="kvkeep-bench-", dir=args.data_dir) as folder:
-        shape = ["--nodes", str(args.nodes), "--disk-size", str(disk_size), "--base-port", "0"]
-        command = [str(Path(sys.executable).with_name("kvkeep")), "up", "--dir", folder, *shape]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
-            try:
-                while not Path(folder, "cluster.json").exists():
-                    if up.poll() is not None:
-                        sys.exit("the cluster did not start")
-                    time.sleep(0.02)
-                yield json.loads(Path(folder, "cluster.json").read_text())
-            finally:
-                up.terminate()
+def local_cluster(args: argparse.Namespace, disk_size: int) -> Iterator[LocalCluster]:
+    with (
+        tempfile.TemporaryDirectory(prefix="kvkeep-bench-", dir=args.data_dir) as folder,
+        LocalCluster(folder, nodes=args.nodes, disk_size=disk_size) as cluster,
+    ):
+        yield cluster
 
 
 def parse_args() -> argparse.Namespace:

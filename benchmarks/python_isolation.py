@@ -14,13 +14,11 @@ import math
 import os
 import random
 import signal
-import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from python_io import GIB, MIB, local_cluster
 
@@ -95,8 +93,8 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=400, help="short loads a second")
     parser.add_argument("--seconds", type=float, default=2, help="how long each case lasts")
     args = parser.parse_args()
-    with local_cluster(args, GIB) as cluster, kvkeep.Client(cluster["masters"], timeout=60) as cache:
-        pids = {entry["address"]: entry["pid"] for entry in cluster["processes"]}
+    with local_cluster(args, GIB) as cluster, kvkeep.Client(cluster.addresses, timeout=60) as cache:
+        pids = {entry["address"]: entry["pid"] for entry in cluster.processes.values()}
         single, double = ({f"{name}{i}": random.randbytes(SIZE) for i in range(128)} for name in ("single", "double"))
         for bodies, copies in (single, 1), (double, 2):
             for key, body in bodies.items():
@@ -115,9 +113,7 @@ def main() -> None:
         with frozen(pids[victim]):
             report("node frozen, two copies", load(cache, double, spare, args))
 
-        status = [str(Path(sys.executable).with_name("kvkeep")), "status", "--json", "--masters"]
-        primary = json.loads(subprocess.check_output([*status, ",".join(cluster["masters"])]))["primary"]
-        with frozen(pids[primary]):
+        with frozen(pids[cluster.status()["primary"]]):
             report("primary frozen", load(cache, single, spare, args))
 
         keys, buffers = [*single, *double], [bytearray(SIZE) for _ in range(256)]

@@ -6,46 +6,36 @@ The model has Llama 3.1 8B's shape and random weights. It needs torch, transform
 """
 
 import argparse
+import json
 import os
-import socket
 import statistics
+import subprocess
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import torch
-from harness import Cluster
 from transformers import AutoModelForCausalLM, DynamicCache, LlamaConfig
 
-from kvkeep.transformers import PrefixCache
+from kvkeep import Client
+from kvkeep._local_cluster import KVKEEP, LocalCluster
+from kvkeep.transformers import BLOCK_TOKENS, PrefixCache
 
 TOKEN_BYTES = 32 * 2 * 8 * 128 * 2
 
 
-def raw_tcp(streams, seconds=1.5):
-    """GB/s over loopback, as iperf measures it: one small buffer at each end, and nothing checked."""
-
-    def send(connection):
-        data, end = os.urandom(1 << 20), time.perf_counter() + seconds
-        with connection:
-            while time.perf_counter() < end:
-                connection.sendall(data)
-
-    def receive(connection):
-        buffer, total = bytearray(1 << 20), 0
-        with connection:
-            while size := connection.recv_into(buffer, 0, socket.MSG_WAITALL):
-                total += size
-        return total
-
-    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(2 * streams) as pool:
-        address = server.getsockname()
-        pairs = [(socket.create_connection(address), server.accept()[0]) for _ in range(streams)]
-        started = time.perf_counter()
-        totals = [pool.submit(receive, pair[1]) for pair in pairs]
-        for pair in pairs:
-            pool.submit(send, pair[0])
-        return sum(total.result() for total in totals) / (time.perf_counter() - started) / 1e9
+def print_limits(folder):
+    """Prints what the host allows with no GPU, and PCIe with no network. Returns the raw TCP rate."""
+    command = [KVKEEP, "bench", "io", "--sizes", "16MiB", "--clients", "1", "--batch", "64", "--working-set", "4GiB"]
+    report = json.loads(subprocess.check_output([*command, "--dir", folder, "--json"]))
+    limits, get = report["limits"], next(row for row in report["rows"] if row["operation"].lower() == "get")
+    cpu = get["client_cpu_seconds_per_gb"], get["server_cpu_seconds_per_gb"]
+    print(f"raw TCP: {limits['tcp_one_stream']:.1f} GB/s on 1 stream, {limits['tcp']:.1f} on 16", end=", ")
+    print(f"at {limits['tcp_cpu_seconds_per_gb']:.2f} CPU s/GB")
+    print(f"gets into host memory: {get['gb_per_second']:.1f} GB/s, at {cpu[0]:.2f} + {cpu[1]:.2f} CPU s/GB")
+    host = torch.empty(1 << 28, dtype=torch.uint8, pin_memory=True)
+    seconds = min(timed(host.cuda().copy_, host)[0] for _ in range(3))
+    print(f"pinned memory to the GPU: {host.nbytes / seconds / 1e9:.1f} GB/s")
+    return limits["tcp"]
 
 
 def build_model():
@@ -69,50 +59,59 @@ def first_token(model, ids, past):
     return model(rest, past_key_values=past, logits_to_keep=1).logits.argmax().item()
 
 
-def run(model, cache, length):
-    """One new prompt. The first load is its first read, and the second finds it in nodes' RAM."""
+def run(model, cache, client, length, raw_tcp):
+    """One new prompt: computed, saved, and then read for the first time."""
     ids = torch.randint(model.config.vocab_size, (1, length), device="cuda")
     computed = DynamicCache(config=model.config)
-    row = {"recompute, s": timed(first_token, model, ids, computed)[0]}
-    seconds, saved = timed(cache.save, ids, computed)
-    row["save, GB/s"] = saved * TOKEN_BYTES / seconds / 1e9
-    for name in ("first", "second"):
-        seconds, past = timed(cache.load, ids)
-        loaded = past.get_seq_length()
-        assert loaded == (length - 1) // 128 * 128, (saved, loaded)
-        for ours, theirs in zip(past.layers, computed.layers, strict=True):
-            assert torch.equal(ours.keys, theirs.keys[:, :, :loaded])
-            assert torch.equal(ours.values, theirs.values[:, :, :loaded])
-        row[f"{name} load, GB/s"] = loaded * TOKEN_BYTES / seconds / 1e9
-        row[f"{name} load to first token, s"] = seconds + timed(first_token, model, ids, past)[0]
-    return row
+    recompute = timed(first_token, model, ids, computed)[0]
+    saving, saved = timed(cache.save, ids, computed)
+    loading, past = timed(cache.load, ids)
+    loaded = past.get_seq_length()
+    assert loaded == (length - 1) // BLOCK_TOKENS * BLOCK_TOKENS, (saved, loaded)
+    for ours, theirs in zip(past.layers, computed.layers, strict=True):
+        assert torch.equal(ours.keys.view(torch.uint8), theirs.keys[:, :, :loaded].view(torch.uint8))
+        assert torch.equal(ours.values.view(torch.uint8), theirs.values[:, :, :loaded].view(torch.uint8))
+    from_cache = loading + timed(first_token, model, ids, past)[0]
+    # This keeps eviction out of the next run.
+    client.remove_many(cache._keys(ids[0].tolist(), ""))
+    rate = loaded * TOKEN_BYTES / loading / 1e9
+    return {
+        "first token, recomputed, s": recompute,
+        "first token, loaded, s": from_cache,
+        "times sooner": recompute / from_cache,
+        "the load alone, s": loading,
+        "load, GB/s": rate,
+        "share of raw TCP": rate / raw_tcp,
+        "save, GB/s": saved * TOKEN_BYTES / saving / 1e9,
+    }
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tokens", type=int, nargs="+", default=[8000, 32_000])
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--dir", default="/dev/shm", help="where to keep 32 GiB of disk files")
+    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--dir", default="/dev/shm", help="where to keep 12 GiB of disk files")
     args = parser.parse_args()
     print(f"{torch.cuda.get_device_name()}, {os.cpu_count()} cores, disks in {args.dir}")
-    print("raw TCP, GB/s by streams:", {n: round(raw_tcp(n), 1) for n in (1, 4, 8, 16)})
+    raw_tcp = print_limits(args.dir)
     model = build_model()
-    with tempfile.TemporaryDirectory(dir=args.dir) as folder, torch.no_grad():
-        cluster = Cluster(folder, nodes=4, disk_size="8GiB")
-        try:
-            seconds, cache = timed(lambda: PrefixCache(model, cluster.masters, timeout=60))
-            print(f"hashing the weights: {seconds:.1f} s")
-            with cache:
-                for length in args.tokens:
-                    # The first run loads kernels and opens connections.
-                    rows = [run(model, cache, length) for _ in range(1 + args.runs)][1:]
-                    print(f"{length} tokens: median (range) of {args.runs}, every byte compared")
-                    for name in rows[0]:
-                        values = sorted(row[name] for row in rows)
-                        middle = statistics.median(values)
-                        print(f"  {name:32}{middle:.3f} ({values[0]:.3f} to {values[-1]:.3f})")
-        finally:
-            cluster.stop()
+    with (
+        tempfile.TemporaryDirectory(dir=args.dir) as folder,
+        LocalCluster(folder, nodes=4, disk_size="3GiB") as cluster,
+        Client(cluster.addresses) as client,
+        torch.no_grad(),
+    ):
+        seconds, cache = timed(lambda: PrefixCache(model, cluster.addresses, timeout=60))
+        print(f"hashing the weights: {seconds:.1f} s")
+        with cache:
+            for length in args.tokens:
+                # The first run loads kernels and opens connections.
+                first, *rows = (run(model, cache, client, length, raw_tcp) for _ in range(1 + args.runs))
+                print(f"{length} tokens: median (range) of {args.runs}, then the warm-up; every byte compared")
+                for name in first:
+                    values = sorted(row[name] for row in rows)
+                    middle = statistics.median(values)
+                    print(f"  {name:28}{middle:.3f} ({values[0]:.3f} to {values[-1]:.3f})  {first[name]:.3f}")
 
 
 if __name__ == "__main__":

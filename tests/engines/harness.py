@@ -13,6 +13,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+from kvkeep._local_cluster import LocalCluster
+
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 #: Deadlines that a loaded machine meets, for tests that count hits.
 PATIENT = {"timeout": 20, "lookup_timeout": 10}
@@ -44,28 +46,11 @@ def end(process):
     process.wait()
 
 
-class Cluster:
+class Cluster(LocalCluster):
     def __init__(self, folder, nodes=2, disk_size="512MiB"):
         self.folder = Path(folder)
-        self.folder.mkdir(parents=True, exist_ok=True)
-        self._command = ["kvkeep", "up", "--dir", str(self.folder / "cluster")]
-        self._command += ["--nodes", str(nodes), "--disk-size", disk_size, "--base-port", "0"]
-        self.start()
-
-    def start(self):
-        manifest = self.folder / "cluster" / "cluster.json"
-        manifest.unlink(missing_ok=True)
-        log = self.folder / "up.log"
-        with log.open("a") as output:
-            self._up = subprocess.Popen(self._command, stdout=output, stderr=output, start_new_session=True)
-        wait_for(lambda: manifest.exists() or self._up.poll() is not None, "the cluster")
-        assert self._up.poll() is None, log.read_text()
-        described = json.loads(manifest.read_text())
-        self.masters = ",".join(described["masters"])
-        self.processes = {process["address"]: process for process in described["processes"]}
-
-    def stop(self):
-        end(self._up)
+        super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size)
+        self.masters = ",".join(self.addresses)
 
     def restart(self):
         self.stop()
@@ -74,19 +59,12 @@ class Cluster:
     def signal(self, address, number):
         os.kill(self.processes[address]["pid"], number)
 
-    def _ask(self, *command):
-        command = ["kvkeep", *command, "--masters", self.masters]
-        return subprocess.run(command, capture_output=True, text=True, check=False)
-
     def status(self):
-        def answered():
-            reply = self._ask("status", "--json")
-            return reply.returncode == 0 and json.loads(reply.stdout)
-
-        return wait_for(answered, "a primary")
+        status = super().status
+        return wait_for(lambda: (answer := status()).get("primary") and answer, "a primary")
 
     def extents(self):
-        reply = self._ask("dump")
+        reply = self.ask("dump")
         assert reply.returncode == 0, reply.stderr
         return [json.loads(line) for line in reply.stdout.splitlines()]
 

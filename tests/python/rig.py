@@ -1,7 +1,6 @@
 """Real clusters, values that tell whose they are, and a proxy that holds bytes back."""
 
 import contextlib
-import json
 import os
 import random
 import signal
@@ -15,8 +14,8 @@ from pathlib import Path
 import numpy as np
 
 from kvkeep import Client
+from kvkeep._local_cluster import LocalCluster
 
-KVKEEP = str(Path(sys.executable).with_name("kvkeep"))
 KIB, MIB = 1 << 10, 1 << 20
 MARKER = 0xA5
 PATIENCE = 60.0
@@ -95,29 +94,15 @@ class Cluster(contextlib.ExitStack):
 
     def __init__(self, folder, masters=1, nodes=2, disk_size="64MiB"):
         super().__init__()
-        shape = ["--masters", str(masters), "--nodes", str(nodes), "--disk-size", disk_size, "--base-port", "0"]
-        self.up = subprocess.Popen([KVKEEP, "up", "--dir", folder, *shape])
-        self.callback(self.up.wait)
-        self.callback(self.up.terminate)
-        path = Path(folder, "cluster.json")
-        try:
-            wait_for(lambda: path.exists() or self.up.poll() is not None, "the cluster to start")
-            description = json.loads(path.read_text())
-        except BaseException:
-            self.close()
-            raise
-        self.addresses = description["masters"]
-        self.masters = [Process(entry) for entry in description["processes"] if entry["role"] == "master"]
-        self.nodes = [Process(entry) for entry in description["processes"] if entry["role"] == "node"]
+        local = self.enter_context(LocalCluster(folder, masters=masters, nodes=nodes, disk_size=disk_size))
+        self.up, self.addresses, self.status = local.up, local.addresses, local.status
+        self.masters = [Process(entry) for entry in local.processes.values() if entry["role"] == "master"]
+        self.nodes = [Process(entry) for entry in local.processes.values() if entry["role"] == "node"]
         for process in self.masters + self.nodes:
             self.callback(process.reap)
 
     def client(self, tenant="acme", **options):
         return self.enter_context(Client(self.addresses, tenant=tenant, **{"timeout": PATIENCE, **options}))
-
-    def status(self):
-        command = [KVKEEP, "status", "--masters", ",".join(self.addresses), "--json"]
-        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
 
     def primary(self):
         address = wait_for(lambda: self.status().get("primary"), "a primary")

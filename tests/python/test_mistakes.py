@@ -6,10 +6,11 @@ import sys
 
 import numpy as np
 import pytest
-from rig import KVKEEP, PATIENCE, dead_address, marked
+from rig import PATIENCE, dead_address, marked
 
 import kvkeep
 from kvkeep import Client, Span, Status
+from kvkeep._local_cluster import KVKEEP
 
 
 @pytest.mark.parametrize("key", [b"", "", "k" * (kvkeep.MAX_KEY_BYTES + 1), 7, None, "\ud800"])

@@ -10,10 +10,11 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from rig import KIB, KVKEEP, MIB, PATIENCE, dead_address, marked, value, wait_for
+from rig import KIB, MIB, PATIENCE, dead_address, marked, value, wait_for
 
 import kvkeep
 from kvkeep import Client, Status
+from kvkeep._local_cluster import KVKEEP
 
 FORK = multiprocessing.get_context("fork")
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

@@ -10,7 +10,9 @@ import threading
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from rig import KIB, KVKEEP, PATIENCE, value, wait_for
+from rig import KIB, PATIENCE, value, wait_for
+
+from kvkeep._local_cluster import KVKEEP
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"]
