@@ -1,15 +1,32 @@
 //! The extent allocator of one namespace.
 //!
-//! Invariant: the holes are exactly the blocks inside the bounds that no record and no grant holds, and no two holes
-//! touch. The only constructor takes the records, so a free map that has not seen them cannot exist.
+//! A disk with room to spare is written in sequence, from a stretch set aside for that, which takes no search. Any other
+//! gives each object the hole that fits it best.
+//!
+//! Invariant: the holes and the stretch are exactly the blocks inside the bounds that no record and no grant holds. The
+//! only constructor takes the records, so a free map that has not seen them cannot exist.
+
+use std::{mem, ptr};
 
 use kvkeep_protocol::{
     Extent,
-    limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
+    limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS, MAX_OBJECT_BYTES},
+    prefetch,
 };
 use smallvec::SmallVec;
 
-use crate::{Pair, PairSet};
+use crate::{
+    by_length::{ByLength, hole_of},
+    runs::{Run, Runs},
+    tree::{LOCKSTEP, Searches},
+};
+
+const MAX_OBJECT_BLOCKS: u32 = (MAX_OBJECT_BYTES / BLOCK_BYTES) as u32;
+const STRETCH_BLOCKS: u32 = 4 * MAX_OBJECT_BLOCKS;
+/// A stretch is a small part of this, so setting one aside keeps no put waiting.
+const ROOMY_BLOCKS: u32 = 16 * STRETCH_BLOCKS;
+/// While the mean hole is this long, the longest few hold any object.
+const ROOMY_HOLE_BLOCKS: u64 = MAX_OBJECT_BLOCKS as u64 / MAX_EXTENTS as u64;
 
 /// Records that cannot all be true.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,43 +36,17 @@ pub struct Conflict {
     pub tags: Vec<u32>,
 }
 
-/// A range in blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Run {
-    length: u32,
-    start: u32,
-}
-
-impl Run {
-    /// The extent must fit a valid disk, whose block numbers fit 32 bits.
-    fn of(extent: Extent) -> Self {
-        Self { start: (extent.offset / BLOCK_BYTES) as u32, length: (extent.length / BLOCK_BYTES) as u32 }
-    }
-
-    fn start_first(self) -> Pair {
-        (self.start, self.length)
-    }
-
-    fn length_first(self) -> Pair {
-        (self.length, self.start)
-    }
-
-    fn end(self) -> u32 {
-        self.start + self.length
-    }
-
-    fn extent(self) -> Extent {
-        Extent { offset: u64::from(self.start) * BLOCK_BYTES, length: u64::from(self.length) * BLOCK_BYTES }
-    }
-}
-
 /// The free ranges of one namespace.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct FreeMap {
-    bounds: Extent,
-    by_start: PairSet,
-    by_length: PairSet,
-    free_blocks: u32,
+    bounds: Run,
+    /// Free, but in no hole. It is empty unless the disk was roomy after the last take.
+    stretch: Run,
+    holes: Runs,
+    by_length: ByLength,
+    hole_count: u32,
+    /// Of the holes alone.
+    hole_blocks: u32,
 }
 
 impl FreeMap {
@@ -100,57 +91,104 @@ impl FreeMap {
             tags.dedup();
             return Err(Conflict { tags });
         }
+        let hole_blocks = holes.iter().map(|hole| hole.length()).sum();
         Ok(Self {
-            bounds,
-            by_start: holes.iter().map(|hole| hole.start_first()).collect(),
-            free_blocks: holes.iter().map(|hole| hole.length).sum(),
-            by_length: holes.into_iter().map(Run::length_first).collect(),
+            bounds: Run::of(bounds),
+            stretch: Run::default(),
+            holes: Runs::of_sorted(&holes),
+            by_length: ByLength::of(&holes, hole_blocks),
+            hole_count: holes.len() as u32,
+            hole_blocks,
         })
     }
 
+    #[inline]
     pub fn capacity_bytes(&self) -> u64 {
-        self.bounds.length
+        self.bounds.extent().length
     }
 
+    #[inline]
     pub fn free_bytes(&self) -> u64 {
-        u64::from(self.free_blocks) * BLOCK_BYTES
+        u64::from(self.hole_blocks + self.stretch.length()) * BLOCK_BYTES
     }
 
-    /// Whether [`take`](Self::take) would succeed.
+    /// Whether [`take`](Self::take) would succeed. It reads no more than `self` if one extent will do.
+    #[inline]
     pub fn can_take(&self, bytes: u64, max_extents: usize) -> bool {
         let wanted = bytes.div_ceil(BLOCK_BYTES);
+        let longest = self.by_length.longest().max(self.stretch.length());
+        wanted > 0 && max_extents > 0 && (wanted <= longest.into() || self.can_gather(wanted, max_extents))
+    }
+
+    fn can_gather(&self, wanted: u64, max_extents: usize) -> bool {
         let mut found = 0;
-        (1..=u64::from(self.free_blocks)).contains(&wanted)
-            && self.by_length.iter().rev().take(max_extents.min(MAX_EXTENTS)).any(|(length, _)| {
-                found += u64::from(length);
+        wanted <= self.hole_blocks.into()
+            && self.by_length.longest_first().take(max_extents.min(MAX_EXTENTS)).any(|hole| {
+                found += u64::from(hole.length());
                 found >= wanted
             })
     }
 
-    /// Takes `bytes`, rounded up to whole blocks, in as few extents as can hold them, listed in offset order.
+    /// Takes `bytes`, rounded up to whole blocks, in as few extents as can hold them, listed in offset order. A disk with
+    /// many holes passes over those far shorter than its mean.
     ///
     /// Takes nothing if that needs more than `max_extents` or [`MAX_EXTENTS`], or if `bytes` is zero.
+    #[inline]
     pub fn take(&mut self, bytes: u64, max_extents: usize) -> Option<SmallVec<[Extent; 1]>> {
         if !self.can_take(bytes, max_extents) {
             return None;
         }
-        let mut wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
+        let wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
+        if wanted <= self.stretch.length() && self.is_roomy() {
+            return Some(SmallVec::from_buf([self.stretch.cut(wanted).extent()]));
+        }
+        Some(self.take_from_holes(wanted))
+    }
+
+    /// Writing in sequence scatters long-lived records, which is harmless only while the gaps between them are wide.
+    #[inline]
+    fn is_roomy(&self) -> bool {
+        self.hole_blocks >= ROOMY_BLOCKS.max(self.bounds.length() / 2)
+            && u64::from(self.hole_blocks) >= u64::from(self.hole_count) * ROOMY_HOLE_BLOCKS
+    }
+
+    fn take_from_holes(&mut self, mut wanted: u32) -> SmallVec<[Extent; 1]> {
         let mut extents = SmallVec::new();
+        // A stretch that fits is used once more, since it may be a sliver when it has become a hole.
+        if wanted <= self.stretch.length() {
+            extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
+        }
+        self.close_stretch();
+        if wanted > 0 && wanted <= self.by_length.longest() && self.is_roomy() {
+            self.stretch = self.carve(wanted.max(STRETCH_BLOCKS));
+            extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
+        }
         while wanted > 0 {
-            let best_fit = self.by_length.from((wanted, 0)).next();
-            let (length, start) =
-                best_fit.or_else(|| self.by_length.iter().next_back()).expect("can_take counted these holes");
-            let hole = Run { length, start };
-            let taken = Run { start: hole.start, length: hole.length.min(wanted) };
-            self.remove_hole(hole);
-            if taken != hole {
-                self.add_hole(Run { start: taken.end(), length: hole.length - taken.length });
-            }
-            wanted -= taken.length;
+            let taken = self.carve(wanted);
+            wanted -= taken.length();
             extents.push(taken.extent());
         }
         extents.sort_unstable();
-        Some(extents)
+        self.by_length.follow(&self.holes, self.hole_blocks, self.hole_count);
+        extents
+    }
+
+    /// Takes this much from the hole that fits best, or else all of the longest.
+    fn carve(&mut self, length: u32) -> Run {
+        let mut rest = self.by_length.remove_fit(length);
+        let taken = rest.cut(length.min(rest.length()));
+        self.holes.subtract(taken);
+        self.by_length.add(rest);
+        self.hole_count -= u32::from(rest.length() == 0);
+        self.hole_blocks -= taken.length();
+        taken
+    }
+
+    fn close_stretch(&mut self) {
+        let rest = mem::take(&mut self.stretch);
+        if rest.length() > 0 {
+            self.add_hole(rest);
+        }
     }
 
     /// Gives back an extent of a record or a grant.
@@ -158,48 +196,97 @@ impl FreeMap {
     /// # Panics
     /// If any of it is free already or out of bounds: going on could give one range to two objects.
     pub fn release(&mut self, extent: Extent) {
-        assert!(extent.fits(self.bounds), "released {extent:?}, outside {:?}", self.bounds);
-        let mut freed = Run::of(extent);
-        let end = freed.end();
-        let mut nearest = self.by_start.before((end, u32::MAX)).map(|(start, length)| Run { start, length }).peekable();
-        let after = nearest.next_if(|hole| hole.start == end);
-        let before = nearest.next();
-        drop(nearest);
-        assert!(before.is_none_or(|hole| hole.end() <= freed.start), "released {extent:?} twice");
-        for hole in before.filter(|hole| hole.end() == freed.start).into_iter().chain(after) {
-            self.remove_hole(hole);
-            freed = Run { start: freed.start.min(hole.start), length: freed.length + hole.length };
-        }
+        assert!(extent.fits(self.bounds.extent()), "released {extent:?}, outside {:?}", self.bounds.extent());
+        let freed = Run::of(extent);
+        assert!(freed.end.min(self.stretch.end) <= freed.start.max(self.stretch.start), "released {extent:?} twice");
         self.add_hole(freed);
+        self.by_length.follow(&self.holes, self.hole_blocks, self.hole_count);
+    }
+
+    fn add_hole(&mut self, freed: Run) {
+        let Some(hole) = self.holes.add(freed) else { panic!("released {:?} twice", freed.extent()) };
+        self.by_length.remove(Run { start: hole.start, end: freed.start });
+        self.by_length.remove(Run { start: freed.end, end: hole.end });
+        self.by_length.add(hole);
+        self.hole_count = self.hole_count + 1 - u32::from(hole.start < freed.start) - u32::from(freed.end < hole.end);
+        self.hole_blocks += freed.length();
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        prefetch(&self.bounds);
+        prefetch(&self.holes);
+        prefetch(&self.by_length);
+        prefetch(&self.hole_blocks);
     }
 
     /// Reads ahead for takes of these sizes, so that their cache misses overlap.
     pub fn warm_takes(takes: &[(&Self, u64)]) {
-        PairSet::warm(takes.iter().map(|&(map, bytes)| (&map.by_length, (bytes.div_ceil(BLOCK_BYTES) as u32, 0))));
+        for takes in takes.chunks(LOCKSTEP) {
+            takes.iter().for_each(|(map, _)| map.prefetch());
+            let (mut fits, mut searching) = (Searches::new(), SmallVec::<[_; LOCKSTEP]>::new());
+            for &(map, bytes) in takes {
+                let wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
+                if wanted > map.stretch.length() {
+                    map.by_length.look_for_fit(wanted, &mut fits);
+                    searching.push((map, wanted));
+                }
+            }
+            fits.run();
+            let (mut by_start, mut by_length) = (Searches::new(), Searches::new());
+            let mut repeats = 0;
+            for (at, (&(map, wanted), mut found)) in searching.iter().zip(fits.found()).enumerate() {
+                // Each of several puts of one size takes the next hole.
+                let same = |before: usize| ptr::eq(searching[before].0, map) && searching[before].1 == wanted;
+                repeats = if at.checked_sub(1).is_some_and(same) { repeats + 1 } else { 0 };
+                if let Some(mut rest) = found.nth(repeats).map(hole_of) {
+                    map.holes.look_ahead(rest.cut(wanted), &mut by_start);
+                    map.by_length.look_ahead(rest, &mut by_length);
+                }
+            }
+            by_start.run();
+            by_length.run();
+        }
     }
 
     /// Reads ahead for these releases, so that their cache misses overlap.
     pub fn warm_releases(releases: &[(&Self, Extent)]) {
-        PairSet::warm(releases.iter().map(|&(map, extent)| (&map.by_start, Run::of(extent).start_first())));
-        let mut searches = Vec::with_capacity(2 * releases.len());
-        for &(map, extent) in releases {
-            let freed = Run::of(extent);
-            let nearest = map.by_start.before((freed.end(), u32::MAX)).take(2);
-            let touching = nearest.filter(|&(start, length)| start + length >= freed.start);
-            searches.extend(touching.map(|(start, length)| (&map.by_length, (length, start))));
+        for releases in releases.chunks(LOCKSTEP) {
+            let mut by_start = Searches::new();
+            for &(map, extent) in releases {
+                map.prefetch();
+                map.holes.look_ahead(Run::of(extent), &mut by_start);
+            }
+            by_start.run();
+            let mut by_length = Searches::new();
+            for (&(map, extent), found) in releases.iter().zip(by_start.found()) {
+                if !by_length.has_room_for(3) {
+                    by_length.run();
+                    by_length = Searches::new();
+                }
+                let freed = Run::of(extent);
+                let mut hole = Run { end: freed.end.max(freed.start), ..freed };
+                for (start, end) in found.take(2).filter(|&(start, end)| start == freed.end || end == freed.start) {
+                    map.by_length.look_ahead(Run { start, end }, &mut by_length);
+                    hole = Run { start: start.min(hole.start), end: end.max(hole.end) };
+                }
+                map.by_length.look_ahead(hole, &mut by_length);
+            }
+            by_length.run();
         }
-        PairSet::warm(searches.into_iter());
-    }
-
-    fn add_hole(&mut self, hole: Run) {
-        self.by_start.insert(hole.start_first());
-        self.by_length.insert(hole.length_first());
-        self.free_blocks += hole.length;
-    }
-
-    fn remove_hole(&mut self, hole: Run) {
-        self.by_start.remove(hole.start_first());
-        self.by_length.remove(hole.length_first());
-        self.free_blocks -= hole.length;
     }
 }
+
+/// Maps are equal if the same blocks are free.
+impl PartialEq for FreeMap {
+    fn eq(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|map| {
+            let mut map = map.clone();
+            map.close_stretch();
+            map.holes
+        });
+        self.bounds == other.bounds && ours.iter_from(0).eq(theirs.iter_from(0))
+    }
+}
+
+impl Eq for FreeMap {}

@@ -1,78 +1,78 @@
 //! The ranges that a namespace's records cover, merged where they touch. Every master keeps this, to refuse an entry
 //! that overlaps. It can't allocate: the primary's free map is built from the records themselves.
 
-use kvkeep_protocol::{Extent, limits::BLOCK_BYTES};
+use kvkeep_protocol::Extent;
 
-use crate::{Pair, PairSet};
+use crate::{
+    runs::{Run, Runs},
+    tree::{LOCKSTEP, Searches},
+};
 
-/// Each run's first block, and the block after its last.
+/// Every extent given to it must be whole blocks of some valid disk.
 #[derive(Clone, Debug, Default)]
-pub struct Occupied(PairSet);
-
-/// The extent must be whole blocks of some valid disk.
-fn blocks(extent: Extent) -> Pair {
-    ((extent.offset / BLOCK_BYTES) as u32, (extent.end() / BLOCK_BYTES) as u32)
-}
+pub struct Occupied(Runs);
 
 impl Occupied {
     pub fn of(extents: impl Iterator<Item = Extent>) -> Self {
-        let mut runs: Vec<_> = extents.map(blocks).collect();
-        runs.sort_unstable_by_key(|run| run.0);
+        let mut runs: Vec<_> = extents.map(Run::of).filter(|run| run.start < run.end).collect();
+        runs.sort_unstable_by_key(|run| run.start);
         runs.dedup_by(|next, run| {
-            let touches = next.0 <= run.1;
+            let touches = next.start <= run.end;
             if touches {
-                run.1 = run.1.max(next.1);
+                run.end = run.end.max(next.end);
             }
             touches
         });
-        Self(runs.into_iter().collect())
+        Self(Runs::of_sorted(&runs))
     }
 
+    /// Reads ahead for any call on these ranges, so that their cache misses overlap. The extents may be nonsense.
     pub fn warm(ranges: &[(&Self, Extent)]) {
-        PairSet::warm(ranges.iter().map(|&(occupied, extent)| (&occupied.0, blocks(extent))));
+        for ranges in ranges.chunks(LOCKSTEP) {
+            let (mut searches, mut last_end) = (Searches::new(), u64::MAX);
+            for &(occupied, extent) in ranges {
+                // A range that follows on from the last is nearly always in the same leaf.
+                if extent.offset != last_end {
+                    occupied.0.look_ahead(Run::of(extent), &mut searches);
+                }
+                last_end = extent.end();
+            }
+            searches.run();
+        }
     }
 
-    fn last_before(&self, block: u32) -> Option<Pair> {
-        self.0.before((block, 0)).next()
-    }
-
+    #[inline]
     pub fn overlaps(&self, extent: Extent) -> bool {
-        let (from, to) = blocks(extent);
-        self.last_before(to).is_some_and(|(_, end)| end > from)
+        let range = Run::of(extent);
+        self.0.last_before(range.end).is_some_and(|run| run.end > range.start)
     }
 
-    /// The extent must overlap nothing.
+    /// [`overlaps`](Self::overlaps) and [`add`](Self::add) in one search: adds the extent only if it is vacant.
+    #[must_use]
+    pub fn try_add(&mut self, extent: Extent) -> bool {
+        extent.length == 0 || self.0.add(Run::of(extent)).is_some()
+    }
+
+    /// # Panics
+    /// If the extent overlaps anything.
     pub fn add(&mut self, extent: Extent) {
-        let (from, to) = blocks(extent);
-        let before = self.last_before(from).filter(|&(_, end)| end == from);
-        let after = self.0.from((to, 0)).next().filter(|&(start, _)| start == to);
-        before.into_iter().chain(after).for_each(|run| self.0.remove(run));
-        self.0.insert((before.map_or(from, |run| run.0), after.map_or(to, |run| run.1)));
+        assert!(self.try_add(extent), "{extent:?} is occupied");
     }
 
     /// Part of the extent may be vacant already, when corrupt records that overlap are dropped one by one.
     pub fn subtract(&mut self, extent: Extent) {
-        let (from, to) = blocks(extent);
-        while let Some((start, end)) = self.last_before(to).filter(|&(_, end)| end > from) {
-            self.0.remove((start, end));
-            for rest in [(start, from), (to, end)].into_iter().filter(|(start, end)| start < end) {
-                self.0.insert(rest);
-            }
-            if start <= from {
-                break;
-            }
-        }
+        self.0.subtract(Run::of(extent));
     }
 
     /// Percent in use of each of `slices` equal parts of `bounds`, judged by the first runs of each so that a
     /// fragmented disk costs no more to draw.
     pub fn picture(&self, bounds: Extent, slices: u64) -> Vec<u8> {
         const SAMPLE_RUNS: usize = 4;
-        let (first, end) = blocks(bounds);
+        let Run { start: first, end } = Run::of(bounds);
         let edge = |slice: u64| first + (u64::from(end - first) * slice / slices) as u32;
         let percent = |from: u32, mut to: u32| {
-            let mut used = self.last_before(from).map_or(0, |(_, end)| end.min(to).saturating_sub(from));
-            for (seen, (start, end)) in self.0.from((from, 0)).enumerate() {
+            let mut used = self.0.last_before(from).map_or(0, |run| run.end.min(to).saturating_sub(from));
+            for (seen, Run { start, end }) in self.0.iter_from(from).enumerate() {
                 if seen == SAMPLE_RUNS || start >= to {
                     to = start.min(to);
                     break;
@@ -87,6 +87,7 @@ impl Occupied {
 
 #[cfg(test)]
 mod tests {
+    use kvkeep_protocol::limits::BLOCK_BYTES;
     use proptest::prelude::*;
 
     use super::*;

@@ -38,7 +38,7 @@ proptest! {
             let fewest = (1..=max_extents).find(|&count| bytes > 0 && holes.iter().take(count).sum::<u64>() >= wanted);
             prop_assert_eq!(map.can_take(bytes, max_extents), fewest.is_some());
             let taken = map.take(bytes, max_extents);
-            prop_assert_eq!(taken.as_ref().map(Vec::len), fewest);
+            prop_assert_eq!(taken.as_ref().map(|taken| taken.len()), fewest);
             if let Some(taken) = taken {
                 prop_assert_eq!(taken.iter().map(|extent| extent.length).sum::<u64>(), wanted * BLOCK_BYTES);
                 held.extend(taken);

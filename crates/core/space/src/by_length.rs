@@ -1,0 +1,150 @@
+//! The holes that are worth choosing from, in order of length.
+//!
+//! Most holes of an aged disk are slivers that no object fits, and that only wait for a neighbour to go. Leaving them
+//! out halves the work of a put, and saves a third of the memory. A sliver is a hole far below the mean, so at least
+//! half the free space is listed, except while the floor moves. A disk with few holes lists them all.
+//!
+//! Invariant: a hole is listed exactly if it is as long as the floor at its start. The floor changes by a sweep across
+//! the disk, a few holes at each call, so that no call is slow.
+
+use crate::{
+    runs::{Run, Runs},
+    tree::{Searches, Tree},
+};
+
+/// With this many holes, slivers are left out, until half are gone.
+const MANY_HOLES: u64 = 1024;
+/// The floor is set to the mean hole over this, and set again when it is wrong by a factor of two.
+const FLOOR_DIVISOR: u64 = 4;
+const SWEEP_HOLES: usize = 8;
+
+/// Longest first, so that the last key not above a length's is the best fit, and the lowest of equals.
+fn key(length: u32, start: u32) -> u64 {
+    !(u64::from(length) << 32 | u64::from(start))
+}
+
+pub fn hole_of((key, ()): (u64, ())) -> Run {
+    let (length, start) = ((!key >> 32) as u32, !key as u32);
+    Run { start, end: start + length }
+}
+
+fn ideal_floor(free_blocks: u32, holes: u32) -> u32 {
+    if u64::from(holes) < MANY_HOLES { 1 } else { (free_blocks / holes / FLOOR_DIVISOR as u32).max(1) }
+}
+
+#[derive(Clone, Debug)]
+pub struct ByLength {
+    listed: Tree<u64, ()>,
+    longest: u32,
+    floor: u32,
+    /// Holds from `swept` on. It equals `floor` unless a sweep is under way.
+    old_floor: u32,
+    swept: u32,
+}
+
+impl ByLength {
+    pub fn of(holes: &[Run], free_blocks: u32) -> Self {
+        let floor = ideal_floor(free_blocks, holes.len() as u32);
+        let listed = holes.iter().filter(|hole| hole.length() >= floor);
+        let mut keys: Vec<_> = listed.map(|hole| key(hole.length(), hole.start)).collect();
+        keys.sort_unstable();
+        let listed = Tree::of_sorted(keys.into_iter().map(|key| (key, ())));
+        Self { longest: hole_of((listed.first_key(), ())).length(), listed, floor, old_floor: floor, swept: 0 }
+    }
+
+    /// Zero if no hole is listed.
+    pub fn longest(&self) -> u32 {
+        self.longest
+    }
+
+    pub fn longest_first(&self) -> impl Iterator<Item = Run> {
+        self.listed.iter_from(0).map(hole_of)
+    }
+
+    fn lists(&self, hole: Run) -> bool {
+        hole.length() >= if hole.start < self.swept { self.floor } else { self.old_floor }
+    }
+
+    /// Queues the search for adding or removing this hole, which may be empty.
+    #[inline]
+    pub fn look_ahead<'a>(&'a self, hole: Run, searches: &mut Searches<'a, u64, ()>) {
+        if self.lists(hole) {
+            searches.push(&self.listed, key(hole.length(), hole.start));
+        }
+    }
+
+    #[inline]
+    pub fn look_for_fit<'a>(&'a self, length: u32, searches: &mut Searches<'a, u64, ()>) {
+        searches.push(&self.listed, key(length, 0));
+    }
+
+    /// The hole may be empty.
+    #[inline]
+    pub fn add(&mut self, hole: Run) {
+        if self.lists(hole) {
+            self.list(hole);
+        }
+    }
+
+    /// The hole may be empty.
+    #[inline]
+    pub fn remove(&mut self, hole: Run) {
+        if self.lists(hole) {
+            self.unlist(hole);
+        }
+    }
+
+    /// Removes the shortest hole that is this long, or else the longest. There must be a hole.
+    pub fn remove_fit(&mut self, length: u32) -> Run {
+        self.remove_up_to(key(length, 0).max(self.listed.first_key()))
+    }
+
+    fn list(&mut self, hole: Run) {
+        let key = key(hole.length(), hole.start);
+        self.listed.edit(key, |mut leaf, rank| leaf.insert(rank, key, ()));
+        self.longest = self.longest.max(hole.length());
+    }
+
+    fn unlist(&mut self, hole: Run) {
+        assert_eq!(self.remove_up_to(key(hole.length(), hole.start)), hole);
+    }
+
+    fn remove_up_to(&mut self, key: u64) -> Run {
+        let removed = self.listed.edit(key, |mut leaf, rank| {
+            let removed = leaf.page.keys[rank - 1];
+            leaf.remove(rank - 1);
+            removed
+        });
+        self.longest = hole_of((self.listed.first_key(), ())).length();
+        hole_of((removed, ()))
+    }
+
+    /// Keeps the floor in step with the holes. Call after each change.
+    #[inline]
+    pub fn follow(&mut self, holes: &Runs, free_blocks: u32, count: u32) {
+        if self.floor != self.old_floor {
+            return self.sweep(holes);
+        }
+        let (free, many) = (u64::from(free_blocks), u64::from(count));
+        let suited = (u64::from(self.floor) * many).saturating_mul(FLOOR_DIVISOR);
+        let too_high = self.floor > 1 && (suited / 2 > free || many < MANY_HOLES / 2);
+        if too_high || many >= MANY_HOLES && suited <= free / 2 {
+            (self.floor, self.swept) = (ideal_floor(free_blocks, count), 0);
+        }
+    }
+
+    #[cold]
+    fn sweep(&mut self, holes: &Runs) {
+        let mut holes = holes.iter_from(self.swept);
+        for _ in 0..SWEEP_HOLES {
+            let Some(hole) = holes.next() else { return self.old_floor = self.floor };
+            let was_listed = self.lists(hole);
+            self.swept = hole.start + 1;
+            match (was_listed, self.lists(hole)) {
+                (false, true) => self.list(hole),
+                (true, false) => self.unlist(hole),
+                _ => {}
+            }
+        }
+    }
+}
