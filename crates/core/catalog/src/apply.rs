@@ -53,6 +53,8 @@ pub struct Gone {
     pub record: Record,
     pub extents: Few<Extent>,
     pub cause: Cause,
+    /// A copy of the same object that stays.
+    pub heir: Option<Slot>,
 }
 
 impl Usage {
@@ -199,6 +201,7 @@ impl Catalog {
             self.namespaces.len() - 1
         });
         self.namespace_numbers.insert(mounted.id, NamespaceNumber(at as u32));
+        self.namespaces_by_id.insert(mounted.id, NamespaceNumber(at as u32));
         let (usage, occupied, shelf) = Default::default();
         self.namespaces[at] = Some(Namespace { mounted, usage, occupied, shelf });
         NamespaceNumber(at as u32)
@@ -208,6 +211,7 @@ impl Catalog {
         let empty = |namespace: &mut Namespace| namespace.mounted.condemned && namespace.usage.records == 0;
         if let Some(namespace) = self.namespaces[number.0 as usize].take_if(empty) {
             self.namespace_numbers.remove(&namespace.mounted.id);
+            self.namespaces_by_id.remove(&namespace.mounted.id);
             self.pages.reclaim(namespace.shelf);
             changes.push(Change::Forgotten(number, namespace.mounted.id));
         }
@@ -294,27 +298,27 @@ impl Catalog {
         let slots: Vec<_> = self.copies(name).filter(|&slot| self.record(slot).object == object).collect();
         self.objects -= u64::from(!slots.is_empty());
         for slot in slots {
-            self.remove(slot, Cause::Removed, changes);
+            self.remove(slot, Cause::Removed, None, changes);
         }
     }
 
     fn drop_copy(&mut self, home: NamespaceNumber, doomed: Doomed, cause: Cause, changes: &mut Vec<Change>) {
-        let (mut named, mut others) = (None, 0);
+        let (mut named, mut heir, mut others) = (None, None, 0);
         for slot in self.copies(doomed.name) {
             if self.namespace_of(slot) == home && self.record(slot).copy_id() == doomed.copy {
                 named = Some(slot);
             } else {
-                others += 1;
+                (heir, others) = (heir.or(Some(slot)), others + 1);
             }
         }
         let needed = |&slot: &Slot| cause == Cause::Surplus && others < self.record(slot).terms().copies.max(1);
         if let Some(slot) = named.filter(|slot| !needed(slot)) {
             self.objects -= u64::from(others == 0);
-            self.remove(slot, cause, changes);
+            self.remove(slot, cause, heir, changes);
         }
     }
 
-    fn remove(&mut self, slot: Slot, cause: Cause, changes: &mut Vec<Change>) {
+    fn remove(&mut self, slot: Slot, cause: Cause, heir: Option<Slot>, changes: &mut Vec<Change>) {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
@@ -327,7 +331,7 @@ impl Catalog {
         namespace.usage.count(&record, |sum, less| sum - less);
         self.tenants[usize::from(record.tenant.0)].used -= record.footprint();
         self.records -= 1;
-        changes.push(Change::Removed(Gone { slot, namespace: home, record, extents, cause }));
+        changes.push(Change::Removed(Gone { slot, namespace: home, record, extents, cause, heir }));
         self.finish_forgetting(home, changes);
     }
 }

@@ -161,22 +161,42 @@ impl Command {
         }
     }
 
-    /// Appends this command to a log entry: a version byte, then commands back to back.
-    pub fn append_to(&self, entry: &mut Vec<u8>) {
-        if entry.is_empty() {
-            entry.push(FORMAT_VERSION);
-        }
-        self.serialize(entry).expect("writing to memory cannot fail");
+    /// About how many records it touches.
+    pub fn weight(&self) -> usize {
+        if let Self::Drop { copies, .. } = self { copies.len().max(1) } else { 1 }
     }
 
-    pub fn decode_entry(mut entry: &[u8]) -> io::Result<Vec<Command>> {
-        check_version(u8::deserialize(&mut entry)?, "log entry")?;
-        let mut commands = Vec::new();
-        while !entry.is_empty() {
-            commands.push(Command::deserialize(&mut entry)?);
-        }
-        Ok(commands)
+    /// Appends this command to a log entry: a version byte, then commands back to back.
+    pub fn append_to(&self, entry: &mut Vec<u8>) {
+        append(self, entry);
     }
+
+    /// An entry's commands, one at a time. Stop at an error.
+    pub fn read_entry(mut entry: &[u8]) -> io::Result<impl Iterator<Item = io::Result<Command>>> {
+        check_version(u8::deserialize(&mut entry)?, "log entry")?;
+        Ok(std::iter::from_fn(move || (!entry.is_empty()).then(|| Command::deserialize(&mut entry))))
+    }
+
+    pub fn decode_entry(entry: &[u8]) -> io::Result<Vec<Command>> {
+        Self::read_entry(entry)?.collect()
+    }
+}
+
+impl Save {
+    /// Where [`Command::Save`] stands among the variants.
+    const VARIANT: u8 = 6;
+
+    /// Appends a [`Command::Save`] of this to a log entry, without a copy.
+    pub fn append_to(&self, entry: &mut Vec<u8>) {
+        append(&(Self::VARIANT, self), entry);
+    }
+}
+
+fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
+    if entry.is_empty() {
+        entry.push(FORMAT_VERSION);
+    }
+    command.serialize(entry).expect("writing to memory cannot fail");
 }
 
 pub(crate) fn check_version(version: u8, what: &str) -> io::Result<()> {

@@ -8,6 +8,8 @@
 
 use std::mem;
 
+use kvkeep_protocol::prefetch;
+
 use crate::{RunAll, Slot, Task};
 
 /// 200 million records make shards of 200,000.
@@ -126,13 +128,12 @@ impl Index {
             .map(|&found| Slot(found as u32))
     }
 
-    /// Reads the first words for each hash, so that their cache misses overlap.
-    pub fn warm(&self, hashes: impl Iterator<Item = u64>) {
-        let read = |hash: u64| {
-            let shard = &self.shards[hash as usize % SHARDS];
-            shard.words[shard.home(hash)] ^ shard.words[shard.home(hash) + WINDOW - 1]
-        };
-        std::hint::black_box(hashes.fold(0, |sum, hash| sum ^ read(hash)));
+    /// Asks for the first words that this hash leads to.
+    #[inline]
+    pub fn warm(&self, hash: u64) {
+        let shard = &self.shards[hash as usize % SHARDS];
+        prefetch(&shard.words[shard.home(hash)]);
+        prefetch(&shard.words[shard.home(hash) + WINDOW - 1]);
     }
 
     pub fn insert(&mut self, hash: u64, slot: Slot) {

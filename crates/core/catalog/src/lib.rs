@@ -17,11 +17,12 @@ mod record;
 mod warm;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::FixedState;
 use kvkeep_protocol::{
     Epoch, Extent, InstanceId, KeyDigest, MountGeneration, NamespaceId, TenantId,
     mount::{Disk, Mark},
@@ -36,7 +37,7 @@ pub use few::Few;
 pub use image::{Frozen, Image};
 pub use load::{RunAll, Task, run_in_turn};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
-pub use warm::{Held, Holdings, Leaving};
+pub use warm::{Ahead, Held, Holdings};
 
 use crate::{
     history::History,
@@ -123,7 +124,9 @@ pub struct Catalog {
     history: History,
     /// By number. A forgotten namespace leaves a hole for the next.
     namespaces: Vec<Option<Namespace>>,
-    namespace_numbers: BTreeMap<NamespaceId, NamespaceNumber>,
+    namespace_numbers: HashMap<NamespaceId, NamespaceNumber, FixedState>,
+    /// The same, in order.
+    namespaces_by_id: BTreeMap<NamespaceId, NamespaceNumber>,
     tenants: Vec<Tenant>,
     tenant_numbers: FxHashMap<TenantId, TenantNumber>,
     last_mount: MountGeneration,
@@ -143,7 +146,8 @@ impl Catalog {
             position: 0,
             history: History::default(),
             namespaces: Vec::new(),
-            namespace_numbers: BTreeMap::new(),
+            namespace_numbers: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            namespaces_by_id: BTreeMap::new(),
             tenants: Vec::new(),
             tenant_numbers: FxHashMap::default(),
             last_mount: MountGeneration(0),
@@ -184,13 +188,15 @@ impl Catalog {
 
     /// In order of id.
     pub fn namespaces(&self) -> impl ExactSizeIterator<Item = (NamespaceNumber, &Namespace)> {
-        self.namespace_numbers.values().map(|&number| (number, self.namespace(number)))
+        self.namespaces_by_id.values().map(|&number| (number, self.namespace(number)))
     }
 
+    #[inline]
     pub fn namespace_number(&self, id: NamespaceId) -> Option<NamespaceNumber> {
         self.namespace_numbers.get(&id).copied()
     }
 
+    #[inline]
     pub fn namespace(&self, number: NamespaceNumber) -> &Namespace {
         self.namespaces[number.0 as usize].as_ref().expect("a forgotten namespace's number is not kept")
     }
@@ -199,6 +205,7 @@ impl Catalog {
         &self.tenants
     }
 
+    #[inline]
     pub fn tenant_number(&self, id: TenantId) -> Option<TenantNumber> {
         self.tenant_numbers.get(&id).copied()
     }
@@ -207,14 +214,17 @@ impl Catalog {
         &self.tenants[usize::from(number.0)]
     }
 
+    #[inline]
     pub fn record(&self, slot: Slot) -> &Record {
         self.pages.record(slot)
     }
 
+    #[inline]
     pub fn extents(&self, slot: Slot) -> impl Iterator<Item = Extent> {
         self.pages.page(slot).extents(self.record(slot))
     }
 
+    #[inline]
     pub fn namespace_of(&self, slot: Slot) -> NamespaceNumber {
         self.pages.namespace(slot)
     }
@@ -225,10 +235,12 @@ impl Catalog {
     }
 
     /// The key's copies, in no particular order, hidden and expired ones included.
+    #[inline]
     pub fn copies(&self, name: Name) -> impl Iterator<Item = Slot> {
         self.tenant_number(name.tenant).into_iter().flat_map(move |tenant| self.copies_in(tenant, name.key))
     }
 
+    #[inline]
     pub fn copies_in(&self, tenant: TenantNumber, key: KeyDigest) -> impl Iterator<Item = Slot> {
         self.index.candidates(self.hash(tenant, key)).filter(move |&slot| {
             let record = self.record(slot);
@@ -241,6 +253,7 @@ impl Catalog {
         self.copies(name).next().map(|slot| self.record(slot))
     }
 
+    #[inline]
     fn hash(&self, tenant: TenantNumber, key: KeyDigest) -> u64 {
         XxHash3_64::oneshot_with_seed(self.hash_seed.wrapping_add(tenant.0.into()), &key.0)
     }

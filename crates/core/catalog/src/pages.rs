@@ -5,14 +5,16 @@
 //! one: which rows are live is kept beside a page, and only an insert writes to it. Inserts fill one page's vacancies
 //! before they go on to the next, so each copy serves many.
 
-use std::{hint::black_box, sync::Arc};
+use std::{hint::black_box, iter, sync::Arc};
 
-use kvkeep_protocol::{Extent, limits::BLOCK_BYTES};
+use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{NamespaceNumber, Record, Slot};
 
 /// 28 KiB a page: cheap to copy on write, and 60 million records freeze in 120,000 pointer copies.
-const PAGE_RECORDS: usize = 512;
+const PAGE_SLOTS: usize = 512;
+/// The last slot is never used, so that the rows and their reference count fit the allocator's size of 28 KiB.
+const PAGE_RECORDS: usize = PAGE_SLOTS - 1;
 /// A namespace takes a new page rather than hunt for vacancies, while it has fewer than this many a page.
 const VACANCIES_PER_PAGE: usize = 16;
 /// With more than this many a page, and a whole page besides, it gives one back. The gap keeps churn from moving records.
@@ -20,11 +22,11 @@ const SPARSE_VACANCIES_PER_PAGE: usize = 24;
 
 impl Slot {
     fn page(self) -> usize {
-        self.0 as usize / PAGE_RECORDS
+        self.0 as usize / PAGE_SLOTS
     }
 
     fn row(self) -> usize {
-        self.0 as usize % PAGE_RECORDS
+        self.0 as usize % PAGE_SLOTS
     }
 }
 
@@ -44,7 +46,8 @@ impl Blocks {
 
 /// A bit for each row of a page.
 #[derive(Clone, Copy, Debug, Default)]
-struct Live([u64; PAGE_RECORDS / 64]);
+#[repr(align(64))]
+struct Live([u64; PAGE_SLOTS / 64]);
 
 impl Live {
     fn has(&self, row: usize) -> bool {
@@ -61,27 +64,34 @@ impl Live {
 
     fn first_vacant(&self) -> Option<usize> {
         let word = self.0.iter().position(|&word| word != u64::MAX)?;
-        Some(word * 64 + self.0[word].trailing_ones() as usize)
+        Some(word * 64 + self.0[word].trailing_ones() as usize).filter(|&row| row < PAGE_RECORDS)
+    }
+
+    fn vacant(mut self) -> impl Iterator<Item = usize> {
+        iter::from_fn(move || self.first_vacant().inspect(|&row| self.flip(row)))
     }
 }
 
+/// Half a cache line, from which a record is one step away.
 #[derive(Clone, Debug)]
+#[repr(align(32))]
 pub(crate) struct Page {
     namespace: NamespaceNumber,
-    rows: Vec<Record>,
-    spill: Vec<Blocks>,
+    rows: Arc<[Record]>,
+    spill: Option<Arc<Vec<Blocks>>>,
 }
 
 impl Page {
-    fn empty(namespace: NamespaceNumber) -> Arc<Self> {
-        Arc::new(Self { namespace, rows: Vec::new(), spill: Vec::new() })
+    fn empty(namespace: NamespaceNumber) -> Self {
+        Self { namespace, rows: Arc::default(), spill: None }
     }
 
     /// The extents of one of this page's live records, in the order of the body.
+    #[inline]
     pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> {
         let only = Extent { offset: u64::from(record.at) * BLOCK_BYTES, length: record.footprint() };
-        let spilled = self.spill[record.spilled()].iter().map(Blocks::extent);
-        (record.extent_count == 1).then_some(only).into_iter().chain(spilled)
+        let spilled = self.spill.as_ref().filter(|_| record.extent_count > 1).map(|spill| &spill[record.spilled()]);
+        (0..usize::from(record.extent_count)).map(move |at| spilled.map_or(only, |spilled| spilled[at].extent()))
     }
 
     fn put(&mut self, live: &Live, row: usize, mut record: Record, extents: &[Extent]) {
@@ -89,41 +99,43 @@ impl Page {
         if let [only] = extents {
             record.at = Blocks::of(only).0;
         } else {
-            if self.spill.len() + extents.len() > self.spill.capacity() {
+            let has_room = |spill: &mut Vec<Blocks>| spill.len() + extents.len() <= spill.capacity();
+            if !self.spill.as_mut().and_then(Arc::get_mut).is_some_and(has_room) {
                 self.repack(live, extents.len());
             }
-            record.at = self.spill.len() as u32;
-            self.spill.extend(extents.iter().map(Blocks::of));
+            let spill = Arc::make_mut(self.spill.get_or_insert_default());
+            record.at = spill.len() as u32;
+            spill.extend(extents.iter().map(Blocks::of));
         }
-        if row < self.rows.len() {
-            self.rows[row] = record;
-        } else {
-            // Three steps, so that a page that was copied part full does not double past its end.
+        if row >= self.rows.len() {
+            // Three steps, so that a disk with few records stays small. What a vacant row holds is never read.
             let room = [PAGE_RECORDS / 64, PAGE_RECORDS / 8].into_iter().find(|&room| row < room);
-            self.rows.reserve_exact(room.unwrap_or(PAGE_RECORDS) - row);
-            self.rows.push(record);
+            let vacant = iter::repeat_n(record, room.unwrap_or(PAGE_RECORDS) - self.rows.len());
+            self.rows = self.rows.iter().copied().chain(vacant).collect();
         }
+        Arc::make_mut(&mut self.rows)[row] = record;
     }
 
     /// Drops the spilled extents of records that have gone, and leaves a quarter to spare.
     fn repack(&mut self, live: &Live, extra: usize) {
-        let rows = self.rows.iter_mut().enumerate().filter(|(row, record)| live.has(*row) && record.extent_count > 1);
+        let rows = Arc::make_mut(&mut self.rows).iter_mut().enumerate();
+        let rows = rows.filter(|(row, record)| live.has(*row) && record.extent_count > 1);
         let records: Vec<_> = rows.map(|(_, record)| record).collect();
         let needed = records.iter().map(|record| record.spilled().len()).sum::<usize>() + extra;
-        let mut packed = Vec::with_capacity(needed + needed / 4 + 32);
+        let (spill, mut packed) = (self.spill.take().unwrap_or_default(), Vec::with_capacity(needed + needed / 4 + 32));
         for record in records {
             let at = packed.len() as u32;
-            packed.extend_from_slice(&self.spill[record.spilled()]);
+            packed.extend_from_slice(&spill[record.spilled()]);
             record.at = at;
         }
-        self.spill = packed;
+        self.spill = Some(Arc::new(packed));
     }
 }
 
 /// One page at one moment.
 #[derive(Clone, Debug)]
 pub(crate) struct FrozenPage {
-    page: Arc<Page>,
+    page: Page,
     first: Slot,
     live: Live,
 }
@@ -134,7 +146,7 @@ impl FrozenPage {
     }
 
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
-        (self.first.0..).map(Slot).zip(&self.page.rows).filter(|(slot, _)| self.live.has(slot.row()))
+        (self.first.0..).map(Slot).zip(&*self.page.rows).filter(|(slot, _)| self.live.has(slot.row()))
     }
 }
 
@@ -148,6 +160,15 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
+    pub fn warm(&self) {
+        self.pages.get(self.filling).into_iter().for_each(prefetch);
+    }
+
+    /// The page that is being filled, and the next.
+    fn upcoming(&self) -> impl Iterator<Item = usize> {
+        self.pages.iter().skip(self.filling).take(2).copied()
+    }
+
     pub fn is_sparse(&self) -> bool {
         self.vacancies > PAGE_RECORDS + self.pages.len() * SPARSE_VACANCIES_PER_PAGE
     }
@@ -155,24 +176,55 @@ impl Shelf {
 
 #[derive(Debug, Default)]
 pub(crate) struct Pages {
-    pages: Vec<Arc<Page>>,
+    pages: Vec<Page>,
     live: Vec<Live>,
     unowned: Vec<usize>,
 }
 
 impl Pages {
     pub fn slot_limit(&self) -> u32 {
-        (self.pages.len() * PAGE_RECORDS) as u32
+        (self.pages.len() * PAGE_SLOTS) as u32
     }
 
+    #[inline]
+    pub fn warm_page(&self, slot: Slot) {
+        prefetch(self.page(slot));
+    }
+
+    pub fn warm_removal(&self, slot: Slot) {
+        self.warm_page(slot);
+        prefetch(&self.live[slot.page()]);
+    }
+
+    /// The step before [`Self::warm_vacancies`].
+    pub fn warm_filling(&self, shelf: &Shelf) {
+        shelf.upcoming().for_each(|page| self.warm_removal(Slot((page * PAGE_SLOTS) as u32)));
+    }
+
+    /// Asks for the rows that this many inserts will write.
+    pub fn warm_vacancies(&self, shelf: &Shelf, mut count: usize) {
+        for page in shelf.upcoming() {
+            let rows = &self.pages[page].rows;
+            let taken = self.live[page].vacant().take(count).filter_map(|row| rows.get(row)).map(prefetch_whole).count();
+            if taken > 0 {
+                // The reference count lies just before them.
+                prefetch(&**rows);
+            }
+            count -= taken;
+        }
+    }
+
+    #[inline]
     pub fn page(&self, slot: Slot) -> &Page {
         &self.pages[slot.page()]
     }
 
+    #[inline]
     pub fn record(&self, slot: Slot) -> &Record {
         &self.page(slot).rows[slot.row()]
     }
 
+    #[inline]
     pub fn namespace(&self, slot: Slot) -> NamespaceNumber {
         self.page(slot).namespace
     }
@@ -185,10 +237,10 @@ impl Pages {
         extents: &[Extent],
     ) -> Slot {
         let (page, row) = self.vacancy(shelf, namespace);
-        Arc::make_mut(&mut self.pages[page]).put(&self.live[page], row, record, extents);
+        self.pages[page].put(&self.live[page], row, record, extents);
         self.live[page].flip(row);
         shelf.vacancies -= 1;
-        Slot((page * PAGE_RECORDS + row) as u32)
+        Slot((page * PAGE_SLOTS + row) as u32)
     }
 
     fn vacancy(&mut self, shelf: &mut Shelf, namespace: NamespaceNumber) -> (usize, usize) {
@@ -215,7 +267,7 @@ impl Pages {
             self.pages[number] = page;
             return number;
         }
-        assert!(self.pages.len() < u32::MAX as usize / PAGE_RECORDS, "the record limit keeps slots within 32 bits");
+        assert!(self.pages.len() < u32::MAX as usize / PAGE_SLOTS, "the record limit keeps slots within 32 bits");
         self.pages.push(page);
         self.live.push(Live::default());
         self.pages.len() - 1
@@ -254,12 +306,12 @@ impl Pages {
     }
 
     fn frozen(&self, page: usize) -> FrozenPage {
-        FrozenPage { page: self.pages[page].clone(), first: Slot((page * PAGE_RECORDS) as u32), live: self.live[page] }
+        FrozenPage { page: self.pages[page].clone(), first: Slot((page * PAGE_SLOTS) as u32), live: self.live[page] }
     }
 
     pub fn freeze(&self, shelf: &Shelf) -> Vec<FrozenPage> {
         // Each count is a cache miss, and raising one holds up all that follows. Plain reads overlap.
-        let read = |page: usize| Arc::strong_count(&self.pages[page]) as u64 ^ self.live[page].0[0];
+        let read = |page: usize| Arc::strong_count(&self.pages[page].rows) as u64 ^ self.live[page].0[0];
         black_box(shelf.pages.iter().fold(0, |sum, &page| sum ^ read(page)));
         shelf.pages.iter().map(|&page| self.frozen(page)).collect()
     }

@@ -1,6 +1,6 @@
 //! A record: one copy of one object, in 56 bytes.
 
-use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, footprint, mount::CopyId};
+use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, footprint, mount::CopyId, prefetch_whole};
 
 use crate::Terms;
 
@@ -78,9 +78,9 @@ impl Record {
         }
     }
 
-    /// Reads a field at each end, since most records lie across two cache lines.
-    pub(crate) fn ends(&self) -> u8 {
-        self.key.0[0] ^ self.copies_and_pin
+    #[inline]
+    pub(crate) fn warm(&self) {
+        prefetch_whole(self);
     }
 
     pub(crate) fn spilled(&self) -> std::ops::Range<usize> {

@@ -3,16 +3,23 @@
 //! In a large catalog nearly every step from a key to its record misses the CPU's cache. Taken one key at a time each
 //! miss waits for the last, at some 300 ns. Taken one step at a time for many keys they overlap, at some 15 ns.
 
-use std::{hint::black_box, ops::Range};
+use std::ops::Range;
 
-use kvkeep_protocol::{Extent, KeyDigest};
+use kvkeep_protocol::{Extent, KeyDigest, prefetch_whole};
+use smallvec::SmallVec;
 
 use crate::{Catalog, Command, NamespaceNumber, Slot, TenantNumber, occupied::Occupied};
 
-/// What some commands are about to remove.
-pub struct Leaving {
-    pub slots: Vec<Slot>,
-    pub extents: Vec<(NamespaceNumber, Extent)>,
+/// Room to read ahead in, kept from one batch to the next.
+#[derive(Default)]
+pub struct Ahead {
+    /// What the commands are about to remove.
+    pub leaving: Vec<(NamespaceNumber, Extent)>,
+    arriving: Vec<(NamespaceNumber, Extent)>,
+    /// How many records each namespace is about to gain.
+    arrivals: Vec<(NamespaceNumber, usize)>,
+    hashes: Vec<u64>,
+    slots: Vec<Slot>,
 }
 
 /// The copies of each of a batch of keys, as [`Catalog::copies_in`] gives them.
@@ -32,10 +39,6 @@ pub struct Held<'a> {
 }
 
 impl Holdings {
-    pub fn slots(&self) -> &[Slot] {
-        &self.slots
-    }
-
     pub fn of(&self, keys: Range<usize>) -> Held<'_> {
         Held { slots: &self.slots, bounds: &self.bounds[keys.start..=keys.end] }
     }
@@ -43,6 +46,7 @@ impl Holdings {
 
 impl<'a> Held<'a> {
     /// The copies of the request's key with this number. A key that was not in the batch has none.
+    #[inline]
     pub fn copies(self, key: usize) -> &'a [Slot] {
         self.bounds.get(key + 1).map_or(&[], |&end| &self.slots[self.bounds[key]..end])
     }
@@ -57,16 +61,18 @@ impl Catalog {
     pub fn find_all(&self, keys: &[(TenantNumber, KeyDigest)], holdings: &mut Holdings) {
         let Holdings { slots, bounds, hashes } = holdings;
         hashes.clear();
-        hashes.extend(keys.iter().map(|&(tenant, key)| self.hash(tenant, key)));
-        self.index.warm(hashes.iter().copied());
+        hashes.extend(keys.iter().map(|&(tenant, key)| self.hash_ahead(tenant, key)));
         slots.clear();
         bounds.clear();
         bounds.push(0);
         for &hash in hashes.iter() {
-            self.index.candidates(hash).for_each(|slot| slots.push(slot));
+            for slot in self.index.candidates(hash) {
+                self.pages.warm_page(slot);
+                slots.push(slot);
+            }
             bounds.push(slots.len());
         }
-        self.warm_slots(slots);
+        slots.iter().for_each(|&slot| self.record(slot).warm());
         // Drops the rare candidate that only shares a hash with its key.
         let (mut checked, mut kept) = (0, 0);
         for (&(tenant, key), end) in keys.iter().zip(&mut bounds[1..]) {
@@ -80,31 +86,61 @@ impl Catalog {
         slots.truncate(kept);
     }
 
+    #[inline]
+    fn hash_ahead(&self, tenant: TenantNumber, key: KeyDigest) -> u64 {
+        let hash = self.hash(tenant, key);
+        self.index.warm(hash);
+        hash
+    }
+
     pub fn warm_slots(&self, slots: &[Slot]) {
-        let records: Vec<_> = slots.iter().map(|&slot| self.record(slot)).collect();
-        black_box(records.into_iter().fold(0, |sum, record| sum ^ record.ends()));
+        slots.iter().for_each(|&slot| self.pages.warm_page(slot));
+        slots.iter().for_each(|&slot| self.record(slot).warm());
     }
 
     /// For commands that are about to be applied.
-    pub fn warm_for(&self, commands: &[Command]) -> Leaving {
-        let mut keys = Vec::with_capacity(commands.len());
-        for command in commands {
-            command.names(|name| keys.extend(self.tenant_number(name.tenant).map(|tenant| (tenant, name.key))));
+    pub fn warm_for(&self, commands: &[Command], ahead: &mut Ahead) {
+        self.list_changes(commands, ahead);
+        let Ahead { leaving, arriving, arrivals, hashes, slots } = ahead;
+        let shelves = || arrivals.iter().map(|&(home, count)| (&self.namespace(home).shelf, count));
+        shelves().for_each(|(shelf, _)| shelf.warm());
+        slots.clear();
+        for slot in hashes.iter().flat_map(|&hash| self.index.candidates(hash)) {
+            self.pages.warm_removal(slot);
+            slots.push(slot);
         }
-        let mut holdings = Holdings::default();
-        self.find_all(&keys, &mut holdings);
-        let slots = holdings.slots;
-        let first_extent = |&slot| Some((self.namespace_of(slot), self.extents(slot).next()?));
-        let extents: Vec<_> = slots.iter().filter_map(first_extent).collect();
-        let places = commands.iter().filter_map(|command| match command {
-            Command::Save(save) => save.places.first(),
-            _ => None,
-        });
-        let arriving =
-            places.filter_map(|place| Some((self.namespace_number(place.namespace)?, *place.extents.first()?)));
-        let ranges: Vec<_> = arriving.chain(extents.iter().copied()).collect();
-        let occupied = |(home, extent)| (&self.namespace(home).occupied, extent);
-        Occupied::warm(&ranges.into_iter().map(occupied).collect::<Vec<_>>());
-        Leaving { slots, extents }
+        shelves().for_each(|(shelf, _)| self.pages.warm_filling(shelf));
+        slots.iter().for_each(|&slot| self.record(slot).warm());
+        shelves().for_each(|(shelf, count)| self.pages.warm_vacancies(shelf, count));
+        leaving.clear();
+        leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
+        let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
+        Occupied::warm(&ranges.collect::<SmallVec<[_; 256]>>());
+    }
+
+    fn list_changes(&self, commands: &[Command], Ahead { arriving, arrivals, hashes, .. }: &mut Ahead) {
+        arriving.clear();
+        arrivals.clear();
+        hashes.clear();
+        for command in commands {
+            let earlier = hashes.len();
+            command.names(|name| {
+                hashes.extend(self.tenant_number(name.tenant).map(|tenant| self.hash_ahead(tenant, name.key)));
+            });
+            let Command::Save(save) = command else { continue };
+            // A saved key seldom holds anything.
+            hashes.truncate(earlier);
+            for place in &save.places {
+                let Some(home) = self.namespace_number(place.namespace) else { continue };
+                arriving.extend(place.extents.first().map(|&extent| (home, extent)));
+                match arrivals.iter_mut().rev().find(|arrival| arrival.0 == home) {
+                    Some(arrival) => arrival.1 += 1,
+                    None => {
+                        prefetch_whole(self.namespace(home));
+                        arrivals.push((home, 1));
+                    }
+                }
+            }
+        }
     }
 }

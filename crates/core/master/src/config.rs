@@ -1,11 +1,11 @@
 //! A master's settings.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kvkeep_catalog::{RunAll, run_in_turn};
 use kvkeep_protocol::limits;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     pub consensus: kvkeep_consensus::Config,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
@@ -18,8 +18,26 @@ pub struct Config {
     pub spread: usize,
     /// An object gets one more copy when, for two seconds running, each copy is read faster than this.
     pub hot_bytes_per_s: u64,
-    /// For a batch of lookups, and for loading a snapshot.
+    /// For loading a snapshot.
     pub run_all: RunAll,
+    pub aside: Aside,
+}
+
+pub type Errand = Box<dyn FnOnce() + Send>;
+
+/// How the eviction policy gets to work beside the master's own thread.
+#[derive(Clone)]
+pub struct Aside {
+    /// Runs an errand, at once or on another thread. Only one is under way at a time.
+    pub run: Arc<dyn Fn(Errand) + Send + Sync>,
+    /// Less work than this many saves is not worth waking a thread for.
+    pub least_notes: usize,
+}
+
+impl Default for Aside {
+    fn default() -> Self {
+        Self { run: Arc::new(|errand| errand()), least_notes: 256 }
+    }
 }
 
 impl Config {
@@ -32,6 +50,7 @@ impl Config {
             spread: 8,
             hot_bytes_per_s: 256 << 20,
             run_all: run_in_turn,
+            aside: Aside::default(),
         }
     }
 }

@@ -22,17 +22,16 @@ mod turn;
 
 use std::{collections::BTreeMap, io, mem, vec};
 
-use kvkeep_catalog::{Catalog, Change};
+use kvkeep_catalog::{Ahead, Catalog, Change, Command};
 use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
 };
 
-pub use config::Config;
+pub use config::{Aside, Config, Errand};
 pub use effect::Effect;
 pub use job::{Finished, Job};
-pub use kvkeep_catalog::Task;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
 use crate::{office::Office, peek::Peek, secrets::derive, turn::Outbox};
@@ -53,6 +52,9 @@ pub struct Master {
     peeks: Vec<Peek>,
     /// A snapshot whose ranks are still being gathered.
     snapshot: Option<SnapshotJob>,
+    /// Room for applying an entry.
+    commands: Vec<Command>,
+    ahead: Ahead,
     changes: Vec<Change>,
     seed: [u8; 32],
     unix_s: u32,
@@ -66,14 +68,16 @@ impl Master {
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
             news: true,
+            state: State::new(&seed, config.aside.clone()),
             config,
             consensus,
-            state: State::new(&seed),
             office: Office::Standby,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
             peeks: Vec::new(),
             snapshot: None,
+            commands: Vec::new(),
+            ahead: Ahead::default(),
             changes: Vec::new(),
             seed,
             unix_s,
@@ -133,6 +137,7 @@ impl Master {
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
         self.gather_ranks(now, snapshot::RANKS_PER_TICK);
+        self.state.retention.pass_on_now(now);
     }
 
     /// Acts on the events since the last call, and returns what to do.
@@ -150,11 +155,12 @@ impl Master {
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
         self.drain_consensus(now, watch)?;
+        self.gather_ranks(now, snapshot::RANKS_PER_FLUSH);
         self.as_primary(now, |primary, turn| primary.flush(turn));
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.gather_ranks(now, snapshot::RANKS_PER_FLUSH);
+        self.state.retention.pass_on(now);
         peek::answer_all(&mut self.peeks, &self.consensus, &self.state.catalog, self.unix_s, &mut self.out);
         if mem::take(&mut self.news) {
             self.announce();

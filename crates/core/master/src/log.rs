@@ -24,11 +24,7 @@ impl Master {
                 Output::Transfer(job) => self.out.effects.push(Effect::Transfer(job)),
                 Output::Apply { index, bytes } => {
                     watch(index, &bytes);
-                    let mut commands = Command::decode_entry(&bytes)?.into_iter();
-                    while commands.len() > 0 {
-                        self.warm_for(&commands.as_slice()[..commands.len().min(WARMED_KEYS)]);
-                        commands.by_ref().take(WARMED_KEYS).for_each(|command| self.apply(now, index, command));
-                    }
+                    self.apply_entry(now, index, &bytes)?;
                     self.compact();
                 }
                 Output::Elected => self.promote(now, Epoch(0)),
@@ -46,6 +42,7 @@ impl Master {
                     seed: self.seed,
                     now,
                     run_all: self.config.run_all,
+                    aside: self.config.aside.clone(),
                 })),
             }
         }
@@ -61,16 +58,32 @@ impl Master {
         }
     }
 
-    fn warm_for(&self, commands: &[Command]) {
-        let leaving = self.state.catalog.warm_for(commands);
-        let saved = commands.iter().filter_map(|command| match command {
-            Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
-            _ => None,
-        });
-        self.state.retention.warm(&leaving.slots, &saved.clone().map(|name| name.key).collect::<Vec<_>>());
-        if let Office::Primary(primary) = &self.office {
-            primary.warm_for(saved, &leaving.extents);
+    fn apply_entry(&mut self, now: Time, position: u64, entry: &[u8]) -> io::Result<()> {
+        let (mut group, mut weight) = (mem::take(&mut self.commands), 0);
+        for command in Command::read_entry(entry)? {
+            let command = command?;
+            weight += command.weight();
+            group.push(command);
+            if weight >= WARMED_KEYS {
+                self.apply_group(now, position, &mut group);
+                weight = 0;
+            }
         }
+        self.apply_group(now, position, &mut group);
+        self.commands = group;
+        Ok(())
+    }
+
+    fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
+        self.state.catalog.warm_for(commands, &mut self.ahead);
+        if let Office::Primary(primary) = &self.office {
+            let saved = commands.iter().filter_map(|command| match command {
+                Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
+                _ => None,
+            });
+            primary.warm_for(saved, &self.ahead.leaving);
+        }
+        commands.drain(..).for_each(|command| self.apply(now, position, command));
     }
 
     fn apply(&mut self, now: Time, position: u64, command: Command) {

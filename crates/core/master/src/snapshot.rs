@@ -7,10 +7,11 @@ use std::{
 
 use kvkeep_catalog::{Catalog, Image, RunAll, Slot};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
+use kvkeep_eviction::Policy;
 use kvkeep_protocol::Time;
 
 use crate::{
-    Effect, Master,
+    Aside, Effect, Master,
     retention::{Retention, ranked},
     secrets::derive_word,
 };
@@ -27,10 +28,10 @@ pub struct State {
 }
 
 impl State {
-    pub(crate) fn new(seed: &[u8; 32]) -> Self {
+    pub(crate) fn new(seed: &[u8; 32], aside: Aside) -> Self {
         Self {
             catalog: Catalog::new(derive_word(seed, "index")),
-            retention: Retention::new(derive_word(seed, "policy")),
+            retention: Retention::new(derive_word(seed, "policy"), aside),
         }
     }
 }
@@ -55,10 +56,10 @@ impl SnapshotJob {
     }
 
     /// Gathers some more, and returns whether that was all.
-    pub(crate) fn gather_ranks(&mut self, now: Time, retention: &Retention, count: u32) -> bool {
+    pub(crate) fn gather_ranks(&mut self, now: Time, policy: &Policy, count: u32) -> bool {
         let from = self.ranks.len() as u32;
         let to = self.slots.min(from.saturating_add(count));
-        self.ranks.extend((from..to).map(|slot| retention.policy.rank(now, ranked(Slot(slot))).0));
+        self.ranks.extend((from..to).map(|slot| policy.rank(now, ranked(Slot(slot))).0));
         to == self.slots
     }
 
@@ -76,11 +77,12 @@ pub struct LoadJob {
     pub(crate) seed: [u8; 32],
     pub(crate) now: Time,
     pub(crate) run_all: RunAll,
+    pub(crate) aside: Aside,
 }
 
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
-        let mut retention = State::new(&self.seed).retention;
+        let mut retention = State::new(&self.seed, self.aside).retention;
         let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
             Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |catalog, slot, rank| {
@@ -113,7 +115,7 @@ impl Master {
     }
 
     pub(crate) fn gather_ranks(&mut self, now: Time, count: u32) {
-        if let Some(job) = self.snapshot.take_if(|job| job.gather_ranks(now, &self.state.retention, count)) {
+        if let Some(job) = self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), count)) {
             self.out.effects.push(Effect::WriteSnapshot(job));
         }
     }

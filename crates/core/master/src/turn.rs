@@ -1,6 +1,6 @@
 //! What the primary can see and do while it handles one event.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 use kvkeep_catalog::{Catalog, Cause, Command};
 use kvkeep_consensus::{Consensus, Refused};
@@ -47,13 +47,15 @@ pub(crate) struct Outbox {
     pub rng: SmallRng,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
+    /// The log keeps an entry of the exact size, and this room is used again.
+    spare_entry: Vec<u8>,
     last_job: JobId,
 }
 
 impl Outbox {
     pub fn new(seed: [u8; 32]) -> Self {
         let rng = SmallRng::from_seed(seed);
-        Self { effects: Vec::new(), totals: Totals::default(), rng, entries: VecDeque::new(), last_job: JobId(0) }
+        Self { effects: Vec::new(), totals: Totals::default(), rng, entries: VecDeque::new(), spare_entry: Vec::new(), last_job: JobId(0) }
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: FromMaster) {
@@ -88,10 +90,15 @@ impl Outbox {
     }
 
     pub fn propose(&mut self, command: &Command) {
+        command.append_to(self.open_entry());
+    }
+
+    /// The entry that takes the next command.
+    pub fn open_entry(&mut self) -> &mut Vec<u8> {
         if self.entries.back().is_none_or(|entry| entry.len() >= ENTRY_BYTES) {
-            self.entries.push_back(Vec::new());
+            self.entries.push_back(mem::take(&mut self.spare_entry));
         }
-        command.append_to(self.entries.back_mut().expect("an entry was just opened"));
+        self.entries.back_mut().expect("an entry was just opened")
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -103,11 +110,12 @@ impl Outbox {
         let waiting = self.entries.len();
         while let Some(entry) = self.entries.front() {
             match consensus.propose(entry.clone()) {
-                Ok(_) => self.entries.pop_front(),
+                Ok(_) => self.spare_entry = self.entries.pop_front().expect("it was just read"),
                 // Skipping an entry would leave its waiters and ranges stuck. A `Deposed` discards them all instead.
                 Err(Refused::Busy(_) | Refused::NotPrimary) => break,
                 Err(Refused::Invalid(reason)) => panic!("built an entry that the log refuses: {reason}"),
-            };
+            }
+            self.spare_entry.clear();
         }
         self.entries.len() < waiting
     }

@@ -60,10 +60,18 @@ impl std::fmt::Debug for GrantKey {
 impl GrantKey {
     /// Covers everything in the grant but its address and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
-        let mut message = Vec::with_capacity(128);
-        (tenant, identity, grant.namespace, grant.mount, grant.generation, &grant.extents)
-            .serialize(&mut message)
-            .expect("writing to memory cannot fail");
+        self.seal_place(tenant, identity, (grant.namespace, grant.mount, grant.generation, &grant.extents))
+    }
+
+    /// For a grant that has not been built.
+    pub fn seal_place(
+        &self,
+        tenant: TenantId,
+        identity: &Identity,
+        place: (NamespaceId, MountGeneration, ExtentGeneration, &[Extent]),
+    ) -> [u8; 16] {
+        let mut message = smallvec::SmallVec::<[u8; 128]>::new();
+        (tenant, identity, place).serialize(&mut message).expect("writing to memory cannot fail");
         let mut seal = [0; 16];
         seal.copy_from_slice(&blake3::keyed_hash(&self.0, &message).as_bytes()[..16]);
         seal

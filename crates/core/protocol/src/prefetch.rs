@@ -3,11 +3,17 @@
 //! A master's tables are far larger than any cache, and a miss that is waited for costs as much as twenty that overlap.
 //! So a batch is taken one step at a time: ask for each item's next line, then go over the items again.
 
+const LINE_BYTES: usize = 64;
+
 /// Starts loading the cache line that `value` begins in. It changes nothing, and never waits.
 #[inline(always)]
-#[allow(unsafe_code)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let address = std::ptr::from_ref(value).cast::<i8>();
+    prefetch_line(std::ptr::from_ref(value).cast());
+}
+
+#[inline(always)]
+#[allow(unsafe_code)]
+fn prefetch_line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 CPU has this instruction, and it faults on no address.
     unsafe {
@@ -18,4 +24,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
     }
+}
+
+/// Like [`prefetch`], for every line of a value.
+#[inline(always)]
+pub fn prefetch_whole<T>(value: &T) {
+    let first = std::ptr::from_ref(value).cast::<i8>();
+    (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|offset| prefetch_line(first.wrapping_add(offset)));
+    prefetch_line(first.wrapping_add(size_of::<T>().saturating_sub(1)));
 }

@@ -8,9 +8,10 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Slot};
+use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot};
 use kvkeep_protocol::{
     ObjectId, Time,
+    data::Grant,
     mount::{CopyId, NodeOrder},
     objects::CopyAt,
     probe,
@@ -18,7 +19,7 @@ use kvkeep_protocol::{
 
 use super::{
     Primary,
-    namespace::{Hold, Visibility},
+    namespace::Visibility,
     placement::{Need, Unplaced},
 };
 use crate::turn::Turn;
@@ -32,7 +33,8 @@ const AUDIT_GAP: Duration = Duration::from_millis(500);
 
 struct Copying {
     object: ObjectId,
-    hold: Hold,
+    home: NamespaceNumber,
+    place: Place,
     deadline: Time,
     proposed: bool,
 }
@@ -73,20 +75,20 @@ impl Copies {
         self.unchecked.is_empty()
     }
 
-    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
-        self.under_way.values().map(|copying| &copying.hold)
+    pub fn holds(&self) -> impl Iterator<Item = (NamespaceNumber, &Place)> {
+        self.under_way.values().map(|copying| (copying.home, &copying.place))
     }
 }
 
 impl Primary {
     pub(super) fn review_copies(&mut self, turn: &mut Turn) {
         let over = |copying: &Copying| {
-            copying.deadline <= turn.now || self.namespaces.get(copying.hold.home).is_none_or(|home| home.silent)
+            copying.deadline <= turn.now || self.namespaces.get(copying.home).is_none_or(|home| home.silent)
         };
         let failed: Vec<_> =
             self.copies.under_way.extract_if(.., |_, copying| !copying.proposed && over(copying)).collect();
         for (name, copying) in failed {
-            self.namespaces.end_hold(copying.hold, copying.object, false);
+            self.namespaces.end_hold(copying.home, &copying.place, copying.object, false);
             self.copies.check(name);
         }
         self.copies.unchecked.extend(self.copies.postponed.drain(..));
@@ -149,23 +151,26 @@ impl Primary {
         };
         let Some(link) = self.namespaces[home].link else { return };
         let identity = record.identity();
-        let (hold, grant) = self.hold(turn.catalog, home, tenant, &identity);
-        turn.out.order(link, hold.place.namespace, NodeOrder::Copy { tenant, identity, sources, grant });
+        let (place, seal) = self.hold(turn.catalog, home, tenant, &identity);
+        let Place { namespace, mount, generation, ref extents } = place;
+        let address = turn.catalog.namespace(home).mounted.disk.address.clone();
+        let grant = Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal };
+        turn.out.order(link, namespace, NodeOrder::Copy { tenant, identity, sources, grant });
         self.copies.under_way.insert(
             name,
-            Copying { object: identity.object, hold, deadline: turn.now + COPY_DEADLINE, proposed: false },
+            Copying { object: identity.object, home, place, deadline: turn.now + COPY_DEADLINE, proposed: false },
         );
     }
 
     pub(super) fn copied(&mut self, turn: &mut Turn, home: NamespaceNumber, name: Name, copy: CopyId, durable: bool) {
         let Some(copying) = self.copies.under_way.get_mut(&name) else { return };
-        let ours = CopyId { generation: copying.hold.place.generation, object: copying.object };
-        if copying.proposed || copying.hold.home != home || ours != copy {
+        let ours = CopyId { generation: copying.place.generation, object: copying.object };
+        if copying.proposed || copying.home != home || ours != copy {
             return;
         }
         if durable && !self.sweeps.is_purging() {
             copying.proposed = true;
-            turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.hold.place.clone() });
+            turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
         } else {
             self.copy_stored(turn, name, false);
         }
@@ -173,7 +178,7 @@ impl Primary {
 
     pub(super) fn copy_stored(&mut self, turn: &mut Turn, name: Name, accepted: bool) {
         let copying = self.copies.under_way.remove(&name).expect("a copy stays under way until its verdict");
-        self.namespaces.end_hold(copying.hold, copying.object, accepted);
+        self.namespaces.end_hold(copying.home, &copying.place, copying.object, accepted);
         if accepted {
             probe::reached("master: made a further copy");
             turn.out.totals.copied += 1;

@@ -3,11 +3,11 @@
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeSet, VecDeque},
     mem,
 };
 
-use kvkeep_catalog::{Cause, Command, Doomed, Gone, Move, NamespaceNumber, Slot, TenantNumber, Usage};
+use kvkeep_catalog::{Cause, Command, Doomed, Gone, Move, NamespaceNumber, Record, Slot, TenantNumber, Usage};
 use kvkeep_protocol::{
     MountGeneration, TenantId,
     objects::NoRoom,
@@ -34,6 +34,10 @@ const MAX_BURST: u64 = 32;
 const RECORDS_PER_BURST_VICTIM: u64 = 8192;
 /// Namespaces, drawn by their size, whose records compete for one burst at the record limit.
 const RIVALS: usize = 6;
+/// Bursts of this many victims or more are chosen ahead of need, off this thread. A small cache chooses at the last moment.
+const LEAST_STOCK: usize = 8;
+/// A flush's worth.
+const STOCKED_BURSTS: usize = 16;
 
 #[derive(Default)]
 struct Account {
@@ -50,7 +54,11 @@ pub(super) struct Evictions {
     accounts: FxHashMap<TenantNumber, Account>,
     to_review: BTreeSet<Scope>,
     /// Victims chosen in this flush.
-    unproposed: BTreeMap<NamespaceNumber, Vec<Doomed>>,
+    unproposed: Vec<(NamespaceNumber, Doomed)>,
+    /// Rivals that have had a burst chosen ahead, for the record limit.
+    stocked: VecDeque<[NamespaceNumber; RIVALS]>,
+    /// A put has been turned away since eviction last ran.
+    pub puts_wait: bool,
 }
 
 impl Evictions {
@@ -72,6 +80,7 @@ impl Evictions {
             return Ok(Some(number));
         }
         account.waiting += bytes;
+        self.puts_wait = true;
         Err(Unplaced::Later)
     }
 
@@ -99,7 +108,8 @@ impl Evictions {
     pub fn restore_victims(&mut self, turn: &mut Turn) {
         let mut slots: Vec<_> = self.victims.drain().map(|(slot, _)| slot).collect();
         slots.sort_unstable();
-        slots.into_iter().for_each(|slot| turn.retention.policy.restore(ranked(slot)));
+        let policy = turn.retention.settled(turn.now);
+        slots.into_iter().for_each(|slot| policy.restore(ranked(slot)));
     }
 }
 
@@ -110,6 +120,19 @@ struct Shortfall {
     extents: u64,
     /// A put found no room on this disk.
     holds_up_puts: bool,
+    /// About how many victims that is, if they are chosen ahead.
+    stocked: usize,
+}
+
+impl Shortfall {
+    fn remains(&self) -> bool {
+        self.bytes > 0 || self.extents > 0
+    }
+
+    fn count(&mut self, victim: &Record) {
+        self.bytes = self.bytes.saturating_sub(victim.footprint());
+        self.extents = self.extents.saturating_sub(victim.extent_count());
+    }
 }
 
 impl Primary {
@@ -131,7 +154,15 @@ impl Primary {
     pub(super) fn make_room(&mut self, turn: &mut Turn) {
         let mut allowance = VICTIMS_PER_FLUSH;
         let scopes = mem::take(&mut self.evictions.to_review);
-        let shortfalls = scopes.into_iter().map(|scope| (scope, self.shortfall(turn, scope))).collect();
+        self.evictions.puts_wait = false;
+        let mut shortfalls = Vec::new();
+        for scope in scopes {
+            let mut short = self.shortfall(turn, scope);
+            if let (Scope::Namespace(number), 1..) = (scope, short.stocked) {
+                self.take_stocked(turn, number, &mut short, &mut allowance);
+            }
+            shortfalls.extend(short.remains().then_some((scope, short)));
+        }
         let mut unmet = self.take_victims(turn, shortfalls, &mut allowance, true);
         // Saves under way hold all that is left there. Their chains are cut only if no other room will do.
         let is_room_coming = !self.evictions.victims.is_empty();
@@ -143,8 +174,26 @@ impl Primary {
         });
         self.take_victims(turn, unmet, &mut allowance, false);
         self.keep_to_record_limit(turn);
-        for (number, copies) in mem::take(&mut self.evictions.unproposed) {
-            turn.out.propose(&Command::Drop { namespace: self.namespaces[number].id, cause: Cause::Evicted, copies });
+        self.evictions.unproposed.sort_by_key(|&(number, _)| number);
+        for run in self.evictions.unproposed.chunk_by(|a, b| a.0 == b.0) {
+            let (namespace, copies) = (self.namespaces[run[0].0].id, run.iter().map(|&(_, copy)| copy).collect());
+            turn.out.propose(&Command::Drop { namespace, cause: Cause::Evicted, copies });
+        }
+        self.evictions.unproposed.clear();
+    }
+
+    fn take_stocked(&mut self, turn: &mut Turn, number: NamespaceNumber, short: &mut Shortfall, allowance: &mut usize) {
+        let victims = turn.retention.pop_stocked(turn.now, &[number], short.stocked.min(*allowance));
+        turn.retention.stock(&[number], short.stocked.min(2 * MAX_BURST as usize));
+        *allowance -= victims.len();
+        turn.catalog.warm_slots(&victims);
+        for &slot in &victims {
+            short.count(turn.catalog.record(slot));
+            self.evict(turn, slot);
+        }
+        // Victims smaller than usual are made up for at the disk's next put.
+        if victims.len() == short.stocked && !short.holds_up_puts {
+            short.bytes = 0;
         }
     }
 
@@ -159,30 +208,27 @@ impl Primary {
         let mut unmet = Vec::new();
         // Each pass takes a victim from every scope, so that their records can be read ahead for together.
         loop {
-            shortfalls.retain(|(_, short)| short.bytes > 0 || short.extents > 0);
+            shortfalls.retain(|(_, short)| short.remains());
             if shortfalls.is_empty() || *allowance == 0 {
                 break;
             }
             let mut victims = Vec::new();
-            let is_growing = |slot| sparing && self.growing.contains(turn.catalog, slot);
             unmet.extend(shortfalls.extract_if(.., |&mut (scope, _)| {
                 victims.len() < *allowance
                     && turn
                         .retention
-                        .pop_victim(turn.now, scope, is_growing)
+                        .pop_victim(turn.now, scope, sparing)
                         .inspect(|&slot| victims.push(slot))
                         .is_none()
             }));
             *allowance -= victims.len();
             turn.catalog.warm_slots(&victims);
             for (slot, (_, short)) in victims.into_iter().zip(&mut shortfalls) {
-                let record = turn.catalog.record(slot);
-                short.bytes = short.bytes.saturating_sub(record.footprint());
-                short.extents = short.extents.saturating_sub(record.extent_count());
+                short.count(turn.catalog.record(slot));
                 self.evict(turn, slot);
             }
         }
-        turn.retention.policy.stop_sparing();
+        turn.retention.stop_sparing();
         self.evictions.to_review.extend(shortfalls.into_iter().map(|(scope, _)| scope));
         unmet
     }
@@ -191,15 +237,27 @@ impl Primary {
     fn keep_to_record_limit(&mut self, turn: &mut Turn) {
         let catalog = turn.catalog;
         let burst = (catalog.records() / RECORDS_PER_BURST_VICTIM).clamp(1, 2 * MAX_BURST) as usize;
-        for _ in 0..VICTIMS_PER_FLUSH / burst {
+        let mut bursts = 0;
+        while bursts < VICTIMS_PER_FLUSH / burst {
             let staying = catalog.records() - self.evictions.victims.len() as u64;
             if staying == 0 || staying + self.reservations.len() as u64 <= turn.config.max_records {
                 break;
             }
-            let mut draw = || catalog.namespace_of(Slot(turn.out.rng.random_range(0..catalog.slot_limit())));
-            let victims = turn.retention.pop_victims_among(turn.now, &[(); RIVALS].map(|()| draw()), burst);
+            bursts += 1;
+            let victims = match self.evictions.stocked.pop_front() {
+                Some(rivals) => turn.retention.pop_stocked(turn.now, &rivals, burst),
+                None => {
+                    let rivals = draw_rivals(turn);
+                    turn.retention.pop_victims_among(turn.now, &rivals, burst)
+                }
+            };
             catalog.warm_slots(&victims);
             victims.into_iter().for_each(|slot| self.evict(turn, slot));
+        }
+        while bursts > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {
+            let rivals = draw_rivals(turn);
+            turn.retention.stock(&rivals, burst);
+            self.evictions.stocked.push_back(rivals);
         }
     }
 
@@ -208,11 +266,14 @@ impl Primary {
             Scope::Namespace(number) => {
                 let Some(serving) = self.namespaces.serving(number) else { return Shortfall::default() };
                 let logged = turn.catalog.namespace(number);
+                serving.awaits_review = false;
                 let holds_up_puts = serving.waiting_bytes > 0;
                 let (bytes, Usage { records, bytes: used, .. }) = (serving.take_bytes_to_evict(), logged.usage);
-                let burst_bytes = used / records.max(1) * (records / BURSTS).min(MAX_BURST);
+                let (usual_bytes, burst) = ((used / records.max(1)).max(1), (records / BURSTS).min(MAX_BURST));
+                let bytes = if bytes > 0 { bytes.max(usual_bytes * burst) } else { 0 };
                 Shortfall {
-                    bytes: if bytes > 0 { bytes.max(burst_bytes) } else { 0 },
+                    bytes,
+                    stocked: if burst >= LEAST_STOCK as u64 { bytes.div_ceil(usual_bytes) as usize } else { 0 },
                     extents: (logged.mounted.disk.geometry.max_extents / SLACK)
                         .saturating_sub(serving.index_room(logged) + serving.freeing.extents),
                     holds_up_puts,
@@ -257,10 +318,11 @@ impl Primary {
         });
         self.evictions.victims.insert(slot, counted_by);
         self.evictions.accounts.entry(record.tenant).or_default().freeing += record.footprint();
-        self.evictions
-            .unproposed
-            .entry(home)
-            .or_default()
-            .push(Doomed { name: turn.catalog.name_of(slot), copy: record.copy_id() });
+        self.evictions.unproposed.push((home, Doomed { name: turn.catalog.name_of(slot), copy: record.copy_id() }));
     }
+}
+
+fn draw_rivals(turn: &mut Turn) -> [NamespaceNumber; RIVALS] {
+    let slots = [(); RIVALS].map(|()| Slot(turn.out.rng.random_range(0..turn.catalog.slot_limit())));
+    slots.map(|slot| turn.catalog.namespace_of(slot))
 }

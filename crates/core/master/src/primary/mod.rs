@@ -2,10 +2,10 @@
 //! it outlives its epoch.
 
 mod admin;
-mod answers;
 mod copies;
 mod eviction;
-mod growing;
+mod finder;
+mod grants;
 mod handover;
 mod heat;
 mod leases;
@@ -13,8 +13,10 @@ mod lookups;
 mod mounts;
 mod namespace;
 mod placement;
+mod plan;
 mod puts;
 mod reads;
+mod reservations;
 mod strain;
 mod sweeps;
 
@@ -24,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Held, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Name, NamespaceNumber};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::{
     ConnectionId, Extent, ExtentGeneration, InstanceId, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
@@ -34,18 +36,19 @@ use kvkeep_protocol::{
 };
 
 use self::{
-    answers::Asked,
     copies::Copies,
     eviction::Evictions,
-    growing::Growing,
+    finder::Finder,
+    grants::Reserving,
     handover::Handover,
     heat::HeatMeter,
-    lookups::Gossip,
+    lookups::Asked,
     mounts::Mounts,
     namespace::Namespaces,
-    placement::{Placements, Runs},
-    puts::Reservations,
-    reads::{Read, Reads, in_groups},
+    placement::Placements,
+    plan::Runs,
+    reads::{Read, Reads},
+    reservations::Reservations,
     sweeps::Sweeps,
 };
 use crate::{
@@ -64,16 +67,15 @@ pub(crate) struct Primary {
     mounts: Mounts,
     placements: Placements,
     runs: Runs,
-    /// This batch's requests to reserve, which are read ahead for together.
-    unreserved: Vec<Read>,
+    /// This batch's requests to reserve.
+    unreserved: Vec<Reserving>,
     reservations: Reservations,
-    growing: Growing,
+    finder: Finder,
     evictions: Evictions,
     copies: Copies,
     heat: HeatMeter,
     strain: strain::Strain,
     sweeps: Sweeps,
-    gossip: Gossip,
     handover: Handover,
     /// By the token of their barrier.
     waiters: BTreeMap<u64, Waiter>,
@@ -109,13 +111,12 @@ impl Primary {
             runs: Runs::default(),
             unreserved: Vec::new(),
             reservations: Reservations::new(hash_seed),
-            growing: Growing::new(hash_seed),
+            finder: Finder::default(),
             evictions: Evictions::default(),
             strain: Default::default(),
             copies: Copies::new(now),
             heat: HeatMeter::new(now),
             sweeps: Sweeps::new(now, catalog),
-            gossip: Gossip::default(),
             handover: Handover::default(),
             waiters: BTreeMap::new(),
             last_token: 0,
@@ -151,10 +152,11 @@ impl Primary {
             Request::Lookup(lookup) | Request::Peek(lookup) => {
                 self.look_up(turn, Asked { caller, tenant, lookup, arrived: turn.now })
             }
-            Request::Reserve(reserve) => self.unreserved.push(Read::Reserve(caller, tenant, reserve)),
+            Request::Reserve(reserve) => self.reserve(turn, caller, tenant, reserve),
             Request::Commit(objects) => self.commit(turn, caller, tenant, objects),
             Request::Abort(objects) => {
-                self.reserve_all(turn);
+                self.assess_unreserved(turn);
+                self.grant_unreserved(turn);
                 self.abort(tenant, &objects);
                 self.confirm_first(turn, Read::Abort(tenant, objects));
             }
@@ -173,13 +175,20 @@ impl Primary {
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
             self.answer_lookups(turn, &waiting.lookups);
-            in_groups(turn, waiting.others, |turn, read, held| self.serve(turn, read, held));
+            let (mut others, mut reserves) = (waiting.others.into_iter().peekable(), Vec::new());
+            while let Some(read) = others.next() {
+                self.serve(turn, read, &mut reserves);
+                if !matches!(others.peek(), Some(Read::Reserve(_))) {
+                    self.grant_all(turn, &mut reserves, true);
+                }
+            }
         }
     }
 
-    fn serve(&mut self, turn: &mut Turn, read: Read, held: Held) {
+    /// Reserves that follow each other are gathered, to be granted together.
+    fn serve(&mut self, turn: &mut Turn, read: Read, reserves: &mut Vec<Reserving>) {
         match read {
-            Read::Reserve(caller, tenant, reserve) => self.grant(turn, caller, tenant, &reserve, held),
+            Read::Reserve(asked) => reserves.push(asked),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
                 let holder = turn.catalog.holder(name).filter(|record| !record.terms().expired(turn.unix_s));
@@ -215,13 +224,19 @@ impl Primary {
             self.namespaces.make_releases_due();
             self.placements.invalidate();
             self.runs.end();
-            self.gossip.next_round();
         }
     }
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, turn: &mut Turn) {
-        self.reserve_all(turn);
+        self.assess_unreserved(turn);
+        // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
+        let is_busy = turn.retention.is_busy();
+        if is_busy {
+            self.make_room(turn);
+            turn.retention.pass_on(turn.now);
+        }
+        self.grant_unreserved(turn);
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);
             self.namespaces.unlink(&closed);
@@ -231,15 +246,22 @@ impl Primary {
         }
         self.admit_reports(turn);
         self.settle_copies(turn);
-        self.make_room(turn);
+        if !is_busy || self.evictions.puts_wait {
+            self.make_room(turn);
+        }
         self.advance_sweeps(turn);
+        for used in turn.retention.take_news() {
+            if !turn.out.is_backed_up() {
+                turn.out.propose(&used);
+            }
+        }
         for (connection, namespace, copies) in self.namespaces.take_releases() {
             turn.out.order(connection, namespace, NodeOrder::Release(copies));
         }
     }
 
     pub fn warm_for(&self, saved: impl Iterator<Item = Name>, released: &[(NamespaceNumber, Extent)]) {
-        self.reservations.warm(saved);
+        saved.for_each(|name| self.reservations.warm(name));
         self.namespaces.warm_releases(released);
     }
 

@@ -8,15 +8,23 @@ use std::{collections::BTreeSet, mem};
 use kvkeep_catalog::{Catalog, Gone, Mounted, NamespaceNumber, Place, Record};
 use kvkeep_eviction::WriteBudget;
 use kvkeep_protocol::{
-    ConnectionId, Extent, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, Time,
+    ConnectionId, Extent, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, Site, Time,
     data::GrantKey,
     limits::MAX_EXTENTS,
     mount::{CopyId, Health},
     objects::CopyAt,
+    prefetch, prefetch_whole,
 };
 use kvkeep_space::{FreeMap, Headroom};
+use smallvec::SmallVec;
 
-use crate::job::{JobId, Report};
+use crate::{
+    WARMED_KEYS,
+    job::{JobId, Report},
+};
+
+/// What a namespace gathers in a round, on a busy master.
+const USUAL_RELEASES: usize = 64;
 
 pub(super) enum State {
     Quarantined(Quarantined),
@@ -66,6 +74,7 @@ impl Rebuilding {
             headroom: Headroom::default(),
             freeing: Freeing::default(),
             waiting_bytes: 0,
+            awaits_review: false,
         }
     }
 }
@@ -90,6 +99,8 @@ pub(super) struct Serving {
     pub freeing: Freeing,
     /// Of puts turned away since eviction last ran.
     pub waiting_bytes: u64,
+    /// It is listed for eviction to look at.
+    pub awaits_review: bool,
 }
 
 impl Serving {
@@ -132,7 +143,7 @@ impl Serving {
             namespace: logged.mounted.id,
             mount: self.mount,
             generation,
-            extents: extents.into_iter().collect(),
+            extents,
         })
     }
 
@@ -145,14 +156,9 @@ impl Serving {
     }
 }
 
-/// A granted range that is not a record yet.
-pub(super) struct Hold {
-    pub home: NamespaceNumber,
-    pub place: Place,
-}
-
 pub(super) struct Namespace {
     pub id: NamespaceId,
+    pub site: Site,
     pub state: State,
     /// The connection that the current instance last mounted on.
     pub link: Option<ConnectionId>,
@@ -183,6 +189,7 @@ impl Namespace {
         let capacity = mounted.disk.geometry.data.length;
         Self {
             id: mounted.id,
+            site: Site::new(mounted.id, &mounted.disk.address),
             state: if mounted.is_dormant() { State::Dormant } else { State::Quarantined(Quarantined::Fencing) },
             link: None,
             heard: now,
@@ -199,6 +206,7 @@ impl Namespace {
         }
     }
 
+    #[inline]
     pub fn visibility(&self) -> Visibility<'_> {
         match (&self.state, self.health) {
             _ if self.silent => Visibility::Hidden,
@@ -267,27 +275,31 @@ impl Namespaces {
         }
     }
 
+    pub fn free_map(&self, number: NamespaceNumber) -> Option<&FreeMap> {
+        if let State::Serving(serving) = &self.get(number)?.state { Some(&serving.free) } else { None }
+    }
+
     /// The namespace, if it is still under the mount that granted this. Any later one's free map never held the grant.
-    pub fn granter(&mut self, hold: &Hold) -> Option<&mut Serving> {
-        self.serving(hold.home).filter(|serving| serving.mount == hold.place.mount)
+    pub fn granter(&mut self, home: NamespaceNumber, place: &Place) -> Option<&mut Serving> {
+        self.serving(home).filter(|serving| serving.mount == place.mount)
     }
 
     /// Ends a grant, which has either become a record or never will.
-    pub fn end_hold(&mut self, hold: Hold, object: ObjectId, recorded: bool) {
-        let Some(serving) = self.granter(&hold) else { return };
-        serving.granted_extents -= hold.place.extents.len() as u64;
+    pub fn end_hold(&mut self, home: NamespaceNumber, place: &Place, object: ObjectId, recorded: bool) {
+        let Some(serving) = self.granter(home, place) else { return };
+        serving.granted_extents -= place.extents.len() as u64;
         if !recorded {
-            serving.release(hold.place.extents);
-            self.release(hold.home, CopyId { generation: hold.place.generation, object });
+            serving.release(place.extents.iter().copied());
+            self.release(home, CopyId { generation: place.generation, object });
         }
     }
 
     pub fn warm_releases(&self, extents: &[(NamespaceNumber, Extent)]) {
-        let release = |&(number, extent)| match &self[number].state {
-            State::Serving(serving) => Some((&serving.free, extent)),
-            _ => None,
-        };
-        FreeMap::warm_releases(&extents.iter().filter_map(release).collect::<Vec<_>>());
+        let homes = || extents.chunk_by(|a, b| a.0 == b.0).map(|run| &self.all[run[0].0.0 as usize]);
+        homes().for_each(prefetch_whole);
+        homes().flatten().filter_map(|home| home.unreleased.last()).for_each(prefetch);
+        let maps = extents.iter().filter_map(|&(number, extent)| Some((self.free_map(number)?, extent)));
+        FreeMap::warm_releases(&maps.collect::<SmallVec<[_; 2 * WARMED_KEYS]>>());
     }
 
     pub fn free_record(&mut self, gone: &Gone) {
@@ -301,6 +313,9 @@ impl Namespaces {
 
     fn release(&mut self, number: NamespaceNumber, copy: CopyId) {
         let namespace = &mut self[number];
+        if namespace.unreleased.is_empty() {
+            namespace.unreleased.reserve(USUAL_RELEASES);
+        }
         namespace.unreleased.push(copy);
         if namespace.unreleased.len() == namespace.release_batch {
             self.releases_due.push(number);

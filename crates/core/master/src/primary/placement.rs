@@ -1,15 +1,15 @@
 //! Which namespace takes a copy. Nodes come first: a lent disk leaves with its worker, so it takes other clients' puts
 //! only when no node can.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
-use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber};
-use kvkeep_protocol::{Identity, NamespaceId, TenantId, data::Grant, mount::Health, objects::NoRoom, probe};
+use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber, Place};
+use kvkeep_protocol::{Identity, NamespaceId, TenantId, mount::Health, objects::NoRoom, probe};
 use kvkeep_space::{Candidate, Placement};
 
 use super::{
     Primary,
-    namespace::{Hold, Namespaces, Serving, State, Visibility},
+    namespace::{Namespaces, Serving, State, Visibility},
 };
 use crate::turn::Turn;
 
@@ -38,34 +38,6 @@ impl Placements {
             }
             pools.into_iter().map(|(owner, pool)| (owner, Placement::new(pool))).collect()
         })
-    }
-}
-
-/// Lets requests that arrive together share namespaces, a few puts each, while those are in the CPU's cache. The puts
-/// of one request still spread out, and a small cluster, whose namespaces never leave the cache, has no runs at all.
-#[derive(Default)]
-pub(super) struct Runs(Vec<(NamespaceNumber, usize)>);
-
-impl Runs {
-    const NAMESPACES_PER_PUT: usize = 32;
-    const LONGEST: usize = 12;
-
-    /// Where the last request's put at this place went, if that namespace may take another.
-    pub fn unfinished(&self, place: usize, catalog: &Catalog) -> Option<NamespaceNumber> {
-        let longest = (catalog.namespaces().len() / Self::NAMESPACES_PER_PUT).min(Self::LONGEST);
-        self.0.get(place).filter(|run| run.1 < longest).map(|run| run.0)
-    }
-
-    pub fn extend(&mut self, place: usize, home: NamespaceNumber) {
-        match self.0.get_mut(place) {
-            Some(run) if run.0 == home => run.1 += 1,
-            Some(run) => *run = (home, 1),
-            None => self.0.push((home, 1)),
-        }
-    }
-
-    pub fn end(&mut self) {
-        self.0.clear();
     }
 }
 
@@ -117,13 +89,16 @@ impl Primary {
                 None => return Err(self.why_nowhere(turn.catalog, need)),
             },
         };
-        self.evictions.review(number);
         let serving = self.namespaces.serving(number).expect("it suits");
+        if !mem::replace(&mut serving.awaits_review, true) {
+            self.evictions.review(number);
+        }
         if serving.can_allocate(turn.catalog.namespace(number), need.bytes) {
             return Ok(number);
         }
         probe::reached("master: a put waited for an eviction");
         serving.waiting_bytes += need.bytes;
+        self.evictions.puts_wait = true;
         Err(Unplaced::Later)
     }
 
@@ -140,7 +115,7 @@ impl Primary {
         Ok(need.suits(&self.namespaces, catalog, number).map(|_| number))
     }
 
-    fn draw(&mut self, turn: &mut Turn, need: &Need) -> Option<NamespaceNumber> {
+    pub(super) fn draw(&mut self, turn: &mut Turn, need: &Need) -> Option<NamespaceNumber> {
         let (namespaces, catalog, rng) = (&self.namespaces, turn.catalog, &mut turn.out.rng);
         let (strain, has_room) = (&self.strain, |number| need.has_room(namespaces, catalog, number));
         let suits = |number| need.suits(namespaces, catalog, number).is_some();
@@ -177,26 +152,19 @@ impl Primary {
         }
     }
 
-    /// Allocates in a namespace that [`Primary::choose`] has just given.
+    /// Allocates in a namespace that [`Primary::choose`] has just given, and seals the grant.
     pub(super) fn hold(
         &mut self,
         catalog: &Catalog,
         home: NamespaceNumber,
         tenant: TenantId,
         identity: &Identity,
-    ) -> (Hold, Grant) {
+    ) -> (Place, [u8; 16]) {
         let (logged, serving) = (catalog.namespace(home), self.namespaces.serving(home).expect("it was chosen"));
         let place = serving.allocate(logged, kvkeep_protocol::footprint(identity.size)).expect("it has room");
         self.last_grant = self.last_grant.max(place.generation);
-        let mut grant = Grant {
-            namespace: place.namespace,
-            address: logged.mounted.disk.address.clone(),
-            mount: place.mount,
-            generation: place.generation,
-            extents: place.extents.to_vec(),
-            seal: [0; 16],
-        };
-        grant.seal = serving.key.seal(tenant, identity, &grant);
-        (Hold { home, place }, grant)
+        let sealed = (place.namespace, place.mount, place.generation, &place.extents[..]);
+        let seal = serving.key.seal_place(tenant, identity, sealed);
+        (place, seal)
     }
 }

@@ -6,19 +6,16 @@ use std::{
     mem,
 };
 
-use kvkeep_catalog::{Held, Holdings, Name};
+use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{
     ConnectionId, KeyDigest, ObjectId, TenantId,
-    objects::{Reply, Reserve},
+    objects::Reply,
     probe::{self, Guard},
 };
 
-use super::{Primary, answers::Asked, mounts::MountRequest};
-use crate::{
-    WARMED_KEYS,
-    turn::{Caller, Turn},
-};
+use super::{Primary, grants::Reserving, lookups::Asked, mounts::MountRequest};
+use crate::turn::{Caller, Turn};
 
 /// Keys of waiting lookups and puts. A third of a second at the fleet's peak, and 64 MB or so.
 const MAX_WAITING_KEYS: usize = 1 << 20;
@@ -27,7 +24,7 @@ const KEYS_PER_REQUEST: usize = 4;
 
 pub(super) enum Read {
     /// Some key is held, so the answer may be that it exists.
-    Reserve(Caller, TenantId, Reserve),
+    Reserve(Reserving),
     /// It may be of a reservation that is still waiting here.
     Abort(TenantId, Vec<(KeyDigest, ObjectId)>),
     Holder(Caller, Name),
@@ -40,36 +37,10 @@ impl Read {
     fn weight(&self) -> usize {
         KEYS_PER_REQUEST
             + match self {
-                Self::Reserve(_, _, reserve) => reserve.objects.len() * 4,
+                Self::Reserve(asked) => asked.request.objects.len() * 4,
                 Self::Abort(_, objects) => objects.len(),
                 _ => 0,
             }
-    }
-}
-
-/// Handles the requests in order, finding the keys of several puts at a time.
-pub(super) fn in_groups(turn: &mut Turn, reads: Vec<Read>, mut handle: impl FnMut(&mut Turn, Read, Held)) {
-    let mut reads = reads.into_iter();
-    let (mut keys, mut saved, mut spans) = (Vec::with_capacity(2 * WARMED_KEYS), Vec::new(), Vec::new());
-    let mut holdings = Holdings::default();
-    while reads.len() > 0 {
-        keys.clear();
-        saved.clear();
-        while let Some(read) = reads.as_slice().get(spans.len()).filter(|_| keys.len() < WARMED_KEYS) {
-            let first = keys.len();
-            if let Read::Reserve(_, tenant, reserve) = read
-                && let Some(tenant) = turn.catalog.tenant_number(*tenant)
-            {
-                keys.extend(reserve.objects.iter().map(|wanted| (tenant, wanted.identity.key)));
-                saved.extend(keys[first..].iter().map(|&(_, key)| key));
-            }
-            spans.push(first..keys.len());
-        }
-        turn.catalog.find_all(&keys, &mut holdings);
-        turn.retention.warm(holdings.slots(), &saved);
-        for (span, read) in spans.drain(..).zip(&mut reads) {
-            handle(turn, read, holdings.of(span));
-        }
     }
 }
 
@@ -117,7 +88,7 @@ impl Reads {
         for waiting in self.ticketed.iter_mut().map(|(_, waiting)| waiting).chain([&mut self.unticketed]) {
             waiting
                 .others
-                .retain(|read| !matches!(read, Read::Reserve(caller, ..) if closed.contains(&caller.connection)));
+                .retain(|read| !matches!(read, Read::Reserve(asked) if closed.contains(&asked.caller.connection)));
         }
     }
 
@@ -140,7 +111,7 @@ impl Primary {
 
     pub(super) fn confirm_first(&mut self, turn: &mut Turn, read: Read) {
         match read {
-            Read::Reserve(caller, ..) | Read::Holder(caller, _) if self.reads.is_full() => {
+            Read::Reserve(Reserving { caller, .. }) | Read::Holder(caller, _) if self.reads.is_full() => {
                 turn.out.reply(caller, Reply::Overloaded);
             }
             Read::Abort(..) if self.reads.is_full() => {}

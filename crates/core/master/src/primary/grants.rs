@@ -1,0 +1,317 @@
+//! Reserve: deciding which keys of a request may be put, and granting each its ranges.
+
+use std::{mem, time::Duration};
+
+use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Save, Slot, Standing, Terms};
+use kvkeep_eviction::Rank;
+use kvkeep_protocol::{
+    KeyDigest, ListFrame, ObjectId, TenantId, Time, footprint,
+    limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
+    objects::{Found, Reply, Reserve, Reserved, Wanted},
+};
+use kvkeep_space::outgrows;
+use smallvec::SmallVec;
+
+use super::{
+    Primary,
+    lookups::Readable,
+    placement::{Need, Unplaced},
+    reads::Read,
+    reservations::Reservation,
+};
+use crate::{
+    Effect, WARMED_KEYS,
+    retention::ranked,
+    turn::{Caller, Turn},
+};
+
+/// Over half a second of the fleet's peak, in about 100 MB.
+const MAX_RESERVATIONS: usize = 1 << 18;
+/// How long a reservation outlasts its caller's deadline.
+const GRACE: Duration = Duration::from_millis(250);
+const MAX_AVOIDED: usize = 64;
+
+pub(super) struct Reserving {
+    pub caller: Caller,
+    pub tenant: TenantId,
+    pub request: Reserve,
+    /// What the eviction policy makes of each object, once it has been asked.
+    prospects: Few<Prospect>,
+}
+
+#[derive(Clone, Copy)]
+struct Prospect {
+    rank: Rank,
+    /// Against a write budget.
+    standing: f32,
+}
+
+impl Reserving {
+    fn keys(&self) -> impl Iterator<Item = KeyDigest> {
+        self.request.objects.iter().map(|wanted| wanted.identity.key)
+    }
+
+    pub fn chains(&self) -> impl Iterator<Item = &[Wanted]> {
+        self.request.objects.chunk_by(|before, after| {
+            before.link.is_some() && after.link.is_some_and(|link| link.parent == Some(before.identity.key))
+        })
+    }
+}
+
+/// One request, part way through being granted.
+struct Granting<'a> {
+    asked: &'a Reserving,
+    held: Held<'a>,
+    /// Where each object should go, if that was planned.
+    plan: &'a [Option<NamespaceNumber>],
+    deadline: Time,
+    frame: ListFrame<Reserved>,
+    /// The number of the object that is being answered.
+    at: usize,
+    /// The namespaces of this chain's first blocks, which its later blocks reuse in turn.
+    stripe: SmallVec<[NamespaceNumber; 32]>,
+    /// A block was declined, so nobody could reach those after it.
+    cut: bool,
+    /// If this chain may outgrow the room, the footprint of its smallest block, which stands for those before it.
+    smallest: Option<u64>,
+}
+
+fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Option<String> {
+    if !(1..=MAX_COPIES).contains(&request.copies.into()) {
+        Some(format!("a put takes 1 to {MAX_COPIES} copies"))
+    } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
+        Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
+    } else if turn.catalog.tenants().len() >= MAX_TENANTS && turn.catalog.tenant_number(tenant).is_none() {
+        Some(format!("the cluster already has {MAX_TENANTS} tenants"))
+    } else {
+        None
+    }
+}
+
+fn depth(wanted: &Wanted) -> u32 {
+    wanted.link.map_or(0, |link| link.depth.into())
+}
+
+impl Primary {
+    /// It waits for the flush, so that a batch of requests can be read ahead for together.
+    pub(super) fn reserve(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, mut request: Reserve) {
+        if let Some(mistake) = mistake(turn, tenant, &request) {
+            return turn.out.reply(caller, Reply::Invalid(mistake));
+        }
+        request.avoid.truncate(MAX_AVOIDED);
+        self.unreserved.push(Reserving { caller, tenant, request, prospects: Few::new() });
+    }
+
+    /// The one step of a put that needs the eviction policy at hand.
+    pub(super) fn assess_unreserved(&mut self, turn: &mut Turn) {
+        if self.unreserved.is_empty() {
+            return;
+        }
+        let (policy, mut ranks) = (turn.retention.policy(turn.now), Vec::new());
+        let keys: Vec<_> = self.unreserved.iter().flat_map(Reserving::keys).collect();
+        let (mut done, mut warmed) = (0, 0);
+        for asked in &mut self.unreserved {
+            ranks.clear();
+            for chain in asked.chains() {
+                if warmed < done + chain.len() {
+                    let from = mem::replace(&mut warmed, keys.len().min(done + chain.len() + WARMED_KEYS));
+                    policy.warm(&[], &keys[from..warmed]);
+                }
+                let (head, tail, tenant) = (&chain[0], &chain[chain.len() - 1], asked.tenant);
+                let parent = head.link.and_then(|link| turn.catalog.copies(Name { tenant, key: link.parent? }).next());
+                let save = kvkeep_eviction::Save {
+                    keys: &keys[done..][..chain.len()],
+                    parent: parent.map(ranked),
+                    depth: depth(head),
+                    ends_chain: tail.link.is_none_or(|link| link.is_last),
+                    pinned: asked.request.pin,
+                };
+                policy.assess_into(turn.now, &save, &mut ranks);
+                done += chain.len();
+            }
+            asked.prospects = ranks.iter().map(|&rank| Prospect { rank, standing: policy.standing(rank) as f32 }).collect();
+        }
+    }
+
+    pub(super) fn grant_unreserved(&mut self, turn: &mut Turn) {
+        let mut unreserved = mem::take(&mut self.unreserved);
+        self.grant_all(turn, &mut unreserved, false);
+        self.unreserved = unreserved;
+    }
+
+    /// Empties `requests`. They are `confirmed` if this master is known to have led since they came.
+    pub(super) fn grant_all(&mut self, turn: &mut Turn, requests: &mut Vec<Reserving>, confirmed: bool) {
+        let (mut finder, mut plan, mut requests) = (mem::take(&mut self.finder), Vec::new(), requests.drain(..));
+        while requests.len() > 0 {
+            finder.find_some(turn.catalog, requests.as_slice().iter().map(|asked| (asked.tenant, asked.keys())));
+            // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
+            let must_wait = |held: Held| held.any() && !confirmed;
+            let ready = finder.held().zip(requests.as_slice()).filter(|&(held, _)| !must_wait(held));
+            self.plan_homes(turn, ready, &mut plan);
+            let mut plans = &plan[..];
+            for (held, asked) in finder.held().zip(&mut requests) {
+                if must_wait(held) {
+                    self.confirm_first(turn, Read::Reserve(asked));
+                } else {
+                    self.grant(turn, &asked, held, plans.split_off(..asked.prospects.len()).unwrap_or_default());
+                }
+            }
+        }
+        self.finder = finder;
+    }
+
+    fn grant(&mut self, turn: &mut Turn, asked: &Reserving, held: Held, plan: &[Option<NamespaceNumber>]) {
+        let Reserving { caller, ref request, .. } = *asked;
+        if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
+            return turn.out.reply(caller, Reply::Overloaded);
+        }
+        let mut granting = Granting {
+            asked,
+            held,
+            plan,
+            deadline: turn.now + MAX_RESERVATION.min(Duration::from_millis(request.hold_ms.into()) + GRACE),
+            frame: ListFrame::reserved(caller.request, request.objects.len()),
+            at: 0,
+            stripe: SmallVec::new(),
+            cut: false,
+            smallest: None,
+        };
+        asked.chains().for_each(|chain| self.grant_chain(turn, &mut granting, chain));
+        turn.out.effects.push(Effect::SendFrame(caller.connection, granting.frame.finish()));
+    }
+
+    fn grant_chain(&mut self, turn: &mut Turn, granting: &mut Granting, chain: &[Wanted]) {
+        let Reserving { tenant, ref request, .. } = *granting.asked;
+        let smallest = footprint(chain.iter().map(|wanted| wanted.identity.size).min().unwrap_or(0));
+        let (deepest, bytes) = (chain.iter().map(depth).max().unwrap_or(0), smallest * u64::from(request.copies));
+        granting.smallest = outgrows_room(turn.catalog, tenant, deepest, bytes).then_some(bytes);
+        granting.stripe.clear();
+        granting.cut = false;
+        let mut readable = Readable::new();
+        // The leading blocks that exist count as used, and so do their copies.
+        let (mut existing, mut leading_copies) = (SmallVec::<[_; 32]>::new(), 0);
+        for (in_chain, wanted) in chain.iter().enumerate() {
+            let copies = granting.held.copies(granting.at);
+            match self.find(turn, copies, &mut readable) {
+                Ok(()) => {
+                    if existing.len() == in_chain {
+                        existing.push(wanted.identity.key);
+                        leading_copies = readable.len();
+                    }
+                    granting.frame.push(&Reserved::Exists);
+                }
+                Err(Found::Later) => granting.frame.push(&Reserved::Later),
+                Err(_) => {
+                    let replaces = copies.first().map(|&slot| turn.catalog.record(slot).object);
+                    let refusal = self.grant_one(turn, granting, wanted, replaces).err();
+                    if let (None | Some(Reserved::Later), Some(key)) = (&refusal, wanted.link.and_then(|it| it.parent)) {
+                        let of_head = || turn.catalog.copies(Name { tenant, key }).collect::<Few<Slot>>();
+                        let copies = if in_chain == 0 { &of_head() } else { granting.held.copies(granting.at - 1) };
+                        turn.retention.expect_successor(key, copies, granting.deadline);
+                    }
+                    refusal.iter().for_each(|refusal| granting.frame.push(refusal));
+                }
+            }
+            granting.at += 1;
+        }
+        turn.retention.used(turn.now, tenant, &existing, &readable[..leading_copies], request.pin);
+    }
+
+    /// Adds the grant to the reply, or gives the answer that should stand in its place.
+    fn grant_one(
+        &mut self,
+        turn: &mut Turn,
+        granting: &mut Granting,
+        wanted: &Wanted,
+        replaces: Option<ObjectId>,
+    ) -> Result<(), Reserved> {
+        let (&Reserving { caller, tenant, ref request, ref prospects }, identity) = (granting.asked, wanted.identity);
+        let (Prospect { rank, standing }, bytes) = (prospects[granting.at], footprint(identity.size));
+        if self.reservations.has(Name { tenant, key: identity.key }) {
+            return Err(Reserved::Busy);
+        }
+        if turn.now < self.handover.no_grants_until {
+            return Err(Reserved::Later);
+        }
+        granting.cut |= granting.smallest.is_some_and(|bytes| outgrows_room(turn.catalog, tenant, depth(wanted), bytes));
+        if granting.cut {
+            return Err(decline(turn, identity.key, rank));
+        }
+        let charged = self.evictions.quota_room(turn, tenant, bytes * u64::from(request.copies))?;
+        let homes = self.choose_homes(turn, granting, bytes)?;
+        let within_budget = |&home: &NamespaceNumber| {
+            self.namespaces[home].budget.as_mut().is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
+        };
+        if !homes.iter().all(within_budget) {
+            granting.cut = true;
+            return Err(decline(turn, identity.key, rank));
+        }
+        granting.stripe.push(homes[0]);
+        let (mut places, mut seals) = (Few::new(), Few::new());
+        for &home in &homes {
+            let (place, seal) = self.hold(turn.catalog, home, tenant, &identity);
+            places.push(place);
+            seals.push(seal);
+        }
+        granting.frame.push_granted(homes.iter().zip(&places).zip(&seals).map(|((&home, place), &seal)| {
+            (&self.namespaces[home].site, place.mount, place.generation, &place.extents[..], seal)
+        }));
+        let expires_unix_s =
+            if request.ttl_s == 0 { 0 } else { turn.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
+        let standing = Standing { rank: rank.0, parent: wanted.link.and_then(|link| link.parent) };
+        let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
+        if let Some(tenant) = charged {
+            self.evictions.charge(tenant, bytes * homes.len() as u64);
+        }
+        self.reservations.insert(Reservation {
+            save: Save { tenant, identity, replaces, places, standing, terms },
+            homes,
+            connection: caller.connection,
+            charged,
+            deadline: granting.deadline,
+            proposed: false,
+        });
+        Ok(())
+    }
+
+    fn choose_homes(&mut self, turn: &mut Turn, granting: &Granting, bytes: u64) -> Result<Few<NamespaceNumber>, Unplaced> {
+        let (&Reserving { tenant, ref request, .. }, spread) = (granting.asked, turn.config.spread.max(1));
+        // Few disks need no stripe, and repeating a lopsided one would fill a disk while the chain goes on elsewhere.
+        let is_striped = turn.catalog.namespaces().len() > spread;
+        let striped = granting.stripe.len().checked_sub(spread).filter(|_| is_striped).map(|at| granting.stripe[at]);
+        let preferred = striped.or_else(|| *granting.plan.get(granting.at)?);
+        let mut homes = Few::new();
+        for copy in 0..request.copies {
+            let (own_disk, preferred) = if copy == 0 { (request.own_disk, preferred) } else { (None, None) };
+            homes.push(
+                self.choose(turn, &Need { tenant, bytes, beside: &homes, avoid: &request.avoid, own_disk, preferred })?,
+            );
+        }
+        Ok(homes)
+    }
+}
+
+impl From<Unplaced> for Reserved {
+    fn from(unplaced: Unplaced) -> Self {
+        match unplaced {
+            Unplaced::Later => Self::Later,
+            Unplaced::Never(why) => Self::Refused(why),
+        }
+    }
+}
+
+/// Disks count whether or not they are open, so that a failover declines nothing.
+fn outgrows_room(catalog: &Catalog, tenant: TenantId, depth: u32, bytes: u64) -> bool {
+    let quota = || catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
+    let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+    let usable = disks.filter(|mounted| mounted.owner.is_none_or(|owner| owner == tenant));
+    depth > 0
+        && (outgrows(depth, bytes, usable.map(|mounted| mounted.disk.geometry.data.length))
+            || outgrows(depth, bytes, quota()))
+}
+
+fn decline(turn: &mut Turn, key: KeyDigest, rank: Rank) -> Reserved {
+    turn.retention.declined(key, rank);
+    turn.out.totals.declined += 1;
+    Reserved::Declined
+}

@@ -1,0 +1,113 @@
+//! The eviction policy, and all that goes with it to the other thread.
+
+use std::mem;
+
+use kvkeep_eviction::{Hint, Policy, Slot};
+use kvkeep_protocol::{KeyDigest, Time};
+
+use super::{
+    gossip::Gossip,
+    growing::Growing,
+    notes::{Note, Notes},
+};
+use crate::WARMED_KEYS;
+
+pub(super) struct Keeper {
+    pub policy: Policy,
+    pub growing: Growing,
+    pub gossip: Gossip,
+    /// Empty, except on the way to [`Self::work`].
+    pub notes: Notes,
+    warmed_slots: Vec<Slot>,
+    warmed_keys: Vec<KeyDigest>,
+}
+
+impl Keeper {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            policy: Policy::new(seed),
+            growing: Growing::new(seed),
+            gossip: Gossip::default(),
+            notes: Notes::default(),
+            warmed_slots: Vec::new(),
+            warmed_keys: Vec::new(),
+        }
+    }
+
+    pub fn work(&mut self, now: Time) {
+        let mut notes = mem::take(&mut self.notes);
+        self.gossip.advance(now);
+        self.growing.expire(now);
+        let mut rest = &notes.list[..];
+        while let Some(group) = rest.split_off(..self.warm(rest, &notes)).filter(|group| !group.is_empty()) {
+            group.iter().for_each(|note| self.see_to(now, note, &notes));
+        }
+        if !notes.wants.is_empty() {
+            let wants: Vec<_> = notes.wants.iter().map(|(queues, count)| (&queues[..], *count)).collect();
+            self.policy.stock(now, &wants, |slot| self.growing.has(slot));
+        }
+        notes.clear();
+        self.notes = notes;
+    }
+
+    /// Reads ahead for the first few, and says for how many.
+    fn warm(&mut self, list: &[Note], notes: &Notes) -> usize {
+        let (slots, keys) = (&mut self.warmed_slots, &mut self.warmed_keys);
+        slots.clear();
+        keys.clear();
+        let mut count = 0;
+        while let Some(note) = list.get(count).filter(|_| slots.len() < WARMED_KEYS) {
+            count += 1;
+            match note {
+                Note::Saved { slot, hint, .. } => {
+                    slots.push(*slot);
+                    keys.push(hint.key);
+                }
+                Note::Removed { slot, .. } => slots.push(*slot),
+                Note::Used { slots: used, .. } => slots.extend_from_slice(&notes.slots[used.clone()]),
+                _ => {}
+            }
+        }
+        self.policy.warm(slots, keys);
+        count
+    }
+
+    fn see_to(&mut self, now: Time, note: &Note, notes: &Notes) {
+        let Self { policy, growing, .. } = self;
+        match *note {
+            Note::Saved { slot, queue, bytes, ref hint, follows } => {
+                policy.insert(now, slot, queue, bytes, hint);
+                growing.stored(slot, hint, follows);
+            }
+            Note::Copied { slot, queue, bytes, key, original } => {
+                let rank = original.map(|original| policy.rank(now, original)).unwrap_or_default();
+                policy.insert(now, slot, queue, bytes, &Hint { key, rank, parent: None });
+            }
+            Note::Adopted { parent, child } => policy.adopt(parent, child),
+            Note::Removed { slot, heir, evicted } => {
+                if let Some(heir) = heir {
+                    policy.hand_over(slot, heir);
+                }
+                match evicted {
+                    Some(key) => policy.evicted(slot, &key),
+                    None => policy.remove(slot),
+                }
+                growing.removed(slot);
+            }
+            Note::Moved(ref moves) => {
+                policy.rename(moves);
+                growing.rename(moves);
+            }
+            Note::Used { ref slots, pin, ref keys } => {
+                let slots = &notes.slots[slots.clone()];
+                if pin { policy.pin_chain(now, slots) } else { policy.touch_chain(now, slots) }
+                if let Some((tenant, keys)) = keys {
+                    self.gossip.consider(policy, *tenant, &notes.keys[keys.clone()], slots, pin);
+                }
+            }
+            Note::Declined(ref hint) => policy.decline(now, hint),
+            Note::Growing { slot, deadline } => growing.expect_after_slot(slot, deadline),
+            Note::Awaited { key, deadline } => growing.expect_after_key(key, deadline),
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Keeps the eviction policy in step with the catalog, on every master, with one queue for each tenant on each disk.
+//!
+//! The policy is a third of a put's cost, and nothing in it bears on safety. So what happens is written down as notes,
+//! and a large batch of them goes with the policy to another thread while the master carries on. The master takes it
+//! back when it has a question. Those points depend only on the events, so the outcome does not depend on the threads.
+
+mod gossip;
+mod growing;
+mod keeper;
+mod notes;
+
+use std::{
+    mem,
+    sync::mpsc::{Receiver, sync_channel},
+};
+
+use kvkeep_catalog::{
+    Catalog, Cause, Change, Command, Gone, MAX_NAMESPACES, Move, Name, NamespaceNumber, Slot, Standing, TenantNumber,
+};
+use kvkeep_eviction::{self as eviction, Hint, Policy, Queue, Rank};
+use kvkeep_protocol::{KeyDigest, TenantId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use self::{
+    keeper::Keeper,
+    notes::{Note, Notes, Queues},
+};
+use crate::Aside;
+
+/// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
+const MAX_EARLY: usize = 16_384;
+/// With this many batches' worth of notes waiting, the master waits for the other thread.
+const BATCHES_BEHIND: usize = 8;
+
+/// Whose space is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Scope {
+    Namespace(NamespaceNumber),
+    Tenant(TenantNumber),
+}
+
+pub(crate) struct Retention {
+    /// `None` while it is on the other thread.
+    keeper: Option<Box<Keeper>>,
+    returning: Option<Receiver<Box<Keeper>>>,
+    aside: Aside,
+    notes: Notes,
+    /// Slots whose removal is among the notes, and which the policy may still take for live.
+    unnoticed: FxHashSet<Slot>,
+    /// Uses that should go into the log.
+    news: Vec<Command>,
+    no_news_until: Time,
+    queues: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
+    queues_of: FxHashMap<Scope, Queues>,
+    /// Blocks that committed before their parent, by the parent's key.
+    early: FxHashMap<KeyDigest, KeyDigest>,
+}
+
+/// The policy's name for a slot.
+pub(crate) fn ranked(slot: Slot) -> eviction::Slot {
+    eviction::Slot(slot.0)
+}
+
+impl Retention {
+    pub fn new(seed: u64, aside: Aside) -> Self {
+        Self {
+            keeper: Some(Box::new(Keeper::new(seed))),
+            returning: None,
+            aside,
+            notes: Notes::default(),
+            unnoticed: FxHashSet::default(),
+            news: Vec::new(),
+            no_news_until: Time::default(),
+            queues: FxHashMap::default(),
+            queues_of: FxHashMap::default(),
+            early: FxHashMap::default(),
+        }
+    }
+
+    /// Whether there are enough notes to be worth another thread.
+    pub fn is_busy(&self) -> bool {
+        self.notes.weight() >= self.aside.least_notes
+    }
+
+    /// Gets the notes seen to, here if they are few. While earlier ones are being seen to, it lets some gather.
+    pub fn pass_on(&mut self, now: Time) {
+        if self.keeper.is_some() || self.notes.weight() >= BATCHES_BEHIND * self.aside.least_notes {
+            self.pass_on_now(now);
+        }
+    }
+
+    pub fn pass_on_now(&mut self, now: Time) {
+        if !self.is_busy() {
+            self.settled(now);
+            return;
+        }
+        self.give_notes();
+        let (mut keeper, (back, returning)) = (self.keeper.take().expect("it was just recalled"), sync_channel(1));
+        self.returning = Some(returning);
+        (self.aside.run)(Box::new(move || {
+            keeper.work(now);
+            // A master that has replaced its state no longer waits.
+            let _ = back.send(keeper);
+        }));
+    }
+
+    fn recall(&mut self) -> &mut Keeper {
+        let returning = &mut self.returning;
+        let keeper = self.keeper.get_or_insert_with(|| {
+            returning.take().and_then(|returning| returning.recv().ok()).expect("the policy's thread has failed")
+        });
+        self.no_news_until = keeper.gossip.take_news(&mut self.news);
+        keeper
+    }
+
+    fn give_notes(&mut self) {
+        self.recall();
+        self.unnoticed.clear();
+        mem::swap(&mut self.notes, &mut self.keeper.as_mut().expect("it was just recalled").notes);
+    }
+
+    /// The policy, with every note seen to.
+    pub fn settled(&mut self, now: Time) -> &mut Policy {
+        if self.notes.weight() > 0 {
+            self.give_notes();
+            self.recall().work(now);
+        }
+        &mut self.recall().policy
+    }
+
+    /// The policy. Under load it is a batch of notes behind, which costs at most a misjudged block.
+    pub fn policy(&mut self, now: Time) -> &mut Policy {
+        if self.is_busy() && !self.notes.has_moves { &mut self.recall().policy } else { self.settled(now) }
+    }
+
+    pub fn take_news(&mut self) -> impl Iterator<Item = Command> {
+        self.news.drain(..)
+    }
+
+    fn queue(&mut self, catalog: &Catalog, slot: Slot) -> Queue {
+        let (namespace, tenant) = (catalog.namespace_of(slot), catalog.record(slot).tenant);
+        if let Some(&queue) = self.queues.get(&(namespace, Some(tenant))) {
+            return queue;
+        }
+        let next = Queue(self.queues.len() as u32);
+        // Once the policy's queues are nearly used up, new pairs share their disk's overflow queue.
+        let tenant = (next.0 < Queue::LIMIT - MAX_NAMESPACES as u32).then_some(tenant);
+        *self.queues.entry((namespace, tenant)).or_insert_with(|| {
+            for scope in tenant.map(Scope::Tenant).into_iter().chain([Scope::Namespace(namespace)]) {
+                self.queues_of.entry(scope).or_default().push(next);
+            }
+            next
+        })
+    }
+
+    pub fn load(&mut self, now: Time, catalog: &Catalog, slot: Slot, rank: u32) {
+        let queue = self.queue(catalog, slot);
+        let keeper = self.keeper.as_mut().expect("a snapshot is loaded before anything is noted");
+        keeper.policy.load(now, ranked(slot), queue, catalog.record(slot).footprint(), Rank(rank));
+    }
+
+    /// The master that is `leading` noted each use when it happened.
+    pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change, leading: bool) {
+        match *change {
+            Change::Inserted { slot, standing } => self.inserted(catalog, slot, standing),
+            Change::Removed(ref gone) => self.removed(gone),
+            Change::Used { tenant, ref chain, pin } if !leading => {
+                let slots = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
+                self.notes.used(slots.map(ranked), pin, None);
+            }
+            // The last primary's victims were not this policy's.
+            Change::Promoted { .. } => _ = self.settled(now),
+            _ => {}
+        }
+    }
+
+    fn inserted(&mut self, catalog: &Catalog, slot: Slot, standing: Option<Standing>) {
+        let (queue, record) = (self.queue(catalog, slot), catalog.record(slot));
+        let other = |key| catalog.copies_in(record.tenant, key).find(|&other| other != slot).map(ranked);
+        let (key, bytes, slot) = (record.key, record.footprint(), ranked(slot));
+        let Some(Standing { rank, parent: follows }) = standing else {
+            return self.notes.push(Note::Copied { slot, queue, bytes, key, original: other(key) });
+        };
+        let hint = Hint { key, rank: Rank(rank), parent: follows.and_then(other) };
+        self.notes.push(Note::Saved { slot, queue, bytes, hint, follows });
+        if !self.early.is_empty()
+            && let Some(child) = self.early.remove(&key).and_then(other)
+        {
+            self.notes.push(Note::Adopted { parent: slot, child });
+        }
+        if let Some(missing) = follows.filter(|_| hint.parent.is_none()) {
+            if self.early.len() >= MAX_EARLY {
+                self.early.clear();
+            }
+            self.early.insert(missing, key);
+        }
+    }
+
+    fn removed(&mut self, gone: &Gone) {
+        let evicted = (gone.cause == Cause::Evicted).then_some(gone.record.key);
+        // An object in several copies may have been evicted for the sake of another copy.
+        if evicted.is_none() || gone.record.terms().copies > 1 {
+            self.unnoticed.insert(gone.slot);
+        }
+        self.notes.push(Note::Removed { slot: ranked(gone.slot), heir: gone.heir.map(ranked), evicted });
+    }
+
+    pub fn moved(&mut self, moves: &[Move]) {
+        self.notes.has_moves = true;
+        self.notes.push(Note::Moved(moves.iter().map(|it| (ranked(it.from), ranked(it.to))).collect()));
+    }
+
+    /// The primary has seen a use of these keys, whose readable copies are `slots`.
+    pub fn used(&mut self, now: Time, tenant: TenantId, chain: &[KeyDigest], slots: &[Slot], pin: bool) {
+        if !slots.is_empty() {
+            let told = (pin || now >= self.no_news_until).then_some((tenant, chain));
+            self.notes.used(slots.iter().copied().map(ranked), pin, told);
+        }
+    }
+
+    pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
+        self.notes.push(Note::Declined(Hint { key, rank, parent: None }));
+    }
+
+    /// A save is about to store the block after this one, whose copies may not be stored yet either.
+    pub fn expect_successor(&mut self, parent: KeyDigest, copies: &[Slot], deadline: Time) {
+        if copies.is_empty() {
+            self.notes.push(Note::Awaited { key: parent, deadline });
+        }
+        copies.iter().for_each(|&slot| self.notes.push(Note::Growing { slot: ranked(slot), deadline }));
+    }
+
+    fn queues_among(&self, namespaces: &[NamespaceNumber]) -> Queues {
+        let queues = namespaces.iter().filter_map(|&number| self.queues_of.get(&Scope::Namespace(number)));
+        let mut queues: Queues = queues.flatten().copied().collect();
+        queues.sort_unstable();
+        queues.dedup();
+        queues
+    }
+
+    /// Has this many victims chosen ahead, from these namespaces as if they were one.
+    pub fn stock(&mut self, namespaces: &[NamespaceNumber], count: usize) {
+        self.notes.want(self.queues_among(namespaces), count);
+    }
+
+    /// Up to `count` victims that are chosen already.
+    pub fn pop_stocked(&mut self, now: Time, namespaces: &[NamespaceNumber], count: usize) -> Victims {
+        let (queues, mut popped) = (self.queues_among(namespaces), Vec::with_capacity(count));
+        self.policy(now).pop_doomed(&queues, count, &mut popped);
+        popped.into_iter().map(|victim| Slot(victim.0)).filter(|slot| !self.unnoticed.contains(slot)).collect()
+    }
+
+    /// Up to `count`, from these namespaces as if they were one.
+    pub fn pop_victims_among(&mut self, now: Time, namespaces: &[NamespaceNumber], count: usize) -> Victims {
+        let queues = self.queues_among(namespaces);
+        std::iter::from_fn(|| self.pop_from(now, &queues, false)).take(count).collect()
+    }
+
+    /// With `sparing`, passes over chains that a save is adding to, until [`Self::stop_sparing`].
+    pub fn pop_victim(&mut self, now: Time, scope: Scope, sparing: bool) -> Option<Slot> {
+        let queues = self.queues_of.get(&scope)?.clone();
+        self.pop_from(now, &queues, sparing)
+    }
+
+    fn pop_from(&mut self, now: Time, queues: &[Queue], sparing: bool) -> Option<Slot> {
+        self.policy(now);
+        let Keeper { policy, growing, .. } = &mut **self.keeper.as_mut()?;
+        let victims = std::iter::from_fn(|| policy.pop_victim_sparing(now, queues, |it| sparing && growing.has(it)));
+        victims.map(|victim| Slot(victim.0)).find(|slot| !self.unnoticed.contains(slot))
+    }
+
+    pub fn stop_sparing(&mut self) {
+        self.keeper.iter_mut().for_each(|keeper| keeper.policy.stop_sparing());
+    }
+}
+
+pub(crate) type Victims = SmallVec<[Slot; 64]>;
