@@ -205,7 +205,8 @@ impl Pages {
     pub fn warm_vacancies(&self, shelf: &Shelf, mut count: usize) {
         for page in shelf.upcoming() {
             let rows = &self.pages[page].rows;
-            let taken = self.live[page].vacant().take(count).filter_map(|row| rows.get(row)).map(prefetch_whole).count();
+            let taken =
+                self.live[page].vacant().take(count).filter_map(|row| rows.get(row)).map(prefetch_whole).count();
             if taken > 0 {
                 // The reference count lies just before them.
                 prefetch(&**rows);

@@ -55,7 +55,14 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(seed: [u8; 32]) -> Self {
         let rng = SmallRng::from_seed(seed);
-        Self { effects: Vec::new(), totals: Totals::default(), rng, entries: VecDeque::new(), spare_entry: Vec::new(), last_job: JobId(0) }
+        Self {
+            effects: Vec::new(),
+            totals: Totals::default(),
+            rng,
+            entries: VecDeque::new(),
+            spare_entry: Vec::new(),
+            last_job: JobId(0),
+        }
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: FromMaster) {

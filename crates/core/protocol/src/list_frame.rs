@@ -137,7 +137,8 @@ mod tests {
             Grant { namespace, address, mount: MountGeneration(3), generation, extents, seal: [4; 16] }
         });
         let mut built = ListFrame::reserved(RequestId(5), 2);
-        let fields = sites.iter().zip(&grants).map(|(site, it)| (site, it.mount, it.generation, &it.extents[..], it.seal));
+        let fields =
+            sites.iter().zip(&grants).map(|(site, it)| (site, it.mount, it.generation, &it.extents[..], it.seal));
         built.push_granted(fields);
         built.push(&Reserved::Busy);
         assert_eq!(built.finish(), frame_of(Reply::Reserved(vec![Reserved::Granted(grants.into()), Reserved::Busy])));

@@ -26,7 +26,7 @@ use std::{
 };
 
 pub use args::Args;
-use kvkeep_master::{Config, Master};
+use kvkeep_master::{Config, Errand, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 use rayon::prelude::*;
@@ -88,12 +88,17 @@ fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
 /// `share` is how many threads each kind of parallel work gets.
 async fn serve(
     args: Args,
-    config: Config,
+    mut config: Config,
     threads: Threads,
     peers: Handle,
     share: usize,
 ) -> anyhow::Result<Infallible> {
     let mut snapshots_wanted = signal(SignalKind::user_defined1())?;
+    let errands = threads.pool("policy", 1, |errand: Errand| {
+        errand();
+        Ok(())
+    })?;
+    config.aside.run = Arc::new(move |errand| _ = errands.send(errand));
     let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
@@ -116,9 +121,7 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    // The core thread is one of the pool, so it does a batch's lookups itself unless another thread gets there first.
-    let crew = rayon::ThreadPoolBuilder::new().num_threads(share).thread_name(|_| "core".into()).build()?;
-    threads.spawn("core", move || crew.install(|| driver.run()))?;
+    threads.spawn("core", move || driver.run())?;
 
     let asked = events.clone();
     let _web = kvkeep_telemetry::serve_master(&endpoint, move || {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kvkeep_consensus::{LogStore, MemoryFolder, Opened, PeerMessage, SnapshotStore, StoreBatch, Timings, TransferJob};
-use kvkeep_master::{Config, Effect, Master};
+use kvkeep_master::{Aside, Config, Effect, Master};
 use kvkeep_protocol::{
     NamespaceId, Time,
     admin::{NamespaceState, Role},
@@ -54,6 +54,8 @@ impl World {
         let config = Config {
             lease: self.plan.lease,
             spread: 2,
+            // Small batches leave the policy behind here, as only a fleet's do.
+            aside: Aside { least_notes: [1, 4, 256][host % 3], ..Aside::default() },
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
         };

@@ -215,11 +215,7 @@ impl Primary {
             let mut victims = Vec::new();
             unmet.extend(shortfalls.extract_if(.., |&mut (scope, _)| {
                 victims.len() < *allowance
-                    && turn
-                        .retention
-                        .pop_victim(turn.now, scope, sparing)
-                        .inspect(|&slot| victims.push(slot))
-                        .is_none()
+                    && turn.retention.pop_victim(turn.now, scope, sparing).inspect(|&slot| victims.push(slot)).is_none()
             }));
             *allowance -= victims.len();
             turn.catalog.warm_slots(&victims);

@@ -129,7 +129,8 @@ impl Primary {
                 policy.assess_into(turn.now, &save, &mut ranks);
                 done += chain.len();
             }
-            asked.prospects = ranks.iter().map(|&rank| Prospect { rank, standing: policy.standing(rank) as f32 }).collect();
+            asked.prospects =
+                ranks.iter().map(|&rank| Prospect { rank, standing: policy.standing(rank) as f32 }).collect();
         }
     }
 
@@ -204,7 +205,8 @@ impl Primary {
                 Err(_) => {
                     let replaces = copies.first().map(|&slot| turn.catalog.record(slot).object);
                     let refusal = self.grant_one(turn, granting, wanted, replaces).err();
-                    if let (None | Some(Reserved::Later), Some(key)) = (&refusal, wanted.link.and_then(|it| it.parent)) {
+                    if let (None | Some(Reserved::Later), Some(key)) = (&refusal, wanted.link.and_then(|it| it.parent))
+                    {
                         let of_head = || turn.catalog.copies(Name { tenant, key }).collect::<Few<Slot>>();
                         let copies = if in_chain == 0 { &of_head() } else { granting.held.copies(granting.at - 1) };
                         turn.retention.expect_successor(key, copies, granting.deadline);
@@ -233,7 +235,8 @@ impl Primary {
         if turn.now < self.handover.no_grants_until {
             return Err(Reserved::Later);
         }
-        granting.cut |= granting.smallest.is_some_and(|bytes| outgrows_room(turn.catalog, tenant, depth(wanted), bytes));
+        granting.cut |=
+            granting.smallest.is_some_and(|bytes| outgrows_room(turn.catalog, tenant, depth(wanted), bytes));
         if granting.cut {
             return Err(decline(turn, identity.key, rank));
         }
@@ -274,7 +277,12 @@ impl Primary {
         Ok(())
     }
 
-    fn choose_homes(&mut self, turn: &mut Turn, granting: &Granting, bytes: u64) -> Result<Few<NamespaceNumber>, Unplaced> {
+    fn choose_homes(
+        &mut self,
+        turn: &mut Turn,
+        granting: &Granting,
+        bytes: u64,
+    ) -> Result<Few<NamespaceNumber>, Unplaced> {
         let (&Reserving { tenant, ref request, .. }, spread) = (granting.asked, turn.config.spread.max(1));
         // Few disks need no stripe, and repeating a lopsided one would fill a disk while the chain goes on elsewhere.
         let is_striped = turn.catalog.namespaces().len() > spread;

@@ -2,7 +2,7 @@
 
 use std::{mem, slice};
 
-use kvkeep_catalog::{Held, Slot};
+use kvkeep_catalog::{Held, Name, Slot};
 use kvkeep_protocol::{
     ListFrame, TenantId, Time,
     mount::Health,
@@ -45,6 +45,10 @@ impl Primary {
             let earlier = readable.len();
             if let Err(found) = self.find(turn, held.copies(at), &mut readable) {
                 frame.push(&found);
+                let is_load = lookup.prefix && !lookup.probe;
+                if found == Found::Miss && is_load && self.reservations.has(Name { tenant, key: *key }) {
+                    frame.push(&Found::BEING_PUT[1]);
+                }
                 let totals = &mut turn.out.totals;
                 *match found {
                     Found::Later => &mut totals.quarantined,
@@ -97,8 +101,9 @@ impl Primary {
     #[cold]
     fn why_hidden(&self, Turn { catalog, .. }: &Turn, copies: &[Slot]) -> Found {
         let mut homes = copies.iter().map(|&slot| catalog.namespace_of(slot));
-        let lent = homes
-            .find(|&home| catalog.namespace(home).mounted.owner.is_some() && self.namespaces[home].health == Health::Good);
+        let lent = homes.find(|&home| {
+            catalog.namespace(home).mounted.owner.is_some() && self.namespaces[home].health == Health::Good
+        });
         lent.map_or(Found::Hidden, |home| Found::Unmounted(self.namespaces[home].id))
     }
 }

@@ -139,12 +139,7 @@ impl Serving {
         self.last_grant = generation;
         self.granted_extents += extents.len() as u64;
         self.headroom.saw_put(bytes);
-        Some(Place {
-            namespace: logged.mounted.id,
-            mount: self.mount,
-            generation,
-            extents,
-        })
+        Some(Place { namespace: logged.mounted.id, mount: self.mount, generation, extents })
     }
 
     pub fn take_bytes_to_evict(&mut self) -> u64 {

@@ -63,7 +63,8 @@ impl Primary {
                         continue;
                     }
                     let bytes = footprint(wanted.identity.size);
-                    let need = Need { tenant, bytes, beside: &[], avoid: &request.avoid, own_disk: None, preferred: None };
+                    let need =
+                        Need { tenant, bytes, beside: &[], avoid: &request.avoid, own_disk: None, preferred: None };
                     let striped = takes.len().checked_sub(spread).filter(|&at| at >= chain_began);
                     let home = (own.or(striped.map(|at| takes[at]).map(|(home, _)| home)))
                         .or_else(|| self.runs.unfinished(place, longest))

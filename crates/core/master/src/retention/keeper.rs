@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use kvkeep_eviction::{Hint, Policy, Slot};
+use kvkeep_eviction::{Hint, Policy, Queue, Slot};
 use kvkeep_protocol::{KeyDigest, Time};
 
 use super::{
@@ -18,8 +18,16 @@ pub(super) struct Keeper {
     pub gossip: Gossip,
     /// Empty, except on the way to [`Self::work`].
     pub notes: Notes,
-    warmed_slots: Vec<Slot>,
-    warmed_keys: Vec<KeyDigest>,
+    ahead: Ahead,
+}
+
+/// What a group of notes is about to touch.
+#[derive(Default)]
+struct Ahead {
+    changed: Vec<Slot>,
+    read: Vec<Slot>,
+    keys: Vec<KeyDigest>,
+    queues: Vec<Queue>,
 }
 
 impl Keeper {
@@ -29,8 +37,7 @@ impl Keeper {
             growing: Growing::new(seed),
             gossip: Gossip::default(),
             notes: Notes::default(),
-            warmed_slots: Vec::new(),
-            warmed_keys: Vec::new(),
+            ahead: Ahead::default(),
         }
     }
 
@@ -52,23 +59,31 @@ impl Keeper {
 
     /// Reads ahead for the first few, and says for how many.
     fn warm(&mut self, list: &[Note], notes: &Notes) -> usize {
-        let (slots, keys) = (&mut self.warmed_slots, &mut self.warmed_keys);
-        slots.clear();
+        let Ahead { changed, read, keys, queues } = &mut self.ahead;
+        changed.clear();
+        read.clear();
         keys.clear();
+        queues.clear();
         let mut count = 0;
-        while let Some(note) = list.get(count).filter(|_| slots.len() < WARMED_KEYS) {
+        while let Some(note) = list.get(count).filter(|_| changed.len() + read.len() < WARMED_KEYS) {
             count += 1;
-            match note {
-                Note::Saved { slot, hint, .. } => {
-                    slots.push(*slot);
+            match *note {
+                Note::Saved { slot, queue, hint, .. } => {
+                    changed.push(slot);
                     keys.push(hint.key);
+                    queues.push(queue);
                 }
-                Note::Removed { slot, .. } => slots.push(*slot),
-                Note::Used { slots: used, .. } => slots.extend_from_slice(&notes.slots[used.clone()]),
+                Note::Removed { slot, evicted, .. } => {
+                    changed.push(slot);
+                    keys.extend(evicted);
+                }
+                Note::Used { ref slots, .. } => read.extend_from_slice(&notes.slots[slots.clone()]),
                 _ => {}
             }
         }
-        self.policy.warm(slots, keys);
+        self.policy.warm_reads(read);
+        self.policy.warm_queues(queues);
+        self.policy.warm(changed, keys);
         count
     }
 
@@ -100,7 +115,11 @@ impl Keeper {
             }
             Note::Used { ref slots, pin, ref keys } => {
                 let slots = &notes.slots[slots.clone()];
-                if pin { policy.pin_chain(now, slots) } else { policy.touch_chain(now, slots) }
+                if pin {
+                    policy.pin_chain(now, slots)
+                } else {
+                    policy.touch_chain(now, slots)
+                }
                 if let Some((tenant, keys)) = keys {
                     self.gossip.consider(policy, *tenant, &notes.keys[keys.clone()], slots, pin);
                 }

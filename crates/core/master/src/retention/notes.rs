@@ -12,16 +12,45 @@ const READS_PER_NOTE: usize = 8;
 pub(super) type Queues = SmallVec<[Queue; 8]>;
 
 pub(super) enum Note {
-    Saved { slot: Slot, queue: Queue, bytes: u64, hint: Hint, follows: Option<KeyDigest> },
-    Copied { slot: Slot, queue: Queue, bytes: u64, key: KeyDigest, original: Option<Slot> },
-    Adopted { parent: Slot, child: Slot },
-    Removed { slot: Slot, heir: Option<Slot>, evicted: Option<KeyDigest> },
+    Saved {
+        slot: Slot,
+        queue: Queue,
+        bytes: u64,
+        hint: Hint,
+        follows: Option<KeyDigest>,
+    },
+    Copied {
+        slot: Slot,
+        queue: Queue,
+        bytes: u64,
+        key: KeyDigest,
+        original: Option<Slot>,
+    },
+    Adopted {
+        parent: Slot,
+        child: Slot,
+    },
+    Removed {
+        slot: Slot,
+        heir: Option<Slot>,
+        evicted: Option<KeyDigest>,
+    },
     Moved(Vec<(Slot, Slot)>),
     /// The ranges are of the notes' `slots` and `keys`. The keys are given if the standbys might be told.
-    Used { slots: Range<usize>, pin: bool, keys: Option<(TenantId, Range<usize>)> },
+    Used {
+        slots: Range<usize>,
+        pin: bool,
+        keys: Option<(TenantId, Range<usize>)>,
+    },
     Declined(Hint),
-    Growing { slot: Slot, deadline: Time },
-    Awaited { key: KeyDigest, deadline: Time },
+    Growing {
+        slot: Slot,
+        deadline: Time,
+    },
+    Awaited {
+        key: KeyDigest,
+        deadline: Time,
+    },
 }
 
 #[derive(Default)]
