@@ -5,7 +5,10 @@
 
 use kvkeep_protocol::{KeyDigest, prefetch};
 
-use crate::{history::History, paged::Paged};
+use crate::{
+    history::History,
+    paged::{Paged, per_page},
+};
 
 const WAYS: usize = 8;
 const RECORDS_PER_GHOST: usize = 2;
@@ -40,7 +43,7 @@ impl Set {
 
 #[derive(Default)]
 pub struct Ghosts {
-    sets: Paged<Set, 4096>,
+    sets: Paged<Set, { per_page::<Set>(256 << 10) }>,
     /// Keys are spread over this many sets, of which only the first are in use yet.
     planned: usize,
     ready: usize,

@@ -7,6 +7,11 @@ use std::ops::{Index, IndexMut};
 /// Spare items that are never given back, so that a short list which fills and drains does not allocate each time.
 const KEPT_SPARE: usize = 512;
 
+/// The items that fit in one of the allocator's sizes. mimalloc rounds even an exact fit up, which wastes a fifth or more.
+pub const fn per_page<T>(bytes: usize) -> usize {
+    (bytes - 1) / size_of::<T>()
+}
+
 pub struct Paged<T, const PAGE: usize> {
     full: Vec<Box<[T; PAGE]>>,
     /// At most a page.

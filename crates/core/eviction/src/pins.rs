@@ -61,21 +61,28 @@ impl Sum for Shares {
 #[derive(Default)]
 pub struct PinClock {
     marks: VecDeque<(Time, u32)>,
+    next_mark: Time,
     lapsed_before: Option<u32>,
 }
 
 impl PinClock {
     pub fn advance(&mut self, now: Time, tick: u32) {
-        if self.marks.back().is_none_or(|&(time, _)| now - time >= MARK_EVERY) {
-            while let Some((time, _)) = self.marks.front()
-                && now - *time >= PIN_LIFETIME + MARK_EVERY
-            {
-                self.marks.pop_front();
-                // Whatever happened before the next mark happened within a minute of the one just dropped.
-                self.lapsed_before = Some(self.marks.front().map_or(tick, |&(_, next)| next));
-            }
-            self.marks.push_back((now, tick));
+        if now >= self.next_mark {
+            self.mark(now, tick);
         }
+    }
+
+    #[cold]
+    fn mark(&mut self, now: Time, tick: u32) {
+        while let Some((time, _)) = self.marks.front()
+            && now - *time >= PIN_LIFETIME + MARK_EVERY
+        {
+            self.marks.pop_front();
+            // Whatever happened before the next mark happened within a minute of the one just dropped.
+            self.lapsed_before = Some(self.marks.front().map_or(tick, |&(_, next)| next));
+        }
+        self.marks.push_back((now, tick));
+        self.next_mark = now + MARK_EVERY;
     }
 
     pub fn has_lapsed(&self, tick: u32, age: u32) -> bool {

@@ -22,7 +22,7 @@ use crate::{
 
 /// The most links followed at once. The rest of a longer chain follows as these blocks go.
 const MAX_WALK: usize = 512;
-const LOOKS_AT_ONCE: usize = 32;
+const LOOKS_AT_ONCE: u32 = 32;
 /// A chain comes back as a whole, so it is one piece of evidence however long it is, and its tip and last block speak
 /// for it. Other blocks count this much, which is enough to learn the classes that hold neither.
 const BLOCK_WEIGHT: f64 = 1.0 / 128.0;
@@ -305,43 +305,42 @@ impl Policy {
     fn advance(&mut self, now: Time) {
         self.pin_clock.advance(now, self.tick);
         self.tick = self.tick.wrapping_add(1);
-        // Each look is a cache miss. A large cache yields plenty, and takes several at once so that they overlap.
-        let period = (self.table.records() >> 17).clamp(1, 8) as u32;
+        // A large cache yields plenty of looks, and takes them in runs of neighbours, which share their cache misses.
+        let records = self.table.records();
+        let period: u32 = 1 << (records >> 17).clamp(1, 8).ilog2();
         let looks = if period == 1 { 1 } else { LOOKS_AT_ONCE };
-        if self.rng.random_ratio(1, period * looks as u32) {
+        if self.tick & (period * looks - 1) == 0 {
             self.take_census(looks, period.into());
         }
-        let records = self.table.records() as f64;
-        let elapsed = f64::from(self.age(self.refitted));
-        if elapsed >= (records / 8.0).clamp(512.0, 65_536.0) {
-            let memory = (records * MEMORY_PER_RECORD).max(LEAST_MEMORY);
-            self.model.refit(1.0 - elapsed / memory, (records * 2.0) as u32);
-            self.refitted = self.tick;
+        if self.age(self.refitted) as usize >= (records / 8).clamp(512, 65_536) {
+            self.refit();
         }
     }
 
-    /// Looks at random slots and random ghosts, each standing for all of its kind for this many ticks.
-    fn take_census(&mut self, looks: usize, ticks: f64) {
-        if self.table.span() > 0 {
-            let slots = &mut [Slot(0); LOOKS_AT_ONCE][..looks];
-            slots.fill_with(|| Slot(self.rng.random_range(0..self.table.span())));
-            self.table.warm_entries(slots);
-            for &mut slot in slots {
-                if let Some(entry) = self.table.stored(slot) {
-                    self.count_waiting(slot, entry, ticks);
-                }
-            }
+    #[cold]
+    fn refit(&mut self) {
+        let records = self.table.records() as f64;
+        let memory = (records * MEMORY_PER_RECORD).max(LEAST_MEMORY);
+        self.model.refit(1.0 - f64::from(self.age(self.refitted)) / memory, (records * 2.0) as u32);
+        self.refitted = self.tick;
+    }
+
+    /// Looks at slots and ghosts from a random start, each standing for all of its kind for this many ticks.
+    #[inline(never)]
+    fn take_census(&mut self, looks: u32, ticks: f64) {
+        let mut run = |span: u32| {
+            let start = self.rng.random_range(0..span.max(1));
+            (start..span).chain(0..start).take(looks as usize)
+        };
+        let (slots, ghosts) = (run(self.table.span()).map(Slot), run(self.ghosts.len() as u32));
+        slots.clone().step_by(3).for_each(|slot| self.table.warm_worth(slot));
+        let ghost_ticks = self.ghosts.len() as f64 * ticks;
+        for Ghost { history, used } in ghosts.filter_map(|index| self.ghosts.at(index as usize)) {
+            self.model.saw_waiting(history, self.tick.wrapping_sub(used), ghost_ticks * weight(history, GHOST_WEIGHT));
         }
-        if self.ghosts.len() > 0 {
-            let ghosts = &mut [None; LOOKS_AT_ONCE][..looks];
-            ghosts.fill_with(|| self.ghosts.at(self.rng.random_range(0..self.ghosts.len())));
-            let ticks = self.ghosts.len() as f64 * ticks;
-            for ghost in ghosts.iter().flatten() {
-                self.model.saw_waiting(
-                    ghost.history,
-                    self.age(ghost.used),
-                    ticks * weight(ghost.history, GHOST_WEIGHT),
-                );
+        for slot in slots {
+            if let Some(entry) = self.table.stored(slot) {
+                self.count_waiting(slot, entry, ticks);
             }
         }
     }

@@ -12,12 +12,12 @@ use links::{FORKED, Fork};
 use crate::{
     Queue, Slot,
     history::History,
-    paged::Paged,
+    paged::{Paged, per_page},
     pins::{Shares, Size},
 };
 
 /// Large, since the table of pages must stay in the CPU's cache.
-const ENTRIES_PER_PAGE: usize = 16_384;
+const ENTRIES_PER_PAGE: usize = per_page::<Entry>(256 << 10);
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
@@ -34,7 +34,7 @@ pub enum Place {
     Vacant,
 }
 
-pub type List = Paged<Slot, 4096>;
+pub type List = Paged<Slot, { per_page::<Slot>(16 << 10) }>;
 static EMPTY: List = List::EMPTY;
 
 /// What its worth depends on comes first.
@@ -82,8 +82,8 @@ impl Entry {
 #[derive(Default)]
 pub struct Table {
     entries: Paged<Entry, ENTRIES_PER_PAGE>,
-    queues: Paged<Members, 512>,
-    forks: Paged<Fork, 16_384>,
+    queues: Paged<Members, { per_page::<Members>(64 << 10) }>,
+    forks: Paged<Fork, { per_page::<Fork>(64 << 10) }>,
     vacant_fork: Option<u32>,
     records: usize,
 }
