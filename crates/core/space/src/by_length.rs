@@ -1,8 +1,7 @@
 //! The holes that are worth choosing from, in order of length.
 //!
 //! Most holes of an aged disk are slivers that no object fits, and that only wait for a neighbour to go. Leaving them
-//! out halves the work of a put, and saves a third of the memory. A sliver is a hole far below the mean, so at least
-//! half the free space is listed, except while the floor moves. A disk with few holes lists them all.
+//! out halves the work of a put, and saves a third of the memory. The free map says how long a hole must be.
 //!
 //! Invariant: a hole is listed exactly if it is as long as the floor at its start. The floor changes by a sweep across
 //! the disk, a few holes at each call, so that no call is slow.
@@ -12,12 +11,6 @@ use crate::{
     tree::{Searches, Tree},
 };
 
-/// With this many holes, slivers are left out, until half are gone.
-const MANY_HOLES: u64 = 1024;
-/// The floor is set to the mean hole over this, and set again when it is wrong by a factor of two.
-const FLOOR_DIVISOR: u64 = 4;
-const SWEEP_HOLES: usize = 8;
-
 /// Longest first, so that the last key not above a length's is the best fit, and the lowest of equals.
 fn key(length: u32, start: u32) -> u64 {
     !(u64::from(length) << 32 | u64::from(start))
@@ -26,10 +19,6 @@ fn key(length: u32, start: u32) -> u64 {
 pub fn hole_of((key, ()): (u64, ())) -> Run {
     let (length, start) = ((!key >> 32) as u32, !key as u32);
     Run { start, end: start + length }
-}
-
-fn ideal_floor(free_blocks: u32, holes: u32) -> u32 {
-    if u64::from(holes) < MANY_HOLES { 1 } else { (free_blocks / holes / FLOOR_DIVISOR as u32).max(1) }
 }
 
 #[derive(Clone, Debug)]
@@ -43,8 +32,7 @@ pub struct ByLength {
 }
 
 impl ByLength {
-    pub fn of(holes: &[Run], free_blocks: u32) -> Self {
-        let floor = ideal_floor(free_blocks, holes.len() as u32);
+    pub fn of(holes: &[Run], floor: u32) -> Self {
         let listed = holes.iter().filter(|hole| hole.length() >= floor);
         let mut keys: Vec<_> = listed.map(|hole| key(hole.length(), hole.start)).collect();
         keys.sort_unstable();
@@ -119,24 +107,20 @@ impl ByLength {
         hole_of((removed, ()))
     }
 
-    /// Keeps the floor in step with the holes. Call after each change.
+    /// Starts a sweep toward `ideal` if the floor is wrong by a factor of two, or takes one on by `steps` holes.
     #[inline]
-    pub fn follow(&mut self, holes: &Runs, free_blocks: u32, count: u32) {
+    pub fn follow(&mut self, ideal: u32, holes: &Runs, steps: impl FnOnce() -> u32) {
         if self.floor != self.old_floor {
-            return self.sweep(holes);
-        }
-        let (free, many) = (u64::from(free_blocks), u64::from(count));
-        let suited = (u64::from(self.floor) * many).saturating_mul(FLOOR_DIVISOR);
-        let too_high = self.floor > 1 && (suited / 2 > free || many < MANY_HOLES / 2);
-        if too_high || many >= MANY_HOLES && suited <= free / 2 {
-            (self.floor, self.swept) = (ideal_floor(free_blocks, count), 0);
+            self.sweep(holes, steps());
+        } else if ideal.max(self.floor) / 2 >= ideal.min(self.floor) {
+            (self.floor, self.swept) = (ideal, 0);
         }
     }
 
     #[cold]
-    fn sweep(&mut self, holes: &Runs) {
+    fn sweep(&mut self, holes: &Runs, steps: u32) {
         let mut holes = holes.iter_from(self.swept);
-        for _ in 0..SWEEP_HOLES {
+        for _ in 0..steps {
             let Some(hole) = holes.next() else { return self.old_floor = self.floor };
             let was_listed = self.lists(hole);
             self.swept = hole.start + 1;

@@ -27,6 +27,16 @@ const STRETCH_BLOCKS: u32 = 4 * MAX_OBJECT_BLOCKS;
 const ROOMY_BLOCKS: u32 = 16 * STRETCH_BLOCKS;
 /// While the mean hole is this long, the longest few hold any object.
 const ROOMY_HOLE_BLOCKS: u64 = MAX_OBJECT_BLOCKS as u64 / MAX_EXTENTS as u64;
+/// Up to this many, no hole is a sliver.
+const FEW_HOLES: u32 = 1024;
+/// Bounds on the holes that one call sweeps, at about 50 ns each.
+const SWEEP_STEPS: (u32, u32) = (8, 1024);
+
+/// The length below which a hole is a sliver. It is far under the mean, so that slivers hold at most half of the free
+/// space. It rises gradually with their count, so that a disk near [`FEW_HOLES`] is not swept over and over.
+fn sliver_floor(hole_blocks: u32, hole_count: u32) -> u32 {
+    (hole_blocks / hole_count.max(1) / 4).min(hole_count.saturating_sub(FEW_HOLES)).max(1)
+}
 
 /// Records that cannot all be true.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -96,7 +106,7 @@ impl FreeMap {
             bounds: Run::of(bounds),
             stretch: Run::default(),
             holes: Runs::of_sorted(&holes),
-            by_length: ByLength::of(&holes, hole_blocks),
+            by_length: ByLength::of(&holes, sliver_floor(hole_blocks, holes.len() as u32)),
             hole_count: holes.len() as u32,
             hole_blocks,
         })
@@ -153,7 +163,7 @@ impl FreeMap {
     }
 
     fn take_from_holes(&mut self, mut wanted: u32) -> SmallVec<[Extent; 1]> {
-        let mut extents = SmallVec::new();
+        let (mut extents, blocks_before) = (SmallVec::new(), self.hole_blocks);
         // A stretch that fits is used once more, since it may be a sliver when it has become a hole.
         if wanted <= self.stretch.length() {
             extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
@@ -169,8 +179,21 @@ impl FreeMap {
             extents.push(taken.extent());
         }
         extents.sort_unstable();
-        self.by_length.follow(&self.holes, self.hole_blocks, self.hole_count);
+        self.follow(blocks_before.saturating_sub(self.hole_blocks));
         extents
+    }
+
+    /// Keeps the floor in step with the holes, of which `taken` blocks have just gone.
+    fn follow(&mut self, taken: u32) {
+        let mut floor = sliver_floor(self.hole_blocks, self.hole_count);
+        if self.hole_count > FEW_HOLES && self.is_roomy() {
+            // Only stretches are wanted, and the longest hole gives many.
+            floor = floor.max(self.by_length.longest() / 4096);
+        }
+        // Fast enough to cross the disk before a quarter of the free space goes.
+        let (holes, blocks) = (u64::from(self.hole_count), u64::from(self.hole_blocks) / 4 + 1);
+        let steps = || (holes * u64::from(taken) / blocks).clamp(SWEEP_STEPS.0.into(), SWEEP_STEPS.1.into()) as u32;
+        self.by_length.follow(floor, &self.holes, steps);
     }
 
     /// Takes this much from the hole that fits best, or else all of the longest.
@@ -200,7 +223,7 @@ impl FreeMap {
         let freed = Run::of(extent);
         assert!(freed.end.min(self.stretch.end) <= freed.start.max(self.stretch.start), "released {extent:?} twice");
         self.add_hole(freed);
-        self.by_length.follow(&self.holes, self.hole_blocks, self.hole_count);
+        self.follow(0);
     }
 
     fn add_hole(&mut self, freed: Run) {
