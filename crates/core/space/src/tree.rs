@@ -94,43 +94,44 @@ impl<K: Key, V: Copy + Default> Tree<K, V> {
     }
 
     /// Hands `change` the leaf for `key`, and how many of its entries are not above that. It may add or remove one entry,
-    /// and may alter keys so long as all stay in order. Leaves may merge afterwards even if it did nothing.
+    /// and may alter keys so long as all stay in order.
     #[inline]
     pub fn edit<R>(&mut self, key: K, change: impl FnOnce(Entries<K, V>, usize) -> R) -> R {
-        if let Self::Empty = self {
-            *self = Self::Leaf(0, Page::empty());
+        let mut node = &mut *self;
+        while let Self::Inner(len, page) = node {
+            node = &mut page.values[page.rank(*len, key).saturating_sub(1)];
         }
-        let result = self.edit_below(key, change);
-        if !(2..WIDTH as u8).contains(&self.len()) {
+        if let Self::Empty = node {
+            node.plant();
+        }
+        let Self::Leaf(len, page) = node else { unreachable!("a search ends at a leaf") };
+        let (old_len, old_first, rank) = (*len, page.keys[0], page.rank(*len, key));
+        let result = change(Entries { len, page }, rank);
+        if page.keys[0] != old_first || usize::from(*len) == WIDTH || *len < old_len.min(MERGED_MOST / 2) {
+            self.repair(key);
             self.fit_root();
         }
         result
     }
 
-    fn edit_below<R>(&mut self, key: K, change: impl FnOnce(Entries<K, V>, usize) -> R) -> R {
-        match self {
-            Self::Empty => unreachable!("only a root is empty"),
-            Self::Leaf(len, page) => {
-                let rank = page.rank(*len, key);
-                change(Entries { len, page }, rank)
-            }
-            Self::Inner(len, page) => {
-                let at = page.rank(*len, key).saturating_sub(1);
-                let child = &mut page.values[at];
-                let result = child.edit_below(key, change);
-                // Not written unless it differs, so that the line stays clean.
-                if page.keys[at] != child.first_key() {
-                    page.keys[at] = child.first_key();
-                }
-                if !(MERGED_MOST / 2..WIDTH as u8).contains(&child.len()) {
-                    Self::fit_child(Entries { len, page }, at);
-                }
-                result
+    #[cold]
+    fn plant(&mut self) {
+        *self = Self::Leaf(0, Page::empty());
+    }
+
+    /// Restores the invariant above the leaf for `key`, which has just changed.
+    fn repair(&mut self, key: K) {
+        if let Self::Inner(len, page) = self {
+            let at = page.rank(*len, key).saturating_sub(1);
+            let child = &mut page.values[at];
+            child.repair(key);
+            page.keys[at] = child.first_key();
+            if !(MERGED_MOST / 2..WIDTH as u8).contains(&child.len()) {
+                Self::fit_child(Entries { len, page }, at);
             }
         }
     }
 
-    #[cold]
     fn fit_root(&mut self) {
         if usize::from(self.len()) == WIDTH {
             let mut page = Page::empty();
