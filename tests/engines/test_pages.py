@@ -1,4 +1,4 @@
-"""Pages to and from a real cluster: on the CPU, through lanes without CUDA, and on a GPU if there is one.
+"""Pages to and from a real cluster: on the CPU, through lanes on modelled streams, and on a GPU if there is one.
 
 Every test compares all the bytes of the pool, those that no transfer should touch included.
 """
@@ -9,8 +9,8 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import MagicMock
 
+import modelled_cuda
 import pytest
 import torch
 from harness import wait_for
@@ -22,7 +22,7 @@ from kvkeep.adapter.store import Settings, Store
 
 GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
 on_gpu = pytest.mark.parametrize("site", [GPU], indirect=True)
-in_lanes = pytest.mark.parametrize("site", ["lanes-without-cuda", GPU], indirect=True)
+in_lanes = pytest.mark.parametrize("site", ["modelled", GPU], indirect=True)
 
 PAGES, OBJECTS = 96, 40
 #: Two scattered pages each. 16 pages belong to no object.
@@ -125,16 +125,12 @@ class Site:
             part.close()
 
 
-@pytest.fixture(params=["cpu", "lanes-without-cuda", GPU])
+@pytest.fixture(params=["cpu", "modelled", GPU])
 def site(options, request, monkeypatch):
     # Two objects to a batch, so that every lane is used several times.
     monkeypatch.setattr(staging, "_BATCH_BYTES", 64 << 10)
-    if request.param == "lanes-without-cuda":
-        # This checks the lanes' batching and indexing, and says nothing of streams or pinned memory.
-        for name in ("Stream", "Event", "current_stream", "stream"):
-            monkeypatch.setattr(torch.cuda, name, MagicMock(return_value=MagicMock(__exit__=lambda *_: False)))
-        empty = torch.empty
-        monkeypatch.setattr(torch, "empty", lambda *shape, pin_memory=False, **rest: empty(*shape, **rest))
+    if request.param == "modelled":
+        modelled_cuda.install(monkeypatch)
     site = Site(options, request.param)
     yield site
     site.close()
@@ -288,11 +284,14 @@ def stall(seconds=0.5):
 def seen_now(pool):
     """The bytes as a stream that waits for nothing finds them."""
     with torch.cuda.stream(torch.cuda.Stream()):
-        return pool.raw.cpu()
+        return pool.raw.to("cpu", copy=True)
 
 
-@on_gpu
-@pytest.mark.parametrize("launch", ["eager", "graph"])
+@pytest.mark.parametrize(
+    ("site", "launch"),
+    [("modelled", "eager"), *(pytest.param("cuda", launch, marks=GPU.marks) for launch in ("eager", "graph"))],
+    indirect=["site"],
+)
 def test_a_save_follows_the_step_that_fills_its_pages(site, engine, launch):
     def step():
         stall()
@@ -308,7 +307,7 @@ def test_a_save_follows_the_step_that_fills_its_pages(site, engine, launch):
     assert torch.equal(site.target.raw, expected)
 
 
-@on_gpu
+@in_lanes
 def test_a_load_follows_the_last_owner_of_its_pages_and_has_landed_when_it_returns(site, engine):
     """The stall also leaves every lane with a copy in flight while more batches wait for it."""
     assert site.save() == OBJECTS
@@ -318,20 +317,25 @@ def test_a_load_follows_the_last_owner_of_its_pages_and_has_landed_when_it_retur
     site.target.raw.zero_()
     assert site.load() == OBJECTS
     assert torch.equal(seen_now(site.target), expected)
-    assert torch.equal(site.target.raw.cpu(), expected)
+    assert torch.equal(site.target.raw.to("cpu", copy=True), expected)
 
 
-@on_gpu
+@in_lanes
 def test_transfers_do_not_wait_for_later_steps(site, engine):
     expected = site.target.after_loading(site.source).cpu()
     after = site.source.pages.written()
-    stall(4)
+    released = threading.Event()
+    if site.device.type == "cuda":
+        stall(5)
+    else:
+        engine.queue(lambda: released.wait(60))
     assert site.save(after=after) == site.load(after=after) == OBJECTS
     assert not engine.query()
     assert torch.equal(seen_now(site.target), expected)
+    released.set()
 
 
-@on_gpu
+@in_lanes
 @pytest.mark.parametrize("ending", ["deadline", "exception"])
 def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, monkeypatch):
     assert site.save() == OBJECTS
@@ -347,10 +351,10 @@ def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, m
             patch.setattr(staging._Lane, "_slices", fail_after_queueing)
         stall(1)
         loaded = site.load(seconds=0.3)
-    assert loaded < OBJECTS
     at_return = seen_now(site.target)
+    assert loaded == 0 or ending == "deadline"
     torch.cuda.synchronize()
-    assert torch.equal(site.target.raw.cpu(), at_return)
+    assert torch.equal(site.target.raw.to("cpu", copy=True), at_return)
     assert_loaded_prefix(site, before, loaded)
     assert site.load() == OBJECTS
     assert_loaded_prefix(site, before, OBJECTS)

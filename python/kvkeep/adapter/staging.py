@@ -90,19 +90,23 @@ class _Lanes:
 
     def run(self, total: int, move: Callable[[_Lane, int, int], int]) -> int:
         """Calls `move(lane, start, end)` for each batch. Returns the unbroken prefix moved."""
-        prefix = total
-        lock = threading.Lock()
+        prefix, running = total, 0
+        changed = threading.Condition()
 
         def run_batch(start: int, end: int) -> None:
-            nonlocal prefix
-            if start >= prefix:
-                return
+            nonlocal prefix, running
+            with changed:
+                if start >= prefix:
+                    return
+                running += 1
             lane = self._free.get()
             moved = never_raises(0)(move)(lane, start, end)
             self._free.put(lane)
-            if start + moved < end:
-                with lock:
+            with changed:
+                if start + moved < end:
                     prefix = min(prefix, start + moved)
+                running -= 1
+                changed.notify()
 
         pending: set[Future[None]] = set()
         try:
@@ -116,9 +120,9 @@ class _Lanes:
             wait(pending)
         except BaseException:
             # Even after Ctrl-C, no lane may touch the pages once the caller has them back.
-            with lock:
+            with changed:
                 prefix = 0
-            wait(pending)
+                changed.wait_for(lambda: not running)
             raise
         return prefix
 
