@@ -330,9 +330,10 @@ def test_transfers_do_not_wait_for_later_steps(site, engine):
     else:
         engine.queue(lambda: released.wait(60))
     assert site.save(after=after) == site.load(after=after) == OBJECTS
+    seen = seen_now(site.target)
     assert not engine.query()
-    assert torch.equal(seen_now(site.target), expected)
     released.set()
+    assert torch.equal(seen, expected)
 
 
 @in_lanes
