@@ -2,18 +2,16 @@
 //!
 //! The master's logic bounds how much of each it asks for, so these queues need no limit of their own.
 
-use std::{
-    io, iter,
-    sync::mpsc::{Sender, channel},
-    time::Instant,
-};
+use std::{io, sync::mpsc::Sender, time::Instant};
 
 use anyhow::Context;
 use kvkeep_consensus::{LogStore, SnapshotStore, StoreBatch, TransferJob};
 use kvkeep_master::{Job, LoadJob, SnapshotJob, State};
+use tokio::runtime::Builder;
 
 use crate::{
     event::{Event, Events},
+    station::{Mailbox, Rush},
     threads::Threads,
 };
 
@@ -25,7 +23,7 @@ pub enum SnapshotTask {
 }
 
 pub struct Background {
-    pub log: Sender<StoreBatch>,
+    pub log: Mailbox<StoreBatch>,
     pub transfers: Sender<TransferJob>,
     pub snapshots: Sender<SnapshotTask>,
     pub jobs: Sender<Job>,
@@ -35,6 +33,7 @@ impl Background {
     pub fn start(
         threads: &Threads,
         events: &Events,
+        rush: Rush,
         log: LogStore,
         store: SnapshotStore,
         job_threads: usize,
@@ -58,7 +57,7 @@ impl Background {
             }
         };
         Ok(Self {
-            log: start_log(threads, events.clone(), log)?,
+            log: start_log(threads, events.clone(), rush, log)?,
             transfers: threads.pool("transfer", 1, transfer)?,
             // Two, so that a snapshot from the primary need not wait for one of this master's own.
             snapshots: threads.pool("snapshot", 2, snapshot)?,
@@ -67,21 +66,21 @@ impl Background {
     }
 }
 
-fn start_log(threads: &Threads, events: Events, mut log: LogStore) -> io::Result<Sender<StoreBatch>> {
-    let (sender, batches) = channel();
-    threads.spawn("log", move || {
-        let seconds = metrics::histogram!("kvkeep_master_log_write_seconds");
-        for first in &batches {
-            let waiting: Vec<_> = iter::once(first).chain(batches.try_iter()).collect();
+fn start_log(threads: &Threads, events: Events, rush: Rush, mut log: LogStore) -> io::Result<Mailbox<StoreBatch>> {
+    let seconds = metrics::histogram!("kvkeep_master_log_write_seconds");
+    let write = move |batches: &mut Vec<StoreBatch>| {
+        if !batches.is_empty() {
             let began = Instant::now();
             // After a failed sync nothing says what the file holds, so trying again could acknowledge a lost write.
-            let stored = log.write(&waiting).context("cannot write the log, so this master stops")?;
+            let stored = log.write(batches).context("cannot write the log, so this master stops")?;
             events.urgent(Event::Stored(stored));
             seconds.record(began.elapsed());
         }
         Ok(())
-    })?;
-    Ok(sender)
+    };
+    let mailbox = Mailbox::new();
+    mailbox.serve("log", threads, &mut Builder::new_current_thread(), rush, write)?;
+    Ok(mailbox)
 }
 
 fn run_snapshot_task(task: SnapshotTask, store: &SnapshotStore, events: &Events, threads: usize) -> anyhow::Result<()> {

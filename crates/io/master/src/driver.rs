@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    mem, thread,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -17,7 +18,8 @@ use crate::{
     background::{Background, SnapshotTask},
     event::{Event, Events},
     peers::Peers,
-    writers::{Outgoing, Writers},
+    shards::{Outgoing, Replies},
+    station::{NAP, Rush, Sleepers},
 };
 
 /// A batch that takes this long is logged.
@@ -30,7 +32,8 @@ pub struct Driver {
     pub tick: Duration,
     pub events: Events,
     pub endpoint: Endpoint,
-    pub writers: Writers,
+    pub rush: Rush,
+    pub replies: Replies,
     pub peers: Peers,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
@@ -45,22 +48,30 @@ impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
         let busy = metrics::counter!("kvkeep_master_busy_microseconds_total");
-        let mut urgent = Vec::new();
-        let mut next_tick = Instant::now();
+        let (mut urgent, mut batches) = (Vec::new(), Vec::new());
+        let (mut last_tick, mut next_tick, mut requests) = (Instant::now(), Instant::now(), 0);
         loop {
-            let batches = self.events.take(next_tick, &mut urgent);
+            let rush = self.rush.is_on();
+            self.events.take(if rush { last_tick } else { next_tick }, &mut urgent, &mut batches);
             let began = Instant::now();
+            if urgent.is_empty() && batches.is_empty() && began < next_tick {
+                thread::sleep(NAP);
+                continue;
+            }
             let now = Time(began - self.started);
             urgent.drain(..).for_each(|event| self.handle(now, event, &mut &[][..]));
-            for batch in batches.into_iter().flatten() {
+            for batch in batches.drain(..) {
+                requests += batch.events.len();
                 let mut bytes = &batch.bytes[..];
                 batch.events.into_iter().for_each(|event| self.handle(now, event, &mut bytes));
             }
+            let mut sleepers = Sleepers::default();
             if began >= next_tick {
-                next_tick = began + self.tick;
-                self.on_tick(now);
+                self.rush.observe(mem::take(&mut requests), began - last_tick);
+                (last_tick, next_tick) = (began, began + self.tick);
+                self.on_tick(now, &mut sleepers);
             }
-            self.flush(now)?;
+            self.flush(now, sleepers)?;
             if self.master.consensus().has_backlog() {
                 next_tick = began;
             }
@@ -75,19 +86,13 @@ impl Driver {
 
     fn handle(&mut self, now: Time, event: Event, bytes: &mut &[u8]) {
         match event {
-            Event::Connected(connection, principal, sender) => {
-                self.writers.push(connection, Outgoing::Open(sender));
-                self.master.connected(connection, principal);
-            }
+            Event::Connected(connection, principal) => self.master.connected(connection, principal),
             Event::Request(connection, principal) => {
                 let message = ToMaster::deserialize(bytes).expect("a reader checked it");
                 self.master.receive_from(now, connection, &principal, message);
             }
             Event::Node(connection, message) => self.master.receive(now, connection, *message),
-            Event::Closed(connection) => {
-                self.writers.push(connection, Outgoing::Close);
-                self.master.closed(connection);
-            }
+            Event::Closed(connection) => self.master.closed(connection),
             Event::Peer(connection, from, message) => {
                 self.master.peer_message(now, &from, *message);
                 self.peer_connections.insert(from, connection);
@@ -108,37 +113,38 @@ impl Driver {
             }
             Event::SnapshotWanted => self.master.snapshot_now(),
             Event::Status(asker) => _ = asker.try_send(self.master.status()),
-            Event::Marker(reader) => _ = reader.send(()),
+            Event::Marker(connection, reader) => self.replies.push(connection, Outgoing::Reached(reader)),
+            Event::PeerMarker(reader) => _ = reader.send(()),
         }
     }
 
-    fn on_tick(&mut self, now: Time) {
+    fn on_tick(&mut self, now: Time, sleepers: &mut Sleepers) {
         self.master.tick(now, unix_seconds());
-        self.peers.keep_only(&self.master.consensus().peers());
+        self.peers.keep_only(self.master.consensus().peers(), sleepers);
         if let Some(cluster) = self.master.announced().cluster {
             self.endpoint.set_cluster(cluster);
         }
     }
 
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
-    fn flush(&mut self, now: Time) -> anyhow::Result<()> {
-        let Self { writers, peers, background, .. } = self;
+    fn flush(&mut self, now: Time, mut sleepers: Sleepers) -> anyhow::Result<()> {
+        let Self { replies, peers, background, .. } = self;
         for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
             match effect {
-                Effect::Send(connection, message) => writers.send(connection, &message),
-                Effect::SendFrame(connection, frame) => writers.send_frame(connection, frame),
+                Effect::Send(connection, message) => replies.send(connection, &message),
+                Effect::SendFrame(connection, frame) => replies.send_frame(connection, frame),
                 Effect::Dump { connection, request, image } => {
-                    writers.push(connection, Outgoing::Dump(request, image.into()));
+                    replies.push(connection, Outgoing::Dump(request, image.into()));
                 }
-                Effect::SendToPeer { to, message } => peers.send(to, message),
-                Effect::Store(batch) => _ = background.log.send(batch),
+                Effect::SendToPeer { to, message } => peers.send(to, message, &mut sleepers),
+                Effect::Store(batch) => background.log.post(batch, &mut sleepers),
                 Effect::Transfer(job) => _ = background.transfers.send(job),
                 Effect::Run(job) => _ = background.jobs.send(job),
                 Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
                 Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
             }
         }
-        writers.flush();
+        replies.flush(&mut sleepers);
         Ok(())
     }
 }

@@ -4,7 +4,6 @@ use std::sync::{Arc, mpsc::SyncSender};
 
 use kvkeep_consensus::{PeerMessage, Stored, TransferDone};
 use kvkeep_master::{Finished, SnapshotWritten, State};
-use kvkeep_net::FrameSender;
 use kvkeep_protocol::{Address, ConnectionId, Principal, admin::ClusterStatus, control::ToMaster};
 use tokio::sync::oneshot;
 
@@ -14,7 +13,7 @@ pub type Events = Arc<Inbox<Event>>;
 
 /// What other threads tell the core thread.
 pub enum Event {
-    Connected(ConnectionId, Principal, FrameSender),
+    Connected(ConnectionId, Principal),
     /// The message is next in its batch's bytes.
     Request(ConnectionId, Principal),
     Node(ConnectionId, Box<ToMaster>),
@@ -29,5 +28,6 @@ pub enum Event {
     SnapshotWanted,
     Status(SyncSender<ClusterStatus>),
     /// Tells a reader that what it queued before has been handled.
-    Marker(oneshot::Sender<()>),
+    Marker(ConnectionId, oneshot::Sender<()>),
+    PeerMarker(oneshot::Sender<()>),
 }

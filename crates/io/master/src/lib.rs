@@ -1,7 +1,7 @@
 //! The master process: sockets, threads and files round [`kvkeep_master::Master`].
 //!
 //! ```text
-//! readers ──────────┐                  ┌─▶ writers ─▶ clients and nodes
+//! shards ───────────┐                  ┌─▶ shards ─▶ clients and nodes
 //! peer links ───────┼─▶ inbox ─▶ core ─┼─▶ peer links
 //! background ───────┘                  └─▶ background: log, snapshots, transfers, jobs
 //! ```
@@ -9,17 +9,19 @@
 mod args;
 mod background;
 mod driver;
+mod dumps;
 mod event;
 mod folder;
 mod inbox;
 mod listener;
 mod peers;
+mod reader;
+mod shards;
+mod station;
 mod threads;
-mod writers;
 
 use std::{
     convert::Infallible,
-    io,
     sync::{Arc, mpsc::sync_channel},
     thread,
     time::{Duration, Instant},
@@ -33,7 +35,7 @@ use rayon::prelude::*;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::TcpListener,
-    runtime::{self, Handle, Runtime},
+    runtime,
     signal::unix::{SignalKind, signal},
     sync::Semaphore,
 };
@@ -45,24 +47,32 @@ use crate::{
     inbox::Inbox,
     listener::{Listener, SPARE_CONNECTIONS},
     peers::Peers,
+    shards::{Replies, Shards},
+    station::Rush,
     threads::Threads,
-    writers::Writers,
 };
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
-const OWN_DESCRIPTORS: u64 = 64;
+const OWN_DESCRIPTORS: u64 = 80;
+/// One serves some 60,000 requests a second, and takes four descriptors.
+const MAX_SHARDS: usize = 10;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config { run_all: |tasks| tasks.par_iter_mut().for_each(|task| task()), ..args.config()? };
-    let share = (thread::available_parallelism()?.get() / 4).clamp(1, 8);
-    let (clients, peers) = (start_runtime("reader", share)?, start_runtime("peer", share.min(2))?);
-    let outcome = clients.block_on(async {
+    let cores = thread::available_parallelism()?.get();
+    let runtime = runtime::Builder::new_multi_thread()
+        .thread_name("greeter")
+        .worker_threads((cores / 8).clamp(1, 4))
+        .max_blocking_threads(8)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let (threads, mut failures) = Threads::new();
         tokio::select! {
-            Err(error) = serve(args, config, threads, peers.handle().clone(), share) => return Err(error),
+            Err(error) = serve(args, config, threads, cores) => return Err(error),
             Some(error) = failures.recv() => return Err(error),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
@@ -70,29 +80,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing::info!("stopping");
         Ok(())
     });
-    // Peers first: a closed link is what starts the election.
-    peers.shutdown_background();
-    clients.shutdown_background();
+    runtime.shutdown_background();
     outcome
 }
 
-fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
-    runtime::Builder::new_multi_thread()
-        .thread_name(name)
-        .worker_threads(threads)
-        .max_blocking_threads(8)
-        .enable_all()
-        .build()
-}
-
-/// `share` is how many threads each kind of parallel work gets.
-async fn serve(
-    args: Args,
-    mut config: Config,
-    threads: Threads,
-    peers: Handle,
-    share: usize,
-) -> anyhow::Result<Infallible> {
+async fn serve(args: Args, mut config: Config, threads: Threads, cores: usize) -> anyhow::Result<Infallible> {
+    // How many threads each kind of parallel work gets.
+    let share = (cores / 4).clamp(1, 8);
     let mut snapshots_wanted = signal(SignalKind::user_defined1())?;
     let errands = threads.pool("policy", 1, |errand: Errand| {
         errand();
@@ -107,15 +101,20 @@ async fn serve(
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
     let events: Events = Arc::new(Inbox::new());
+    let rush = Rush::default();
+    let shards = Shards::start((cores / 3).clamp(1, MAX_SHARDS), &threads, &events, &rush)?;
+    let peers = Peers::start(endpoint.clone(), &threads, rush.clone())?;
+    let peer_runtime = peers.runtime.clone();
     let driver = Driver {
         tick: config.consensus.timings.tick(),
         master: Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds()),
         started: Instant::now(),
         events: events.clone(),
         endpoint: endpoint.clone(),
-        writers: Writers::start(share, &threads, &Handle::current())?,
-        peers: Peers::new(endpoint.clone(), peers.clone()),
-        background: Background::start(&threads, &events, opened.log, opened.snapshots, share)?,
+        replies: Replies::new(shards.clone()),
+        peers,
+        background: Background::start(&threads, &events, rush.clone(), opened.log, opened.snapshots, share)?,
+        rush,
         peer_connections: Default::default(),
     };
     if let Some(cluster) = driver.master.announced().cluster {
@@ -129,7 +128,7 @@ async fn serve(
         asked.urgent(Event::Status(asker));
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
-    let listener = Listener { endpoint, events: events.clone(), peer_runtime: peers, places: Semaphore::new(places) };
+    let listener = Listener { endpoint, events: events.clone(), shards, peer_runtime, places: Semaphore::new(places) };
     let mut listening = std::pin::pin!(listener.run(TcpListener::from_std(socket)?));
     loop {
         tokio::select! {

@@ -1,22 +1,30 @@
 //! Links between masters. Each sends on the links that it dialled, and receives on those that it accepted.
 //!
-//! They run on threads of their own, so no client load delays them. A message that can't be sent soon is dropped.
+//! They run on a thread of their own, so no client load delays them. A message that can't be sent soon is dropped.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    io,
+    time::Duration,
+};
 
 use kvkeep_consensus::PeerMessage;
-use kvkeep_net::{Endpoint, Link};
+use kvkeep_net::{Accepted, Endpoint, FrameSender, Link};
 use kvkeep_protocol::{Address, ConnectionId};
 use tokio::{
-    runtime::Handle,
-    sync::{mpsc, oneshot},
+    runtime::{Builder, Handle},
+    sync::{oneshot, watch},
     task::JoinSet,
     time::{MissedTickBehavior, interval},
 };
 
-use crate::event::{Event, Events};
+use crate::{
+    event::{Event, Events},
+    station::{Mailbox, Rush, Sleepers},
+    threads::Threads,
+};
 
-const QUEUED_MESSAGES: usize = 4096;
 /// With this much unsent, the peer is frozen or cut off.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 /// A new dial starts this often, without waiting for earlier ones, so that a healed partition is noticed at once.
@@ -25,50 +33,87 @@ const MAX_DIALS: usize = 24;
 /// Messages that one link may have waiting for the core thread.
 const WINDOW: u32 = 256;
 
+enum Order {
+    Send(Address, PeerMessage),
+    KeepOnly(Vec<Address>),
+}
+
 pub struct Peers {
-    endpoint: Endpoint,
-    runtime: Handle,
-    queues: BTreeMap<Address, mpsc::Sender<PeerMessage>>,
+    mailbox: Mailbox<Order>,
+    /// The masters that may have a link.
+    dialled: BTreeSet<Address>,
+    /// Where links to and from masters are served.
+    pub runtime: Handle,
 }
 
 impl Peers {
-    pub fn new(endpoint: Endpoint, runtime: Handle) -> Self {
-        Self { endpoint, runtime, queues: BTreeMap::new() }
+    pub fn start(endpoint: Endpoint, threads: &Threads, rush: Rush) -> io::Result<Self> {
+        let mut links = BTreeMap::new();
+        let obey = move |orders: &mut Vec<Order>| {
+            for order in orders.drain(..) {
+                match order {
+                    Order::Send(to, message) => {
+                        let link = links.entry(to).or_insert_with_key(|to| Dialled::start(&endpoint, to));
+                        link.send(&message);
+                    }
+                    Order::KeepOnly(peers) => links.retain(|address, _| peers.contains(address)),
+                }
+            }
+            Ok(())
+        };
+        let mailbox = Mailbox::new();
+        let runtime = mailbox.serve("peer", threads, Builder::new_current_thread().enable_all(), rush, obey)?;
+        Ok(Self { mailbox, dialled: BTreeSet::new(), runtime })
     }
 
     /// Closes the links to all others.
-    pub fn keep_only(&mut self, peers: &[Address]) {
-        self.queues.retain(|address, _| peers.contains(address));
+    pub fn keep_only(&mut self, peers: Vec<Address>, sleepers: &mut Sleepers) {
+        if self.dialled.extract_if(.., |address| !peers.contains(address)).count() > 0 {
+            self.mailbox.post(Order::KeepOnly(peers), sleepers);
+        }
     }
 
-    pub fn send(&mut self, to: Address, message: PeerMessage) {
-        let queue = self.queues.entry(to).or_insert_with_key(|to| {
-            let (queue, messages) = mpsc::channel(QUEUED_MESSAGES);
-            self.runtime.spawn(keep(self.endpoint.clone(), to.clone(), messages));
-            queue
-        });
-        let _ = queue.try_send(message);
+    pub fn send(&mut self, to: Address, message: PeerMessage, sleepers: &mut Sleepers) {
+        self.dialled.insert(to.clone());
+        self.mailbox.post(Order::Send(to, message), sleepers);
     }
 }
 
-async fn keep(endpoint: Endpoint, to: Address, mut messages: mpsc::Receiver<PeerMessage>) {
-    loop {
-        let mut link = tokio::select! {
-            link = dial(&endpoint, &to) => link,
-            () = async { while messages.recv().await.is_some() {} } => return,
-        };
-        tracing::info!(master = %to, "connected to a master");
-        let error = loop {
+/// Keeps a link to one master until it is dropped.
+struct Dialled(watch::Receiver<Option<FrameSender>>);
+
+impl Dialled {
+    fn start(endpoint: &Endpoint, to: &Address) -> Self {
+        let (current, sender) = watch::channel(None);
+        let (endpoint, to) = (endpoint.clone(), to.clone());
+        tokio::spawn(async move {
             tokio::select! {
-                message = messages.recv() => match message {
-                    Some(message) if link.sender.queued_bytes() < MAX_UNSENT_BYTES => _ = link.sender.send(&message),
-                    Some(_) => {}
-                    None => return,
-                },
-                // Nothing comes this way but the echoes that show the link to be alive.
-                Err(error) = link.reader.next::<()>() => break error,
+                never = keep(&endpoint, &to, &current) => match never {},
+                () = current.closed() => {}
+            }
+        });
+        Self(sender)
+    }
+
+    fn send(&self, message: &PeerMessage) {
+        if let Some(sender) = self.0.borrow().as_ref().filter(|sender| sender.queued_bytes() < MAX_UNSENT_BYTES) {
+            sender.send(message);
+        }
+    }
+}
+
+async fn keep(endpoint: &Endpoint, to: &Address, current: &watch::Sender<Option<FrameSender>>) -> Infallible {
+    loop {
+        let mut link = dial(endpoint, to).await;
+        tracing::info!(master = %to, "connected to a master");
+        current.send_replace(Some(link.sender));
+        let error = loop {
+            // Nothing comes this way but the echoes that show the link to be alive.
+            if let Err(error) = link.reader.next::<()>().await {
+                break error;
             }
         };
+        current.send_replace(None);
         tracing::info!(master = %to, %error, "lost the link to a master");
     }
 }
@@ -96,16 +141,26 @@ async fn dial(endpoint: &Endpoint, to: &Address) -> Link {
     }
 }
 
-pub async fn receive(connection: ConnectionId, from: Address, mut link: Link, events: Events) {
+pub async fn receive(
+    connection: ConnectionId,
+    from: Address,
+    accepted: Accepted,
+    events: Events,
+) -> io::Result<Infallible> {
+    let mut link = accepted.into_link()?;
     let mut received = 0u32;
-    while let Ok(message) = link.reader.next().await {
-        events.urgent(Event::Peer(connection, from.clone(), Box::new(message)));
+    let error = loop {
+        match link.reader.next().await {
+            Ok(message) => events.urgent(Event::Peer(connection, from.clone(), Box::new(message))),
+            Err(error) => break error,
+        }
         received = received.wrapping_add(1);
         if received.is_multiple_of(WINDOW) {
             let (reached, waiting) = oneshot::channel();
-            events.urgent(Event::Marker(reached));
+            events.urgent(Event::PeerMarker(reached));
             let _ = waiting.await;
         }
-    }
+    };
     events.urgent(Event::PeerClosed(connection, from));
+    Err(error)
 }

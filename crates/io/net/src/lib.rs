@@ -34,7 +34,7 @@ pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use holder::Holder;
-pub use link::{FrameReader, Link};
+pub use link::{Accepted, FrameReader, Link};
 pub use master_links::{LinkEvent, LinkSender, MasterLinks};
 pub use predecessor::lock_after_predecessor;
 pub use security::{Security, SecurityArgs};

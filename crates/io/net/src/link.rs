@@ -3,7 +3,14 @@
 //! An empty frame is a ping from the dialler, and its echo from the listener. Silence is counted in ticks, not read off
 //! a clock, so a process that was itself paused blames no one for it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    os::fd::AsFd,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
@@ -13,16 +20,16 @@ use kvkeep_protocol::{
     limits::MAX_FRAME_BYTES,
 };
 use tokio::{
-    io::{AsyncReadExt, ReadHalf},
     net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, Interval, MissedTickBehavior, interval_at, timeout},
 };
+use tokio_util::either::Either;
 
 use crate::{
     Endpoint, Error, FrameSender, HANDSHAKE_TIMEOUT,
     error::{bad_frame, timed_out},
-    handshake::{self, Established, Service, Target, Transport},
+    handshake::{self, Established, Service, Target},
     sender::KEPT_BUFFER_BYTES,
     socket::make_prompt,
     trust::Trust,
@@ -66,6 +73,28 @@ pub struct Link {
     pub sender: FrameSender,
 }
 
+/// A connection that has passed the handshake, and belongs to no runtime yet.
+pub struct Accepted {
+    established: Established<TcpStream>,
+    budgets: Arc<Budgets>,
+}
+
+impl Accepted {
+    pub fn peer(&self) -> &Principal {
+        &self.established.peer
+    }
+
+    /// From here on, it is the calling task's runtime that watches the socket, whichever one accepted it.
+    pub fn into_link(mut self) -> io::Result<Link> {
+        let socket = match &mut self.established.transport {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(Link::new(self.established, &self.budgets, false))
+    }
+}
+
 impl Endpoint {
     /// Resolves the name afresh and dials, in bounded time. The peer is a master.
     pub async fn connect_master(&self, address: &Address) -> Result<Link, Error> {
@@ -75,7 +104,7 @@ impl Endpoint {
 
     /// A master's side of the handshake, which takes at most [`HANDSHAKE_TIMEOUT`].
     pub async fn accept_link(&self, socket: TcpStream) -> Result<Link, Error> {
-        self.accept_link_if(socket, |_| true).await
+        Ok(self.accept_link_if(socket, |_| true).await?.into_link()?)
     }
 
     /// Asks `has_room` once the peer is known, and if there is none tells the peer so.
@@ -83,7 +112,7 @@ impl Endpoint {
         &self,
         socket: TcpStream,
         has_room: impl FnOnce(&Principal) -> bool,
-    ) -> Result<Link, Error> {
+    ) -> Result<Accepted, Error> {
         make_prompt(&socket)?;
         let accept = async {
             let mut first = [0];
@@ -94,7 +123,7 @@ impl Endpoint {
             }
             handshake::accept(self, socket, Service::Master, has_room).await
         };
-        Ok(Link::new(in_time(accept).await?, &self.budgets, false))
+        Ok(Accepted { established: in_time(accept).await?, budgets: self.budgets.clone() })
     }
 }
 
@@ -126,12 +155,10 @@ impl Link {
         budgets: &Budgets,
         dialled: bool,
     ) -> Self {
-        let (socket, write_half) = tokio::io::split(transport);
-        let sender = FrameSender::spawn(write_half);
+        let sender = FrameSender::spawn(transport);
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let reader = FrameReader {
-            socket,
             sender: sender.clone(),
             buffer: BytesMut::new(),
             limit: if matches!(peer, Principal::Master(_)) { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES },
@@ -151,7 +178,6 @@ impl Link {
 }
 
 pub struct FrameReader {
-    socket: ReadHalf<Transport<TcpStream>>,
     sender: FrameSender,
     buffer: BytesMut,
     limit: usize,
@@ -174,31 +200,48 @@ struct TicksSince {
 impl FrameReader {
     /// The next message. Any error ends the link, and a close is `UnexpectedEof`. Safe to cancel.
     pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
+        self.next_with(|message, _| message).await
+    }
+
+    /// [`Self::next`], for a caller that also wants the message's bytes.
+    pub async fn next_with<M: BorshDeserialize, T>(&mut self, mut take: impl FnMut(M, &[u8]) -> T) -> io::Result<T> {
         loop {
-            if let Some(message) = self.buffered()? {
-                return Ok(message);
+            if let Some(taken) = self.buffered_with(&mut take)? {
+                return Ok(taken);
             }
             let length = self.buffer.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix));
-            let large = length as usize > KEPT_BUFFER_BYTES;
-            let wanted = self.budget.clone().filter(|_| large && self.share.is_none());
-            if wanted.is_none() {
-                self.buffer.reserve((PREFIX_BYTES + length as usize).saturating_sub(self.buffer.len()) + READ_BYTES);
-            }
-            let must_wait = wanted.is_some();
-            tokio::select! {
-                Some(share) = async { wanted?.acquire_many_owned(length).await.ok() } => self.share = Some(share),
-                count = self.socket.read_buf(&mut self.buffer), if !must_wait => match count? {
-                    0 => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")),
-                    _ => self.ticks_since.byte = 0,
+            match self.budget.as_ref().filter(|_| length as usize > KEPT_BUFFER_BYTES && self.share.is_none()) {
+                Some(budget) => tokio::select! {
+                    share = budget.clone().acquire_many_owned(length) => self.share = share.ok(),
+                    Err(error) = poll_fn(|context| self.poll_fill(context, false)) => return Err(error),
                 },
-                _ = self.ticks.tick() => self.tick()?,
-                () = self.sender.closed() => return Err(io::ErrorKind::ConnectionAborted.into()),
+                None => {
+                    self.buffer
+                        .reserve((PREFIX_BYTES + length as usize).saturating_sub(self.buffer.len()) + READ_BYTES);
+                    poll_fn(|context| self.poll_fill(context, true)).await?;
+                }
             }
         }
     }
 
+    /// Keeps the link alive, and if it `may_read` waits for more bytes.
+    fn poll_fill(&mut self, context: &mut Context<'_>, may_read: bool) -> Poll<io::Result<()>> {
+        while self.ticks.poll_tick(context).is_ready() {
+            self.tick()?;
+        }
+        if ready!(self.sender.poll_read(context, may_read.then_some(&mut self.buffer)))? == 0 {
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")));
+        }
+        self.ticks_since.byte = 0;
+        Poll::Ready(Ok(()))
+    }
+
     /// The next message if it has already arrived whole, so that a caller can batch.
     pub fn buffered<M: BorshDeserialize>(&mut self) -> io::Result<Option<M>> {
+        self.buffered_with(&mut |message, _| message)
+    }
+
+    fn buffered_with<M: BorshDeserialize, T>(&mut self, take: &mut impl FnMut(M, &[u8]) -> T) -> io::Result<Option<T>> {
         while let Some((prefix, rest)) = self.buffer.split_first_chunk() {
             let length = frame::body_length(*prefix, self.limit).map_err(bad_frame)?;
             let Some(body) = rest.get(..length) else { break };
@@ -207,7 +250,7 @@ impl FrameReader {
                 (Some(renewal), Some(trust)) if length <= READ_BYTES => {
                     trust.offered = Some(frame::decode(renewal).map_err(bad_frame)?);
                 }
-                _ if length > 0 => message = Some(frame::decode(body).map_err(bad_frame)?),
+                _ if length > 0 => message = Some(take(frame::decode(body).map_err(bad_frame)?, body)),
                 _ if !self.dialled => drop(self.sender.push(&PING, true)),
                 _ => {}
             }

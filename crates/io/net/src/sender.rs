@@ -1,9 +1,9 @@
-//! The sending half of a link. Frames go out whole and in order, or the link closes: none is ever skipped.
+//! A link's socket, and its sending half. Frames go out whole and in order, or the link closes: none is ever skipped.
 
 use std::{
     future::poll_fn,
     io,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{Arc, Mutex},
     task::{Context, Poll, Waker, ready},
 };
@@ -12,7 +12,7 @@ use borsh::BorshSerialize;
 use bytes::{Buf, BytesMut};
 use kvkeep_protocol::{frame, limits::MAX_FRAME_BYTES};
 use tokio::{
-    io::{AsyncWrite, WriteHalf},
+    io::{AsyncReadExt, AsyncWrite},
     net::TcpStream,
     sync::Notify,
 };
@@ -29,28 +29,33 @@ pub(crate) const KEPT_BUFFER_BYTES: usize = 64 << 10;
 pub struct FrameSender(Arc<Shared>);
 
 struct Shared {
-    outbox: Mutex<Outbox>,
-    /// Signalled when the outbox empties or closes.
+    /// One lock for both directions. With thousands of links, each further allocation is a cache miss a message.
+    wire: Mutex<Wire>,
+    /// Signalled when the queue empties or the link closes.
     drained: Notify,
     closed: Notify,
 }
 
-struct Outbox {
+struct Wire {
     /// `None` once closed.
-    socket: Option<WriteHalf<Transport<TcpStream>>>,
+    socket: Option<Transport<TcpStream>>,
     queued: BytesMut,
-    /// Present while the writer task has nothing to do. Only then may another thread touch the socket, or it would
+    /// Present while the writer task has nothing to do. Only then may another thread write to the socket, or it would
     /// displace the task's own wake-up.
     idle_writer: Option<Waker>,
+    /// Whoever last waited to read, to be woken by a close.
+    reader: Waker,
 }
 
-impl Outbox {
-    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+impl Wire {
+    /// Writes what is queued, and then as much of `more` as the socket takes.
+    fn poll_write(&mut self, context: &mut Context<'_>, more: &mut &[u8]) -> Poll<io::Result<()>> {
         let Some(socket) = &mut self.socket else { return Poll::Ready(Err(io::ErrorKind::NotConnected.into())) };
-        while !self.queued.is_empty() {
-            match ready!(Pin::new(&mut *socket).poll_write(context, &self.queued))? {
+        let mut unsent = (&mut self.queued).chain(more);
+        while unsent.has_remaining() {
+            match ready!(Pin::new(&mut *socket).poll_write(context, unsent.chunk()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                count => self.queued.advance(count),
+                count => unsent.advance(count),
             }
         }
         if self.queued.try_reclaim(KEPT_BUFFER_BYTES) {
@@ -61,9 +66,10 @@ impl Outbox {
 }
 
 impl FrameSender {
-    pub(crate) fn spawn(socket: WriteHalf<Transport<TcpStream>>) -> Self {
-        let outbox = Mutex::new(Outbox { socket: Some(socket), queued: BytesMut::new(), idle_writer: None });
-        let sender = Self(Arc::new(Shared { outbox, drained: Notify::new(), closed: Notify::new() }));
+    pub(crate) fn spawn(socket: Transport<TcpStream>) -> Self {
+        let wire =
+            Wire { socket: Some(socket), queued: BytesMut::new(), idle_writer: None, reader: Waker::noop().clone() };
+        let sender = Self(Arc::new(Shared { wire: Mutex::new(wire), drained: Notify::new(), closed: Notify::new() }));
         let writer = sender.clone();
         tokio::spawn(async move {
             tokio::select! {
@@ -75,14 +81,26 @@ impl FrameSender {
     }
 
     fn poll_until_broken(&self, context: &mut Context<'_>) -> Poll<()> {
-        let mut outbox = self.0.outbox.lock().unwrap();
-        outbox.idle_writer = None;
-        if ready!(outbox.poll_write(context)).is_err() {
+        let mut wire = self.0.wire.lock().unwrap();
+        wire.idle_writer = None;
+        if ready!(wire.poll_write(context, &mut &[][..])).is_err() {
             return Poll::Ready(());
         }
-        outbox.idle_writer = Some(context.waker().clone());
+        wire.idle_writer = Some(context.waker().clone());
         self.0.drained.notify_waiters();
         Poll::Pending
+    }
+
+    /// For the link's reader. With no `buffer` it waits only for a close, which is an error.
+    pub(crate) fn poll_read(
+        &self,
+        context: &mut Context<'_>,
+        buffer: Option<&mut BytesMut>,
+    ) -> Poll<io::Result<usize>> {
+        let wire = &mut *self.0.wire.lock().unwrap();
+        let Some(socket) = &mut wire.socket else { return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into())) };
+        wire.reader.clone_from(context.waker());
+        buffer.map_or(Poll::Pending, |buffer| pin!(socket.read_buf(buffer)).poll(context))
     }
 
     /// Writes from this thread if the socket has room, for the lowest latency. False if the link is closed.
@@ -96,26 +114,26 @@ impl FrameSender {
     }
 
     /// Takes whole frames that are already encoded. `at_once` chooses between [`Self::send`] and [`Self::queue`].
-    pub fn push(&self, frames: &[u8], at_once: bool) -> bool {
-        let mut outbox = self.0.outbox.lock().unwrap();
-        if outbox.socket.is_none() {
+    pub fn push(&self, mut frames: &[u8], at_once: bool) -> bool {
+        let mut wire = self.0.wire.lock().unwrap();
+        if wire.socket.is_none() {
             return false;
         }
-        if outbox.queued.len() + frames.len() > MAX_QUEUED_BYTES {
-            drop(outbox);
+        if wire.queued.len() + frames.len() > MAX_QUEUED_BYTES {
+            drop(wire);
             metrics::counter!("kvkeep_net_slow_peers_total").increment(1);
             self.close();
             return false;
         }
-        outbox.queued.extend_from_slice(frames);
         if at_once
-            && outbox.idle_writer.is_some()
-            && let Poll::Ready(Ok(())) = outbox.poll_write(&mut Context::from_waker(Waker::noop()))
+            && wire.idle_writer.is_some()
+            && let Poll::Ready(Ok(())) = wire.poll_write(&mut Context::from_waker(Waker::noop()), &mut frames)
         {
             return true;
         }
-        let writer = outbox.idle_writer.take();
-        drop(outbox);
+        wire.queued.extend_from_slice(frames);
+        let writer = wire.idle_writer.take();
+        drop(wire);
         if let Some(writer) = writer {
             writer.wake();
         }
@@ -123,16 +141,16 @@ impl FrameSender {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.0.outbox.lock().unwrap().queued.len()
+        self.0.wire.lock().unwrap().queued.len()
     }
 
     /// Waits until the kernel has taken all that is queued, to pace a long stream. False if the link closed.
     pub async fn flushed(&self) -> bool {
         loop {
             let drained = self.0.drained.notified();
-            match &*self.0.outbox.lock().unwrap() {
-                Outbox { socket: None, .. } => return false,
-                Outbox { idle_writer: Some(_), .. } => return true,
+            match &*self.0.wire.lock().unwrap() {
+                Wire { socket: None, .. } => return false,
+                Wire { idle_writer: Some(_), .. } => return true,
                 _ => {}
             }
             drained.await;
@@ -141,15 +159,18 @@ impl FrameSender {
 
     /// Drops what is queued, and ends the link's reader.
     pub fn close(&self) {
-        let mut outbox = self.0.outbox.lock().unwrap();
-        outbox.socket = None;
-        outbox.queued = BytesMut::new();
+        let mut wire = self.0.wire.lock().unwrap();
+        wire.socket = None;
+        wire.queued = BytesMut::new();
+        let reader = std::mem::replace(&mut wire.reader, Waker::noop().clone());
+        drop(wire);
+        reader.wake();
         self.0.drained.notify_waiters();
         self.0.closed.notify_waiters();
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.outbox.lock().unwrap().socket.is_none()
+        self.0.wire.lock().unwrap().socket.is_none()
     }
 
     pub async fn closed(&self) {
