@@ -19,7 +19,16 @@ fn shape(nodes: usize) -> Shape {
     // The long election timeout keeps a starved test machine from causing failovers that the tests would blame on load.
     let master_args =
         ["--lease", "3s", "--snapshot-after", "256KiB", "--election-timeout", "2s"].map(Into::into).into();
-    Shape { records: RECORDS, nodes, clients: 16, disk_bytes: 1 << 40, scratch: None, tls: false, master_args }
+    Shape {
+        records: RECORDS,
+        masters: 3,
+        nodes,
+        clients: 16,
+        disk_bytes: 1 << 40,
+        scratch: None,
+        tls: false,
+        master_args,
+    }
 }
 
 fn started(shape: Shape) -> Result<Fleet> {
@@ -236,6 +245,15 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
         assert!(figures[key].as_f64().is_some_and(|figure| figure > 0.0), "{key} in {figures}");
     }
     assert_eq!((&figures["lost"], &figures["overlaps"]), (&0.into(), &0.into()));
+    Ok(())
+}
+
+#[test]
+fn the_benchmark_with_one_master_skips_only_what_needs_a_standby() -> Result<()> {
+    let figures =
+        bench("--masters 1 --only failover,chores,cold --records 20000 --nodes 20 --clients 40 --load 0.005")?;
+    assert!(figures["forget_pause_ms"].is_number() && figures["cold_start_s"].is_number(), "{figures}");
+    assert!(figures["first_hit_ms"].is_null() && figures["catch_up_pause_ms"].is_null(), "{figures}");
     Ok(())
 }
 

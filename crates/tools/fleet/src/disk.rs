@@ -3,15 +3,28 @@
 //! Invariant: like a real node, it admits a write only while open, under its current epoch and mount generation, and
 //! reports every copy that it admitted and was not told to release.
 
+use std::iter;
+
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Geometry, InstanceId, MountGeneration, NamespaceId,
     data::Grant,
     limits::{BLOCK_BYTES, REPORT_PAGE},
     mount::{self, CopyId, Mark, Mount, MountRefusal, NodeMessage, NodeOrder, Reported},
 };
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::ledger;
+
+/// An index is this many hash tables, of unequal shares. Whole ones would all double within the same moment, each
+/// stopping a thread that times lookups for milliseconds.
+const PARTS: usize = 16;
+
+fn part_of(generation: ExtentGeneration) -> usize {
+    // The first part gets half as many as the last.
+    let share = (generation.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as f64 / f64::from(1 << 24);
+    ((1.0 + share).log2() * PARTS as f64) as usize
+}
 
 /// Where a copy begins and which put it came from. Both fit 32 bits, which matters at 200 million copies.
 #[derive(Clone, Copy)]
@@ -22,7 +35,7 @@ struct Written {
 
 pub struct Disk {
     description: mount::Disk,
-    index: FxHashMap<ExtentGeneration, Written>,
+    index: [FxHashMap<ExtentGeneration, Written>; PARTS],
     /// During an audit, the releases that are put off so that the index holds all that the dump does.
     put_off: Option<Vec<CopyId>>,
     seen: Option<Mark>,
@@ -55,7 +68,7 @@ impl Disk {
                 geometry: Geometry { data, max_extents: (size_bytes >> 20).max(64) },
                 write_budget: None,
             },
-            index: FxHashMap::default(),
+            index: Default::default(),
             put_off: None,
             seen: None,
             last_mount: None,
@@ -78,7 +91,7 @@ impl Disk {
     }
 
     pub fn copies(&self) -> u64 {
-        self.index.len() as u64
+        self.index.iter().map(|part| part.len() as u64).sum()
     }
 
     pub fn begin_audit(&mut self) {
@@ -87,7 +100,8 @@ impl Disk {
 
     /// The puts that this disk has held a copy of since the audit began, in order.
     pub fn end_audit(&mut self) -> Vec<u32> {
-        let mut numbers: Vec<u32> = self.index.values().map(|written| written.number).collect();
+        let mut numbers: Vec<u32> =
+            self.index.iter().flat_map(FxHashMap::values).map(|written| written.number).collect();
         numbers.sort_unstable();
         let put_off = self.put_off.take();
         self.release(put_off.unwrap_or_default());
@@ -104,7 +118,7 @@ impl Disk {
         let admitted = self.open && self.fence == Some((grant.generation.epoch(), grant.mount));
         if admitted {
             let block = (grant.extents[0].offset / BLOCK_BYTES) as u32;
-            self.index.insert(grant.generation, Written { block, number: number as u32 });
+            self.index[part_of(grant.generation)].insert(grant.generation, Written { block, number: number as u32 });
         }
         admitted
     }
@@ -118,8 +132,8 @@ impl Disk {
                 self.seen = self.seen.max(Some(mark));
                 return Ok(vec![NodeMessage::Fenced { epoch: mark.epoch, mount }]);
             }
-            NodeOrder::Fence { .. } => {}
-            NodeOrder::SendReport { mount } => return Ok(self.report(mount)),
+            // The member answers the second, with `report`.
+            NodeOrder::Fence { .. } | NodeOrder::SendReport { .. } => {}
             NodeOrder::Open { epoch, mount } => self.open |= self.fence == Some((epoch, mount)),
             NodeOrder::Alive { mark, .. } => self.seen = self.seen.max(Some(mark)),
             NodeOrder::Release(copies) => self.release(copies),
@@ -144,21 +158,27 @@ impl Disk {
     fn release(&mut self, copies: Vec<CopyId>) {
         match &mut self.put_off {
             Some(put_off) => put_off.extend(copies),
-            None => copies.iter().for_each(|copy| _ = self.index.remove(&copy.generation)),
+            None => copies.iter().for_each(|copy| _ = self.index[part_of(copy.generation)].remove(&copy.generation)),
         }
     }
+}
 
-    fn report(&self, mount: MountGeneration) -> Vec<NodeMessage> {
-        let mut copies: Vec<_> = self.index.iter().map(|(&generation, &written)| (written, generation)).collect();
-        // Where a release went astray, the later write at the same place has replaced the earlier.
-        copies.sort_unstable_by_key(|(written, generation)| (written.block, !generation.0));
-        copies.dedup_by_key(|(written, _)| written.block);
-        let reported = |&(written, generation): &(Written, ExtentGeneration)| Reported {
-            offset: u64::from(written.block) * BLOCK_BYTES,
-            copy: CopyId { generation, object: ledger::object(written.number.into()) },
-        };
-        let page = |page: &[_]| NodeMessage::Report { mount, copies: page.iter().map(reported).collect(), last: false };
-        let end = NodeMessage::Report { mount, copies: Vec::new(), last: true };
-        copies.chunks(REPORT_PAGE).map(page).chain([end]).collect()
+/// The pages of a disk's report. It holds the lock only briefly, since the disk's member takes it for every order.
+pub fn report(disk: &Mutex<Disk>, mount: MountGeneration) -> impl Iterator<Item = NodeMessage> {
+    let expected = disk.lock().copies() as usize;
+    let mut copies = Vec::with_capacity(expected);
+    // A disk that is asked to report is fenced and not open, so nothing is added between the parts.
+    for part in 0..PARTS {
+        copies.extend(disk.lock().index[part].iter().map(|(&generation, &written)| (written, generation)));
     }
+    // Where a release went astray, the later write at the same place has replaced the earlier.
+    copies.sort_unstable_by_key(|(written, generation)| (written.block, !generation.0));
+    copies.dedup_by_key(|(written, _)| written.block);
+    let mut copies = copies.into_iter().map(|(written, generation)| Reported {
+        offset: u64::from(written.block) * BLOCK_BYTES,
+        copy: CopyId { generation, object: ledger::object(written.number.into()) },
+    });
+    let page = move || Some(Vec::from_iter(copies.by_ref().take(REPORT_PAGE))).filter(|page| !page.is_empty());
+    let pages = iter::from_fn(page).map(move |copies| NodeMessage::Report { mount, copies, last: false });
+    pages.chain([NodeMessage::Report { mount, copies: Vec::new(), last: true }])
 }

@@ -17,16 +17,14 @@ use kvkeep_protocol::{
     admin::{self, AdminReply, AdminRequest, ClusterStatus},
 };
 use rustix::process::{Resource, getrlimit};
-use tokio::{
-    runtime::Runtime,
-    sync::{mpsc::UnboundedSender, oneshot},
-};
+use tokio::sync::{mpsc::UnboundedSender, oneshot};
 
 use crate::{
     audit::{Audit, Findings},
     disk,
     load::{Load, Stream, Tally},
     member::{Input, Member},
+    threads::{self, Threads},
     worker::Worker,
     world::World,
 };
@@ -42,6 +40,7 @@ pub const BUSY_WRITERS: usize = 128;
 pub struct Shape {
     /// The masters' record limit.
     pub records: u64,
+    pub masters: usize,
     pub nodes: usize,
     pub clients: usize,
     pub disk_bytes: u64,
@@ -53,7 +52,7 @@ pub struct Shape {
 /// Members are numbered nodes first, then clients. Each has a disk of the same number, which a client mounts only
 /// once it is told to lend it.
 pub struct Fleet {
-    _runtime: Runtime,
+    _threads: Threads,
     pub cluster: Cluster,
     pub shape: Shape,
     world: Arc<World>,
@@ -75,15 +74,21 @@ impl Fleet {
         let mut master_args = vec!["--max-records".into(), shape.records.to_string().into()];
         master_args.extend(shape.master_args.clone());
         let tenants = Vec::from_iter(shape.tls.then(|| "fleet".into()));
-        let spec = Spec { nodes: 0, tenants, scratch: shape.scratch.clone(), master_args, ..Spec::default() };
+        let spec = Spec {
+            masters: shape.masters,
+            nodes: 0,
+            tenants,
+            scratch: shape.scratch.clone(),
+            master_args,
+            ..Spec::default()
+        };
         check_room_for(members * spec.masters)?;
         let cluster = Cluster::start(spec)?;
-        let threads = thread::available_parallelism()?.get().div_ceil(3);
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        let threads = Threads::start()?;
         let world = Arc::new(World::new(shape.clients, shape.records, members, shape.disk_bytes));
         let (security, masters, idle) = (cluster.security(), Arc::from(cluster.addresses()), Arc::new(Load::idle()));
         let spawn = |member: usize| {
-            let _entered = runtime.enter();
+            let _entered = threads.of(member.checked_sub(shape.nodes).unwrap_or(member)).enter();
             let worker = member.checked_sub(shape.nodes).map(|index| Worker::new(index, world.clone(), idle.clone()));
             let role = if worker.is_some() { Role::Tenant("fleet".into()) } else { Role::Node };
             Ok(Member::spawn(world.clone(), Endpoint::new(&security, role)?, Arc::clone(&masters), worker))
@@ -95,7 +100,7 @@ impl Fleet {
             evicted: vec![0; masters.len()],
             excused: 0,
             findings: Findings::default(),
-            _runtime: runtime,
+            _threads: threads,
             cluster,
             shape,
             world,
@@ -162,6 +167,13 @@ impl Fleet {
         self.wait("the last puts to end", |fleet| {
             Ok(Arc::strong_count(&idle) == taken_up && fleet.world.puts_under_way.load(Relaxed) == 0)
         })
+    }
+
+    /// Waits until every lookup of a load that has been replaced has ended, and gives its tally.
+    pub fn settled(&mut self, load: &Load) -> anyhow::Result<Tally> {
+        let clients = self.shape.clients as u64;
+        self.wait("the last lookups to end", |_| Ok(load.is_over(clients)))?;
+        Ok(load.total())
     }
 
     /// Has the first `writers` clients save `each` new keys each, as fast as they can.
@@ -324,7 +336,7 @@ impl Fleet {
 }
 
 fn check_room_for(sockets: usize) -> anyhow::Result<()> {
-    let needed = sockets as u64 + 100;
+    let needed = (sockets + 4 * *threads::COUNT) as u64 + 56;
     ensure!(
         getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed),
         "this needs {needed} open files: raise `ulimit -n`, or pass fewer --clients"

@@ -1,4 +1,4 @@
-//! `kvkeep bench fleet`: three real masters, with their real log and snapshots, under a fleet's load and faults.
+//! `kvkeep bench fleet`: real masters, with their real log and snapshots, under a fleet's load and faults.
 //!
 //! Petabytes don't fit on one machine, so the nodes and clients are tasks of this process. They speak the real
 //! protocol over real sockets, and skip only the bodies.
@@ -12,13 +12,17 @@ mod member;
 mod phases;
 mod real;
 mod report;
+mod threads;
 mod worker;
 mod world;
 
 use std::{path::PathBuf, time::Duration};
 
 pub use audit::Findings;
-use clap::{ValueEnum, builder::RangedU64ValueParser};
+use clap::{
+    ValueEnum,
+    builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser},
+};
 pub use fleet::{Fleet, Shape};
 use kvkeep_net::{parse_duration, parse_size};
 use kvkeep_protocol::limits::MAX_DISK_BYTES;
@@ -32,9 +36,12 @@ use crate::{
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// How many records to hold. This is the masters' record limit, so every later put evicts. Allow 800 bytes of
-    /// memory and 800 of disk for each.
+    /// memory and 800 of disk for each, with three masters.
     #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(10_000..=500_000_000))]
     records: u64,
+    /// With one, the phases that need a standby are skipped.
+    #[arg(long, default_value_t = 3, value_parser = PossibleValuesParser::new(["1", "3", "5", "7", "9"]).try_map(|count| count.parse::<usize>()))]
+    masters: usize,
     #[arg(long, default_value_t = 400, value_parser = count())]
     nodes: usize,
     /// Each keeps a connection to every master.
@@ -59,7 +66,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "PHASES")]
     only: Vec<Phase>,
     /// Instead, run each node as a process, with small real bodies, through failovers and remounts.
-    #[arg(long, conflicts_with_all = ["records", "clients", "restarts", "lending", "disk_size", "load", "duration", "only"])]
+    #[arg(long, conflicts_with_all = ["records", "masters", "clients", "restarts", "lending", "disk_size", "load", "duration", "only"])]
     real: bool,
     /// Every connection uses TLS.
     #[arg(long, conflicts_with = "real")]
@@ -82,16 +89,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (1 << 30..MAX_DISK_BYTES).contains(&args.disk_size),
         "--disk-size must be from 1 GiB to under 16 TiB"
     );
-    let Args { records, nodes, clients, .. } = args;
+    let Args { records, masters, nodes, clients, .. } = args;
     let mut report = Report::new(args.json);
     if args.real {
         return real::run(&args, report);
     }
-    report.say(&format!("3 masters, {nodes} nodes and {clients} clients: the real protocol, but no bodies"))?;
+    let plural = if masters == 1 { "" } else { "s" };
+    report.say(&format!(
+        "{masters} master{plural}, {nodes} nodes and {clients} clients: the real protocol, but no bodies"
+    ))?;
     report.set("bodies", false)?;
+    report.set("masters", masters)?;
     let scratch = args.dir.clone();
-    let shape =
-        Shape { records, nodes, clients, disk_bytes: args.disk_size, scratch, tls: args.tls, master_args: Vec::new() };
+    let shape = Shape {
+        records,
+        masters,
+        nodes,
+        clients,
+        disk_bytes: args.disk_size,
+        scratch,
+        tls: args.tls,
+        master_args: Vec::new(),
+    };
     let mut run = Run::start(&args, Fleet::start(shape)?, report)?;
     for &phase in Phase::value_variants().iter().filter(|phase| args.only.is_empty() || args.only.contains(phase)) {
         run.phase(phase)?;

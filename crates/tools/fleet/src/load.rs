@@ -11,8 +11,7 @@ use hdrhistogram::Histogram;
 use kvkeep_protocol::Epoch;
 use parking_lot::{Mutex, MutexGuard};
 
-/// Enough that clients seldom meet at one.
-const TALLIES: usize = 64;
+use crate::threads;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Pace {
@@ -47,6 +46,7 @@ pub struct Load {
     /// A client stops putting once it has begun this many.
     pub puts_each: u64,
     pub began: Instant,
+    /// One for each thread.
     tallies: Vec<Mutex<Tally>>,
 }
 
@@ -60,6 +60,10 @@ pub struct Tally {
     pub unavailable: u64,
     pub saved: u64,
     pub unsaved: u64,
+    pub lookups_under_way: u64,
+    /// Clients that have gone on to another load.
+    pub clients_gone: u64,
+    slowest_failure: Duration,
     lookup_us: Histogram<u32>,
     put_us: Histogram<u32>,
     pub first_hit: BTreeMap<Epoch, Instant>,
@@ -67,7 +71,7 @@ pub struct Tally {
 
 impl Load {
     pub fn new(lookups: Stream, puts: Stream) -> Self {
-        let tallies = (0..TALLIES).map(|_| Mutex::new(Tally::new())).collect();
+        let tallies = (0..*threads::COUNT).map(|_| Mutex::new(Tally::new())).collect();
         Self { lookups, puts, puts_each: u64::MAX, began: Instant::now(), tallies }
     }
 
@@ -76,7 +80,13 @@ impl Load {
     }
 
     pub fn tally(&self, client: usize) -> MutexGuard<'_, Tally> {
-        self.tallies[client % TALLIES].lock()
+        self.tallies[client % self.tallies.len()].lock()
+    }
+
+    /// Whether this many clients have left it, and none of its lookups is unanswered.
+    pub fn is_over(&self, clients: u64) -> bool {
+        self.tallies.iter().map(|tally| tally.lock().clients_gone).sum::<u64>() == clients
+            && self.tallies.iter().all(|tally| tally.lock().lookups_under_way == 0)
     }
 
     pub fn total(&self) -> Tally {
@@ -98,6 +108,9 @@ impl Tally {
             unavailable: 0,
             saved: 0,
             unsaved: 0,
+            lookups_under_way: 0,
+            clients_gone: 0,
+            slowest_failure: Duration::ZERO,
             lookup_us: histogram.clone(),
             put_us: histogram,
             first_hit: BTreeMap::new(),
@@ -111,6 +124,7 @@ impl Tally {
         self.unavailable += other.unavailable;
         self.saved += other.saved;
         self.unsaved += other.unsaved;
+        self.slowest_failure = self.slowest_failure.max(other.slowest_failure);
         self.lookup_us += &other.lookup_us;
         self.put_us += &other.put_us;
         for (&epoch, &at) in &other.first_hit {
@@ -119,7 +133,19 @@ impl Tally {
     }
 
     pub fn lookup_took(&mut self, span: Duration) {
+        self.lookups_under_way -= 1;
         self.lookup_us.saturating_record(span.as_micros() as u64);
+    }
+
+    pub fn lookup_failed(&mut self, keys: u64, span: Duration) {
+        self.lookups_under_way -= 1;
+        self.unavailable += keys;
+        self.slowest_failure = self.slowest_failure.max(span);
+    }
+
+    /// The longest that a lookup waited, whether or not it was then answered.
+    pub fn pause_ms(&self) -> f64 {
+        self.lookup_ms(1.0).max(self.slowest_failure.as_secs_f64() * 1e3)
     }
 
     pub fn put_took(&mut self, span: Duration) {

@@ -2,7 +2,7 @@
 //! every master, and talks to the one that leads.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -14,13 +14,14 @@ use kvkeep_protocol::{
     limits::HEARTBEAT,
     mount::{Health, NodeMessage, NodeOrder},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
     time::{sleep, sleep_until},
 };
 
-use crate::{disk, load::Load, worker::Worker, world::World};
+use crate::{disk, load::Load, threads::REPORTERS, worker::Worker, world::World};
 
 /// As real clients redial.
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -32,13 +33,19 @@ pub enum Input {
     Restart(Option<usize>, oneshot::Sender<()>),
     /// Drops its connections, until a restart.
     Kill,
-    /// A connection's id is its boot and the number of its master.
-    Up(ConnectionId, FrameSender),
-    Message(ConnectionId, FromMaster),
-    Down(ConnectionId),
+    /// Something has become due before the timer will fire.
+    Rearm,
 }
 
+enum LinkEvent {
+    Up(FrameSender),
+    Message(FromMaster),
+    Down,
+}
+
+/// Its timer's task and its links' tasks share it, all on one thread.
 pub struct Member {
+    me: Weak<Mutex<Member>>,
     world: Arc<World>,
     endpoint: Endpoint,
     masters: Arc<[Address]>,
@@ -51,6 +58,8 @@ pub struct Member {
     finder: PrimaryFinder,
     primary: Option<(ConnectionId, Epoch)>,
     next_heartbeat: Instant,
+    /// When the timer will fire.
+    armed: Option<Instant>,
     frames: Vec<u8>,
 }
 
@@ -63,7 +72,8 @@ impl Member {
         worker: Option<Worker>,
     ) -> mpsc::UnboundedSender<Input> {
         let (inputs, received) = mpsc::unbounded_channel();
-        let member = Self {
+        let member = |me: &Weak<_>| Self {
+            me: me.clone(),
             world,
             endpoint,
             senders: vec![None; masters.len()],
@@ -76,31 +86,19 @@ impl Member {
             finder: PrimaryFinder::default(),
             primary: None,
             next_heartbeat: Instant::now(),
+            armed: None,
             frames: Vec::new(),
         };
-        tokio::spawn(member.run(received));
+        tokio::spawn(run(Arc::new_cyclic(|me| Mutex::new(member(me))), received));
         inputs
     }
 
-    async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
-        let mut timer = std::pin::pin!(sleep_until(Instant::now().into()));
-        loop {
-            let heartbeat = (self.disk.is_some() && self.primary.is_some()).then_some(self.next_heartbeat);
-            let due = self.worker.as_ref().and_then(Worker::next_due).into_iter().chain(heartbeat).min();
-            if let Some(due) = due.filter(|&due| timer.deadline() != due.into()) {
-                timer.as_mut().reset(due.into());
-            }
-            tokio::select! {
-                biased;
-                Some(input) = inputs.recv() => self.handle(input),
-                () = &mut timer, if due.is_some() => {}
-            }
-            self.advance(Instant::now());
-        }
+    fn next_due(&self) -> Option<Instant> {
+        let heartbeat = (self.disk.is_some() && self.primary.is_some()).then_some(self.next_heartbeat);
+        self.worker.as_ref().and_then(Worker::next_due).into_iter().chain(heartbeat).min()
     }
 
-    fn handle(&mut self, input: Input) {
-        let now = Instant::now();
+    fn obey(&mut self, now: Instant, input: Input) {
         match input {
             Input::SetLoad(load) => self.worker.iter_mut().for_each(|worker| worker.set_load(now, load.clone())),
             Input::Kill => self.disconnect(),
@@ -108,32 +106,51 @@ impl Member {
                 self.restart(disk);
                 let _ = done.send(());
             }
-            Input::Up(link, _) | Input::Message(link, _) | Input::Down(link) if link.0 >> 8 != self.boot => {}
-            Input::Up(link, sender) => self.senders[master_of(link)] = Some(sender),
-            Input::Down(link) => self.finder.closed(link),
-            Input::Message(link, FromMaster::Announce(announce)) => self.finder.announced(link, announce),
-            Input::Message(link, _) if self.primary.is_none_or(|(primary, _)| primary != link) => {}
-            Input::Message(_, FromMaster::Reply(request, reply)) => {
+            Input::Rearm => {}
+        }
+        self.follow_primary(now);
+    }
+
+    /// A connection's id is its boot and the number of its master.
+    fn hear(&mut self, link: ConnectionId, event: LinkEvent) {
+        let now = Instant::now();
+        if link.0 >> 8 == self.boot {
+            self.handle(now, link, event);
+        }
+        self.advance(now);
+        if let Some(due) = self.next_due().filter(|&due| self.armed.is_none_or(|armed| due < armed)) {
+            self.armed = Some(due);
+            let _ = self.inputs.send(Input::Rearm);
+        }
+    }
+
+    fn handle(&mut self, now: Instant, link: ConnectionId, event: LinkEvent) {
+        match event {
+            LinkEvent::Up(sender) => self.senders[master_of(link)] = Some(sender),
+            LinkEvent::Down => self.finder.closed(link),
+            LinkEvent::Message(FromMaster::Announce(announce)) => self.finder.announced(link, announce),
+            LinkEvent::Message(_) if self.primary.is_none_or(|(primary, _)| primary != link) => {}
+            LinkEvent::Message(FromMaster::Reply(request, reply)) => {
                 return self.worker.as_mut().map_or((), |worker| worker.replied(now, request, reply));
             }
-            Input::Message(link, FromMaster::Node(namespace, order @ NodeOrder::SendReport { .. })) => {
+            LinkEvent::Message(FromMaster::Node(namespace, NodeOrder::SendReport { mount })) => {
                 let (world, sender) = (self.world.clone(), self.senders[master_of(link)].clone());
                 // Sorting an index takes milliseconds. On these threads it would hold up the lookups that are being timed.
-                rayon::spawn(move || {
-                    let report = world.disks[disk::index_of(namespace)].lock().obey(order);
-                    if let (Ok(report), Some(sender)) = (report, sender) {
-                        report.into_iter().for_each(|message| _ = sender.send(&ToMaster::Node(namespace, message)));
+                REPORTERS.spawn(move || {
+                    let report = disk::report(&world.disks[disk::index_of(namespace)], mount);
+                    if let Some(sender) = sender {
+                        report.for_each(|message| _ = sender.send(&ToMaster::Node(namespace, message)));
                     }
                 });
             }
-            Input::Message(_, FromMaster::Node(namespace, order)) => {
+            LinkEvent::Message(FromMaster::Node(namespace, order)) => {
                 let obeyed = self.world.disks[disk::index_of(namespace)].lock().obey(order);
                 match obeyed {
                     Ok(messages) => messages.into_iter().for_each(|message| self.send_for_disk(message)),
                     Err(refusal) => self.world.complain(format!("namespace {namespace} was refused: {refusal}")),
                 }
             }
-            Input::Message(_, FromMaster::Admin(..)) => {}
+            LinkEvent::Message(FromMaster::Admin(..)) => {}
         }
         self.follow_primary(now);
     }
@@ -156,7 +173,7 @@ impl Member {
         }
         for (number, master) in (0..).zip(self.masters.iter()) {
             let link = ConnectionId(self.boot << 8 | number);
-            self.links.spawn(keep(link, self.endpoint.clone(), master.clone(), self.inputs.clone()));
+            self.links.spawn(keep(link, self.endpoint.clone(), master.clone(), self.me.clone()));
         }
     }
 
@@ -204,16 +221,34 @@ fn master_of(link: ConnectionId) -> usize {
     usize::from(link.0 as u8)
 }
 
-async fn keep(id: ConnectionId, endpoint: Endpoint, master: Address, inputs: mpsc::UnboundedSender<Input>) {
+async fn run(member: Arc<Mutex<Member>>, mut inputs: mpsc::UnboundedReceiver<Input>) {
+    let (mut timer, mut due) = (std::pin::pin!(sleep_until(Instant::now().into())), None);
+    loop {
+        let input = tokio::select! {
+            biased;
+            Some(input) = inputs.recv() => Some(input),
+            () = &mut timer, if due.is_some() => None,
+        };
+        let (mut member, now) = (member.lock(), Instant::now());
+        input.into_iter().for_each(|input| member.obey(now, input));
+        member.advance(now);
+        due = member.next_due();
+        member.armed = due;
+        due.into_iter().for_each(|due| timer.as_mut().reset(due.into()));
+    }
+}
+
+async fn keep(id: ConnectionId, endpoint: Endpoint, master: Address, member: Weak<Mutex<Member>>) {
+    let tell = |event| member.upgrade().map_or((), |member| member.lock().hear(id, event));
     let mut backoff = FIRST_BACKOFF;
     loop {
         if let Ok(mut link) = endpoint.connect_master(&master).await {
             let since = Instant::now();
-            let _ = inputs.send(Input::Up(id, link.sender));
+            tell(LinkEvent::Up(link.sender));
             while let Ok(message) = link.reader.next().await {
-                let _ = inputs.send(Input::Message(id, message));
+                tell(LinkEvent::Message(message));
             }
-            let _ = inputs.send(Input::Down(id));
+            tell(LinkEvent::Down);
             if since.elapsed() > MAX_BACKOFF {
                 backoff = FIRST_BACKOFF;
             }

@@ -1,4 +1,4 @@
-//! The phases of `kvkeep bench fleet`. Each leaves three running masters and every live disk open.
+//! The phases of `kvkeep bench fleet`. Each leaves every master running and every live disk open.
 
 use std::{
     sync::Arc,
@@ -86,6 +86,7 @@ impl<'a> Run<'a> {
             Phase::Steady => self.steady(),
             Phase::Puts => self.puts(),
             Phase::Lookups => self.lookups(),
+            Phase::Failover if self.args.masters == 1 => Ok(self.report.say("  skipped: there is no standby")?),
             Phase::Failover => self.failovers(),
             Phase::Rereport => self.rereport(),
             Phase::Chores => self.chores(),
@@ -152,12 +153,15 @@ impl<'a> Run<'a> {
         let load = self.traffic(FAULT_SHARE);
         chore(&mut self.fleet)?;
         sleep(WARM_UP / 2);
-        self.paused(key, &load.total())
+        self.paused(key, &load)
     }
 
-    fn paused(&mut self, key: &str, tally: &Tally) -> Result<()> {
-        self.pause_ms = self.pause_ms.max(tally.lookup_ms(1.0));
-        Ok(self.report.measured(key, tally.lookup_ms(1.0))?)
+    /// The slowest lookups are those still unanswered, so this waits for them, under the same traffic.
+    fn paused(&mut self, key: &str, load: &Load) -> Result<()> {
+        self.load(load.lookups, load.puts);
+        let pause_ms = self.fleet.settled(load)?.pause_ms();
+        self.pause_ms = self.pause_ms.max(pause_ms);
+        Ok(self.report.measured(key, pause_ms)?)
     }
 
     fn steady(&mut self) -> Result<()> {
@@ -172,7 +176,7 @@ impl<'a> Run<'a> {
         self.report.measured("snapshot_s", load.began.elapsed().as_secs_f64())?;
         sleep(self.args.duration.saturating_sub(load.began.elapsed()));
         let (in_time, seconds) = (load.total(), load.began.elapsed().as_secs_f64());
-        // The slowest lookups are those still unanswered, so the latencies wait for them.
+        self.paused("snapshot_pause_ms", &load)?;
         self.fleet.rest()?;
         let all = load.total();
         self.report.measured("steady_puts_per_s", in_time.saved as f64 / seconds)?;
@@ -182,7 +186,6 @@ impl<'a> Run<'a> {
         self.report.measured("lookup_p50_ms", all.lookup_ms(0.5))?;
         self.report.measured("lookup_p99_ms", all.lookup_ms(0.99))?;
         self.report.measured("put_p99_ms", all.put_ms(0.99))?;
-        self.paused("snapshot_pause_ms", &all)?;
         self.audit()
     }
 
@@ -265,7 +268,7 @@ impl<'a> Run<'a> {
         self.fleet.wait_open(Epoch(0))?;
         self.report.measured("rereport_s", began.elapsed().as_secs_f64())?;
         sleep((LEASE + 2 * WARM_UP).saturating_sub(began.elapsed()));
-        self.paused("rereport_pause_ms", &load.total())?;
+        self.paused("rereport_pause_ms", &load)?;
         self.audit()
     }
 
@@ -273,16 +276,9 @@ impl<'a> Run<'a> {
         self.traffic(FAULT_SHARE);
         sleep(WARM_UP);
         self.pause_of("dump_pause_ms", Fleet::dump)?;
-        let standby = (self.fleet.primary()?.0 + 1) % self.fleet.cluster.masters.len();
-        let began = Instant::now();
-        self.pause_of("catch_up_pause_ms", |fleet| {
-            let master = &mut fleet.cluster.masters[standby];
-            master.kill();
-            master.wipe()?;
-            master.start()?;
-            fleet.wait_caught_up()
-        })?;
-        self.report.measured("catch_up_from_nothing_s", began.elapsed().as_secs_f64())?;
+        if self.args.masters > 1 {
+            self.catch_up()?;
+        }
         let doomed = 0..self.fleet.shape.nodes / 10;
         self.pause_of("expiry_pause_ms", |fleet| {
             fleet.kill_members(doomed.clone());
@@ -293,6 +289,19 @@ impl<'a> Run<'a> {
         })?;
         self.pause_of("forget_pause_ms", |fleet| doomed.take(4).try_for_each(|node| fleet.forget(node)))?;
         self.audit()
+    }
+
+    fn catch_up(&mut self) -> Result<()> {
+        let standby = (self.fleet.primary()?.0 + 1) % self.fleet.cluster.masters.len();
+        let began = Instant::now();
+        self.pause_of("catch_up_pause_ms", |fleet| {
+            let master = &mut fleet.cluster.masters[standby];
+            master.kill();
+            master.wipe()?;
+            master.start()?;
+            fleet.wait_caught_up()
+        })?;
+        Ok(self.report.measured("catch_up_from_nothing_s", began.elapsed().as_secs_f64())?)
     }
 
     fn cold(&mut self) -> Result<()> {

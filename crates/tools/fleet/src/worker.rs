@@ -80,6 +80,9 @@ impl Worker {
     }
 
     pub fn set_load(&mut self, now: Instant, load: Arc<Load>) {
+        // What was due under the old load is still sent, however late.
+        self.advance(now);
+        self.load.tally(self.index).clients_gone += 1;
         self.next_lookup = self.first_due(now, load.lookups);
         self.next_put = self.first_due(now, load.puts);
         self.puts_left = load.puts_each;
@@ -105,6 +108,7 @@ impl Worker {
         }
         while let Some(due) = self.next_lookup.filter(|due| *due <= now) {
             self.next_lookup = self.due_after(due, self.load.lookups);
+            self.load.tally(self.index).lookups_under_way += 1;
             let numbers = self.popular(self.load.lookups.batch);
             self.send(now, Call { step: Step::Lookup(numbers), due, load: self.load.clone() });
         }
@@ -214,7 +218,7 @@ impl Worker {
     fn retry(&mut self, now: Instant, call: Call) {
         match &call.step {
             Step::Lookup(numbers) => {
-                call.load.tally(self.index).unavailable += numbers.end - numbers.start;
+                call.load.tally(self.index).lookup_failed(numbers.end - numbers.start, now - call.due);
                 self.lookup_ended(now + RETRY_AFTER);
             }
             Step::Reserve { numbers, .. } if now - call.due > TIMEOUT => self.puts_ended(now, &call, 0, numbers.len()),
