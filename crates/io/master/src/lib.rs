@@ -22,6 +22,7 @@ mod threads;
 
 use std::{
     convert::Infallible,
+    io,
     sync::{Arc, mpsc::sync_channel},
     thread,
     time::{Duration, Instant},
@@ -33,11 +34,14 @@ use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 use rayon::prelude::*;
 use rustix::process::{Resource, getrlimit};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM, SIGUSR1},
+    iterator::Signals,
+};
 use tokio::{
     net::TcpListener,
     runtime,
-    signal::unix::{SignalKind, signal},
-    sync::Semaphore,
+    sync::{Semaphore, oneshot},
 };
 
 use crate::{
@@ -54,8 +58,8 @@ use crate::{
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
 const OWN_DESCRIPTORS: u64 = 80;
-/// One serves some 60,000 requests a second, and takes four descriptors.
-const MAX_SHARDS: usize = 10;
+/// One serves some 60,000 requests a second, and takes three descriptors.
+const MAX_SHARDS: usize = 12;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
@@ -68,14 +72,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .max_blocking_threads(8)
         .enable_all()
         .build()?;
+    let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
+    let stop = watch_signals(&threads, events.clone())?;
     let outcome = runtime.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (threads, mut failures) = Threads::new();
         tokio::select! {
-            Err(error) = serve(args, config, threads, cores) => return Err(error),
+            Err(error) = serve(args, config, threads, events, cores) => return Err(error),
             Some(error) = failures.recv() => return Err(error),
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            Ok(()) = stop => {}
         }
         tracing::info!("stopping");
         Ok(())
@@ -84,10 +87,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve(args: Args, mut config: Config, threads: Threads, cores: usize) -> anyhow::Result<Infallible> {
+async fn serve(
+    args: Args,
+    mut config: Config,
+    threads: Threads,
+    events: Events,
+    cores: usize,
+) -> anyhow::Result<Infallible> {
     // How many threads each kind of parallel work gets.
     let share = (cores / 4).clamp(1, 8);
-    let mut snapshots_wanted = signal(SignalKind::user_defined1())?;
     let errands = threads.pool("policy", 1, |errand: Errand| {
         errand();
         Ok(())
@@ -100,9 +108,8 @@ async fn serve(args: Args, mut config: Config, threads: Threads, cores: usize) -
     let opened = tokio::task::spawn_blocking(move || folder::open(&args.dir)).await??;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
-    let events: Events = Arc::new(Inbox::new());
     let rush = Rush::default();
-    let shards = Shards::start((cores / 3).clamp(1, MAX_SHARDS), &threads, &events, &rush)?;
+    let shards = Shards::start((cores * 3 / 8).clamp(1, MAX_SHARDS), &threads, &events, &rush)?;
     let peers = Peers::start(endpoint.clone(), &threads, rush.clone())?;
     let peer_runtime = peers.runtime.clone();
     let driver = Driver {
@@ -129,13 +136,18 @@ async fn serve(args: Args, mut config: Config, threads: Threads, cores: usize) -
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
     let listener = Listener { endpoint, events: events.clone(), shards, peer_runtime, places: Semaphore::new(places) };
-    let mut listening = std::pin::pin!(listener.run(TcpListener::from_std(socket)?));
-    loop {
-        tokio::select! {
-            never = &mut listening => match never {},
-            _ = snapshots_wanted.recv() => events.urgent(Event::SnapshotWanted),
-        }
-    }
+    Ok(listener.run(TcpListener::from_std(socket)?).await)
+}
+
+/// SIGUSR1 asks for a snapshot. The receiver hears of a signal to stop.
+fn watch_signals(threads: &Threads, events: Events) -> io::Result<oneshot::Receiver<()>> {
+    let (mut signals, (stop, stopped)) = (Signals::new([SIGTERM, SIGINT, SIGUSR1])?, oneshot::channel());
+    threads.spawn("signals", move || {
+        signals.forever().take_while(|&signal| signal == SIGUSR1).for_each(|_| events.urgent(Event::SnapshotWanted));
+        let _ = stop.send(());
+        Ok(())
+    })?;
+    Ok(stopped)
 }
 
 /// How many connections the limit on open files leaves room for.

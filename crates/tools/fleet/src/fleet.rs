@@ -336,7 +336,7 @@ impl Fleet {
 }
 
 fn check_room_for(sockets: usize) -> anyhow::Result<()> {
-    let needed = (sockets + 4 * *threads::COUNT) as u64 + 56;
+    let needed = (sockets + 3 * *threads::COUNT) as u64 + 67;
     ensure!(
         getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed),
         "this needs {needed} open files: raise `ulimit -n`, or pass fewer --clients"
