@@ -76,13 +76,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let stop = watch_signals(&threads, events.clone())?;
     let outcome = runtime.block_on(async {
         tokio::select! {
-            Err(error) = serve(args, config, threads, events, cores) => return Err(error),
+            Err(error) = serve(args, config, threads.clone(), events, cores) => return Err(error),
             Some(error) = failures.recv() => return Err(error),
             Ok(()) = stop => {}
         }
         tracing::info!("stopping");
         Ok(())
     });
+    runtime.block_on(threads.close_sockets());
     runtime.shutdown_background();
     outcome
 }

@@ -126,7 +126,7 @@ impl<T: Send + 'static> Mailbox<T> {
                 tokio::task::yield_now().await;
             }
         });
-        threads.spawn(name, move || runtime.block_on(serving)?)?;
+        threads.drive(name, runtime, serving)?;
         Ok(handle)
     }
 

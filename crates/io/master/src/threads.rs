@@ -1,6 +1,6 @@
 //! The master's threads.
 //!
-//! Invariant: if any fails or panics, the process ends. None is waited for at a stop, since whatever they were writing
+//! Invariant: if any fails or panics, the process ends. None is waited for long at a stop, since whatever they were writing
 //! is safe to abandon, as it is in a crash.
 
 use std::{
@@ -11,22 +11,34 @@ use std::{
         mpsc::{Sender, channel},
     },
     thread,
+    time::Duration,
 };
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::{
+    runtime::Runtime,
+    sync::{
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+        watch,
+    },
+    task::JoinHandle,
+    time::timeout,
+};
+
+const CLOSING_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Threads {
     failures: UnboundedSender<anyhow::Error>,
+    stopping: watch::Sender<()>,
 }
 
 impl Threads {
     /// Also gives the failures.
     pub fn new() -> (Self, UnboundedReceiver<anyhow::Error>) {
         let (failures, failed) = unbounded_channel();
-        (Self { failures }, failed)
+        (Self { failures, stopping: watch::Sender::new(()) }, failed)
     }
 
     pub fn spawn(
@@ -42,6 +54,27 @@ impl Threads {
             }
         };
         thread::Builder::new().name(name.into()).spawn(run).map(drop)
+    }
+
+    /// Drives the runtime until its main task fails, or its sockets are to be closed.
+    pub fn drive(&self, name: &'static str, runtime: Runtime, main: JoinHandle<anyhow::Result<()>>) -> io::Result<()> {
+        let mut stopping = self.stopping.subscribe();
+        self.spawn(name, move || {
+            let outcome = runtime.block_on(async {
+                tokio::select! {
+                    outcome = main => outcome?,
+                    _ = stopping.changed() => Ok(()),
+                }
+            });
+            runtime.shutdown_background();
+            outcome
+        })
+    }
+
+    /// A closed link is what starts the election, and the kernel would free gigabytes before it closed any.
+    pub async fn close_sockets(&self) {
+        self.stopping.send_replace(());
+        let _ = timeout(CLOSING_TIME, self.stopping.closed()).await;
     }
 
     /// Starts `count` threads that share one queue. With one, tasks are done in order.
