@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use kvkeep_catalog::{RunAll, run_in_turn};
 use kvkeep_protocol::limits;
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Config {
     pub consensus: kvkeep_consensus::Config,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
@@ -32,6 +32,12 @@ pub struct Aside {
     pub run: Arc<dyn Fn(Errand) + Send + Sync>,
     /// Less work than this many saves is not worth waking a thread for.
     pub least_notes: usize,
+}
+
+impl std::fmt::Debug for Aside {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Aside").field("least_notes", &self.least_notes).finish_non_exhaustive()
+    }
 }
 
 impl Default for Aside {
