@@ -18,7 +18,7 @@ use kvkeep_protocol::{
 };
 use kvkeep_space::{FreeMap, Occupied};
 use mimalloc::MiMalloc;
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 const BATCH: usize = 96;
 const OVERWRITES: usize = 6;
@@ -56,11 +56,10 @@ struct Case {
     sizes: (f64, f64),
 }
 
-const CASES: [Case; 4] = [
+const CASES: [Case; 3] = [
     Case { name: "quarter", disks: 400, disk_bytes: 8_000_000_000_000, fill: 0.24, sizes: (2e6, 40e6) },
     Case { name: "full", disks: 400, disk_bytes: 8_000_000_000_000, fill: 0.96, sizes: (2e6, 40e6) },
     Case { name: "lenders", disks: 6000, disk_bytes: 132_000_000_000, fill: 0.96, sizes: (2e6, 40e6) },
-    Case { name: "tiny", disks: 4, disk_bytes: 32_000_000_000, fill: 0.7, sizes: (4000., 4096.) },
 ];
 
 #[derive(Clone)]
@@ -226,7 +225,31 @@ fn measure(case: &Case) {
     );
 }
 
+/// Looks for pauses: a disk of 8 million one-block objects loses them all in random order, by way of 2 million holes.
+fn measure_tiny() {
+    let bounds = Extent { offset: 0, length: 8_000_000 * BLOCK_BYTES };
+    let (mut free, mut occupied) = (FreeMap::excluding(bounds, []).expect("no records"), Occupied::default());
+    let mut held: Vec<_> = std::iter::from_fn(|| Some(free.take(BLOCK_BYTES, 1)?[0])).collect();
+    held.iter().for_each(|&extent| occupied.add(extent));
+    held.shuffle(&mut SmallRng::seed_from_u64(1));
+    let mut tally = Tally::default();
+    for batch in held.chunks(BATCH) {
+        tally.time(0, || {
+            Occupied::warm(&batch.iter().map(|&extent| (&occupied, extent)).collect::<Vec<_>>());
+            batch.iter().for_each(|&extent| occupied.subtract(extent));
+            FreeMap::warm_releases(&batch.iter().map(|&extent| (&free, extent)).collect::<Vec<_>>());
+            batch.iter().for_each(|&extent| free.release(extent));
+        });
+    }
+    let mean = tally.spent[0].as_nanos() / held.len() as u128;
+    println!("tiny: {mean} ns an eviction, slowest batch {:.1?}", tally.slowest);
+}
+
 fn main() {
     let names: Vec<_> = std::env::args().skip(1).collect();
-    CASES.iter().filter(|case| names.is_empty() || names.iter().any(|name| name == case.name)).for_each(measure);
+    let chosen = |case: &str| names.is_empty() || names.iter().any(|name| name == case);
+    if chosen("tiny") {
+        measure_tiny();
+    }
+    CASES.iter().filter(|case| chosen(case.name)).for_each(measure);
 }

@@ -164,11 +164,12 @@ impl FreeMap {
 
     fn take_from_holes(&mut self, mut wanted: u32) -> SmallVec<[Extent; 1]> {
         let (mut extents, blocks_before) = (SmallVec::new(), self.hole_blocks);
-        // A stretch that fits is used once more, since it may be a sliver when it has become a hole.
+        // The disk is no longer roomy, but `can_take` may have counted on the stretch.
         if wanted <= self.stretch.length() {
             extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
         }
-        self.close_stretch();
+        // It becomes a hole last. Merging could unlist a neighbour that `can_take` has counted.
+        let left_over = mem::take(&mut self.stretch);
         if wanted > 0 && wanted <= self.by_length.longest() && self.is_roomy() {
             self.stretch = self.carve(wanted.max(STRETCH_BLOCKS));
             extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
@@ -179,6 +180,7 @@ impl FreeMap {
             extents.push(taken.extent());
         }
         extents.sort_unstable();
+        self.add_hole(left_over);
         self.follow(blocks_before.saturating_sub(self.hole_blocks));
         extents
     }
@@ -207,13 +209,6 @@ impl FreeMap {
         taken
     }
 
-    fn close_stretch(&mut self) {
-        let rest = mem::take(&mut self.stretch);
-        if rest.length() > 0 {
-            self.add_hole(rest);
-        }
-    }
-
     /// Gives back an extent of a record or a grant.
     ///
     /// # Panics
@@ -227,6 +222,9 @@ impl FreeMap {
     }
 
     fn add_hole(&mut self, freed: Run) {
+        if freed.length() == 0 {
+            return;
+        }
         let Some(hole) = self.holes.add(freed) else { panic!("released {:?} twice", freed.extent()) };
         self.by_length.remove(Run { start: hole.start, end: freed.start });
         self.by_length.remove(Run { start: freed.end, end: hole.end });
@@ -305,7 +303,7 @@ impl PartialEq for FreeMap {
     fn eq(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|map| {
             let mut map = map.clone();
-            map.close_stretch();
+            map.add_hole(map.stretch);
             map.holes
         });
         self.bounds == other.bounds && ours.iter_from(0).eq(theirs.iter_from(0))
