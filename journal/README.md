@@ -17,6 +17,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Master speed](master-speed.md) | Where did the primary's time go? |
 | | [One master group](one-master-group.md) | Where does it run out, and what would ten times the fleet take? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
+| | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
 | | [Prefix spread](prefix-spread.md) | Over how many disks does one save go? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
