@@ -5,6 +5,7 @@
 //!
 //! The primary calls [`Policy::assess`] once for each save, and logs each block's [`Rank`] with its commit. Every
 //! master then calls [`Policy::insert`], [`Policy::evicted`] and [`Policy::remove`] as it applies the log.
+//! The primary of a large cache chooses victims ahead with [`Policy::stock`], and takes them with [`Policy::pop_doomed`].
 //! Nothing here bears on safety: a wrong hint costs hits, and no more.
 
 mod age;

@@ -14,7 +14,7 @@ const PLACEMENT_PERIOD: u64 = 16;
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub evict_ahead: bool,
-    /// How many victims to keep chosen ahead on each disk.
+    /// How many victims to choose at once for a disk that has none.
     pub stock: Option<u32>,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
@@ -216,8 +216,11 @@ impl Cache {
     fn victim(&mut self, now: Time, queues: &[Queue]) -> Option<Slot> {
         let Some(stock) = self.settings.stock else { return self.policy.pop_victim(now, queues) };
         let mut victim = Vec::new();
-        self.policy.stock(now, &[(queues, stock as usize)], |_| false);
         self.policy.pop_doomed(queues, 1, &mut victim);
+        if victim.is_empty() {
+            self.policy.stock(now, &[(queues, stock as usize)], |_| false);
+            self.policy.pop_doomed(queues, 1, &mut victim);
+        }
         victim.pop()
     }
 

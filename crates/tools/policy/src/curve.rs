@@ -148,6 +148,15 @@ mod tests {
     }
 
     #[test]
+    fn choosing_victims_ahead_keeps_the_hits() {
+        for &kind in Kind::value_variants() {
+            let [single, stocked] = ["--capacity-blocks 4000", "--capacity-blocks 4000 --stock 16"]
+                .map(|flags| rows(kind, flags).unwrap()[0].whole.hit_rate);
+            assert!(stocked > single - 0.005, "{kind:?}: {stocked} {single}");
+        }
+    }
+
+    #[test]
     fn a_write_budget_halves_writes_and_keeps_the_hits_of_lru() {
         let row = rows(Kind::Retrieval, "--capacity-blocks 2000 --disks 4 --write-budget 1000").unwrap().remove(0);
         assert!(row.written_blocks < row.lru_written_blocks / 2, "{} {}", row.written_blocks, row.lru_written_blocks);

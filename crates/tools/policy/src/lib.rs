@@ -38,7 +38,7 @@ pub struct Args {
     /// Take the capacity as raw disk, as a master does: keep 4% free, and evict before each save, not after
     #[arg(long)]
     evict_ahead: bool,
-    /// Keep this many victims chosen ahead on each disk, as a master of a large cache does
+    /// Choose this many victims at once for a disk, as a master of a large cache does
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]
     #[arg(conflicts_with_all = ["space", "speed", "puts"])]
     stock: Option<u32>,
