@@ -14,6 +14,7 @@ mod load;
 mod occupied;
 mod pages;
 mod record;
+mod rows;
 mod warm;
 
 use std::{
@@ -221,7 +222,7 @@ impl Catalog {
 
     #[inline]
     pub fn extents(&self, slot: Slot) -> impl Iterator<Item = Extent> {
-        self.pages.page(slot).extents(self.record(slot))
+        self.pages.extents(slot)
     }
 
     #[inline]

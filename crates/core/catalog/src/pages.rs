@@ -1,24 +1,26 @@
 //! Records packed into pages that belong to one namespace each.
 //!
-//! Pages are shared and copied on write, so a snapshot, a rebuild or a scan reads a frozen view on another thread
-//! while the log goes on being applied. Evictions fall on every page within seconds, so they must not be what copies
-//! one: which rows are live is kept beside a page, and only an insert writes to it. Inserts fill one page's vacancies
-//! before they go on to the next, so each copy serves many.
+//! A snapshot, a rebuild or a scan reads a frozen view on another thread while the log goes on being applied. Which rows
+//! are live is kept beside a page, so a removal does not touch it, and an insert takes a row that no view reads. Inserts
+//! fill one page's vacancies before they go on to the next.
 
-use std::{hint::black_box, iter, sync::Arc};
+use std::sync::Arc;
 
 use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
-use crate::{NamespaceNumber, Record, Slot};
+use crate::{
+    NamespaceNumber, Record, Slot,
+    rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
+};
 
-/// 28 KiB a page: cheap to copy on write, and 60 million records freeze in 120,000 pointer copies.
-const PAGE_SLOTS: usize = 512;
-/// The last slot is never used, so that the rows and their reference count fit the allocator's size of 28 KiB.
-const PAGE_RECORDS: usize = PAGE_SLOTS - 1;
 /// A namespace takes a new page rather than hunt for vacancies, while it has fewer than this many a page.
 const VACANCIES_PER_PAGE: usize = 16;
 /// With more than this many a page, and a whole page besides, it gives one back. The gap keeps churn from moving records.
 const SPARSE_VACANCIES_PER_PAGE: usize = 24;
+/// It also takes a new page after finding this many whose vacancies are all in a view.
+const VIEWED_PAGES_TRIED: usize = 4;
+/// With this many a page it copies such a page instead, or views that never end would have it grow for ever.
+const MOST_VACANCIES_PER_PAGE: usize = 40;
 
 impl Slot {
     fn page(self) -> usize {
@@ -44,109 +46,40 @@ impl Blocks {
     }
 }
 
-/// A bit for each row of a page.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(64))]
-struct Live([u64; PAGE_SLOTS / 64]);
+/// The extents of a page's records that have several.
+type Spill = Option<Arc<Vec<Blocks>>>;
 
-impl Live {
-    fn has(&self, row: usize) -> bool {
-        self.0[row / 64] >> (row % 64) & 1 == 1
-    }
-
-    fn flip(&mut self, row: usize) {
-        self.0[row / 64] ^= 1 << (row % 64);
-    }
-
-    fn count(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    fn first_vacant(&self) -> Option<usize> {
-        let word = self.0.iter().position(|&word| word != u64::MAX)?;
-        Some(word * 64 + self.0[word].trailing_ones() as usize).filter(|&row| row < PAGE_RECORDS)
-    }
-
-    fn vacant(mut self) -> impl Iterator<Item = usize> {
-        iter::from_fn(move || self.first_vacant().inspect(|&row| self.flip(row)))
-    }
+/// The extents of a live record, in the order of the body. `spill` is looked at only if they are several.
+#[inline]
+fn extents<'a>(record: &Record, spill: impl FnOnce() -> &'a Spill) -> impl Iterator<Item = Extent> {
+    let only = Extent { offset: u64::from(record.at) * BLOCK_BYTES, length: record.footprint() };
+    let spilled = (record.extent_count > 1).then(spill).and_then(|spill| Some(&spill.as_ref()?[record.spilled()]));
+    (0..usize::from(record.extent_count)).map(move |at| spilled.map_or(only, |spilled| spilled[at].extent()))
 }
 
 /// Half a cache line, from which a record is one step away.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 #[repr(align(32))]
-pub(crate) struct Page {
+struct Page {
     namespace: NamespaceNumber,
-    rows: Arc<[Record]>,
-    spill: Option<Arc<Vec<Blocks>>>,
-}
-
-impl Page {
-    fn empty(namespace: NamespaceNumber) -> Self {
-        Self { namespace, rows: Arc::default(), spill: None }
-    }
-
-    /// The extents of one of this page's live records, in the order of the body.
-    #[inline]
-    pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> {
-        let only = Extent { offset: u64::from(record.at) * BLOCK_BYTES, length: record.footprint() };
-        let spilled = self.spill.as_ref().filter(|_| record.extent_count > 1).map(|spill| &spill[record.spilled()]);
-        (0..usize::from(record.extent_count)).map(move |at| spilled.map_or(only, |spilled| spilled[at].extent()))
-    }
-
-    fn put(&mut self, live: &Live, row: usize, mut record: Record, extents: &[Extent]) {
-        record.extent_count = extents.len() as u8;
-        if let [only] = extents {
-            record.at = Blocks::of(only).0;
-        } else {
-            let has_room = |spill: &mut Vec<Blocks>| spill.len() + extents.len() <= spill.capacity();
-            if !self.spill.as_mut().and_then(Arc::get_mut).is_some_and(has_room) {
-                self.repack(live, extents.len());
-            }
-            let spill = Arc::make_mut(self.spill.get_or_insert_default());
-            record.at = spill.len() as u32;
-            spill.extend(extents.iter().map(Blocks::of));
-        }
-        if row >= self.rows.len() {
-            // Three steps, so that a disk with few records stays small. What a vacant row holds is never read.
-            let room = [PAGE_RECORDS / 64, PAGE_RECORDS / 8].into_iter().find(|&room| row < room);
-            let vacant = iter::repeat_n(record, room.unwrap_or(PAGE_RECORDS) - self.rows.len());
-            self.rows = self.rows.iter().copied().chain(vacant).collect();
-        }
-        Arc::make_mut(&mut self.rows)[row] = record;
-    }
-
-    /// Drops the spilled extents of records that have gone, and leaves a quarter to spare.
-    fn repack(&mut self, live: &Live, extra: usize) {
-        let rows = Arc::make_mut(&mut self.rows).iter_mut().enumerate();
-        let rows = rows.filter(|(row, record)| live.has(*row) && record.extent_count > 1);
-        let records: Vec<_> = rows.map(|(_, record)| record).collect();
-        let needed = records.iter().map(|record| record.spilled().len()).sum::<usize>() + extra;
-        let (spill, mut packed) = (self.spill.take().unwrap_or_default(), Vec::with_capacity(needed + needed / 4 + 32));
-        for record in records {
-            let at = packed.len() as u32;
-            packed.extend_from_slice(&spill[record.spilled()]);
-            record.at = at;
-        }
-        self.spill = Some(Arc::new(packed));
-    }
+    rows: Rows,
 }
 
 /// One page at one moment.
 #[derive(Clone, Debug)]
 pub(crate) struct FrozenPage {
-    page: Page,
+    rows: FrozenRows,
+    spill: Spill,
     first: Slot,
-    live: Live,
 }
 
 impl FrozenPage {
     pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> {
-        self.page.extents(record)
+        extents(record, || &self.spill)
     }
 
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
-        (self.first.0..).map(Slot).zip(&*self.page.rows).filter(|(slot, _)| self.live.has(slot.row()))
+        self.rows.iter().map(|(row, record)| (Slot(self.first.0 + row as u32), record))
     }
 }
 
@@ -170,14 +103,19 @@ impl Shelf {
     }
 
     pub fn is_sparse(&self) -> bool {
-        self.vacancies > PAGE_RECORDS + self.pages.len() * SPARSE_VACANCIES_PER_PAGE
+        self.has_page_to_spare(SPARSE_VACANCIES_PER_PAGE)
+    }
+
+    fn has_page_to_spare(&self, vacancies_per_page: usize) -> bool {
+        self.vacancies > PAGE_RECORDS + self.pages.len() * vacancies_per_page
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Pages {
     pages: Vec<Page>,
-    live: Vec<Live>,
+    live: Vec<RowSet>,
+    spills: Vec<Spill>,
     unowned: Vec<usize>,
 }
 
@@ -188,12 +126,12 @@ impl Pages {
 
     #[inline]
     pub fn warm_page(&self, slot: Slot) {
-        prefetch(self.page(slot));
+        prefetch(&self.pages[slot.page()]);
     }
 
     pub fn warm_removal(&self, slot: Slot) {
         self.warm_page(slot);
-        prefetch(&self.live[slot.page()]);
+        prefetch_whole(&self.live[slot.page()]);
     }
 
     /// The step before [`Self::warm_vacancies`].
@@ -204,54 +142,86 @@ impl Pages {
     /// Asks for the rows that this many inserts will write.
     pub fn warm_vacancies(&self, shelf: &Shelf, mut count: usize) {
         for page in shelf.upcoming() {
-            let rows = &self.pages[page].rows;
-            let taken =
-                self.live[page].vacant().take(count).filter_map(|row| rows.get(row)).map(prefetch_whole).count();
-            if taken > 0 {
-                // The reference count lies just before them.
-                prefetch(&**rows);
+            if count > 0 {
+                self.pages[page].rows.warm();
+                count -= self.pages[page].rows.warm_vacant(self.live[page], count);
             }
-            count -= taken;
         }
     }
 
     #[inline]
-    pub fn page(&self, slot: Slot) -> &Page {
-        &self.pages[slot.page()]
+    pub fn record(&self, slot: Slot) -> &Record {
+        self.pages[slot.page()].rows.get(slot.row())
     }
 
     #[inline]
-    pub fn record(&self, slot: Slot) -> &Record {
-        &self.page(slot).rows[slot.row()]
+    pub fn extents(&self, slot: Slot) -> impl Iterator<Item = Extent> {
+        extents(self.record(slot), move || &self.spills[slot.page()])
     }
 
     #[inline]
     pub fn namespace(&self, slot: Slot) -> NamespaceNumber {
-        self.page(slot).namespace
+        self.pages[slot.page()].namespace
     }
 
     pub fn insert(
         &mut self,
         shelf: &mut Shelf,
         namespace: NamespaceNumber,
-        record: Record,
+        mut record: Record,
         extents: &[Extent],
     ) -> Slot {
         let (page, row) = self.vacancy(shelf, namespace);
-        self.pages[page].put(&self.live[page], row, record, extents);
+        record.extent_count = extents.len() as u8;
+        record.at = if let [only] = extents { Blocks::of(only).0 } else { self.spill(page, extents) };
+        self.pages[page].rows.set(row, record);
         self.live[page].flip(row);
         shelf.vacancies -= 1;
         Slot((page * PAGE_SLOTS + row) as u32)
     }
 
-    fn vacancy(&mut self, shelf: &mut Shelf, namespace: NamespaceNumber) -> (usize, usize) {
-        loop {
-            if let Some(&page) = shelf.pages.get(shelf.filling)
-                && let Some(row) = self.live[page].first_vacant()
-            {
-                return (page, row);
+    /// Returns where they begin.
+    fn spill(&mut self, page: usize, extents: &[Extent]) -> u32 {
+        let spill = Arc::make_mut(self.spills[page].get_or_insert_default());
+        let (rows, live) = (&mut self.pages[page].rows, &self.live[page]);
+        if spill.len() + extents.len() > spill.capacity() {
+            // Drops the extents of records that have gone. That rewrites the others, so it waits for any view to end.
+            if !rows.is_viewed() {
+                let mut packed = Vec::with_capacity(spill.len());
+                for row in (0..PAGE_RECORDS).filter(|&row| live.has(row)) {
+                    let mut record = *rows.get(row);
+                    if record.extent_count > 1 {
+                        let at = packed.len() as u32;
+                        packed.extend_from_slice(&spill[record.spilled()]);
+                        record.at = at;
+                        rows.set(row, record);
+                    }
+                }
+                *spill = packed;
             }
-            if shelf.vacancies > shelf.pages.len() * VACANCIES_PER_PAGE {
+            let room = spill.len() + spill.len() / 4 + extents.len() + 32;
+            spill.shrink_to(room);
+            spill.reserve_exact(room - spill.len());
+        }
+        spill.extend(extents.iter().map(Blocks::of));
+        (spill.len() - extents.len()) as u32
+    }
+
+    fn vacancy(&mut self, shelf: &mut Shelf, namespace: NamespaceNumber) -> (usize, usize) {
+        let mut viewed = 0;
+        loop {
+            if let Some(&page) = shelf.pages.get(shelf.filling) {
+                if let Some(row) = self.pages[page].rows.first_writable(&self.live[page]) {
+                    return (page, row);
+                }
+                let vacancies = PAGE_RECORDS - self.live[page].count();
+                if vacancies > 0 && shelf.vacancies > shelf.pages.len() * MOST_VACANCIES_PER_PAGE {
+                    self.pages[page].rows.unshare();
+                    continue;
+                }
+                viewed += usize::from(vacancies > 0);
+            }
+            if shelf.vacancies > shelf.pages.len() * VACANCIES_PER_PAGE && viewed < VIEWED_PAGES_TRIED {
                 shelf.filling = (shelf.filling + 1) % shelf.pages.len();
             } else {
                 // It goes in here, so that the round of the others carries on where it left off.
@@ -263,14 +233,15 @@ impl Pages {
     }
 
     fn new_page(&mut self, namespace: NamespaceNumber) -> usize {
-        let page = Page::empty(namespace);
+        let page = Page { namespace, rows: Rows::default() };
         if let Some(number) = self.unowned.pop() {
             self.pages[number] = page;
             return number;
         }
         assert!(self.pages.len() < u32::MAX as usize / PAGE_SLOTS, "the record limit keeps slots within 32 bits");
         self.pages.push(page);
-        self.live.push(Live::default());
+        self.live.push(RowSet::default());
+        self.spills.push(None);
         self.pages.len() - 1
     }
 
@@ -286,7 +257,9 @@ impl Pages {
 
     /// Takes a page off a sparse shelf. Insert its records again, which needs no new page, and then give it back.
     pub fn take_sparsest(&mut self, shelf: &mut Shelf) -> Option<FrozenPage> {
-        if !shelf.is_sparse() {
+        // A view may hold the vacancies, and only copying its pages frees them. A snapshot lets go of the last page last.
+        let is_viewed = || shelf.pages.iter().rev().any(|&page| self.pages[page].rows.is_viewed());
+        if !shelf.is_sparse() || !shelf.has_page_to_spare(MOST_VACANCIES_PER_PAGE) && is_viewed() {
             return None;
         }
         let at = (0..shelf.pages.len()).min_by_key(|&at| self.live[shelf.pages[at]].count())?;
@@ -301,26 +274,26 @@ impl Pages {
     }
 
     fn disown(&mut self, page: usize) {
-        self.pages[page] = Page::empty(self.pages[page].namespace);
-        self.live[page] = Live::default();
+        (self.pages[page].rows, self.live[page], self.spills[page]) = Default::default();
         self.unowned.push(page);
     }
 
     fn frozen(&self, page: usize) -> FrozenPage {
-        FrozenPage { page: self.pages[page].clone(), first: Slot((page * PAGE_SLOTS) as u32), live: self.live[page] }
+        let (rows, spill) = (self.pages[page].rows.freeze(self.live[page]), self.spills[page].clone());
+        FrozenPage { rows, spill, first: Slot((page * PAGE_SLOTS) as u32) }
     }
 
     pub fn freeze(&self, shelf: &Shelf) -> Vec<FrozenPage> {
-        // Each count is a cache miss, and raising one holds up all that follows. Plain reads overlap.
-        let read = |page: usize| Arc::strong_count(&self.pages[page].rows) as u64 ^ self.live[page].0[0];
-        black_box(shelf.pages.iter().fold(0, |sum, &page| sum ^ read(page)));
+        // Raising a count holds up all that follows, so its cache miss would overlap with no other.
+        shelf.pages.iter().for_each(|&page| self.warm_removal(Slot((page * PAGE_SLOTS) as u32)));
+        shelf.pages.iter().for_each(|&page| self.pages[page].rows.warm());
         shelf.pages.iter().map(|&page| self.frozen(page)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, VecDeque};
 
     use kvkeep_protocol::{ExtentGeneration, Identity};
 
@@ -341,7 +314,7 @@ mod tests {
     fn churn_reuses_rows_and_leaves_a_frozen_view_as_it_was() {
         const HELD: u64 = 5000;
         let (mut pages, mut shelf, mut model) = (Pages::default(), Shelf::default(), Contents::new());
-        let mut views = Vec::new();
+        let mut views = VecDeque::new();
         for number in 0..10 * HELD {
             let extents: Vec<_> = (0..1 + number % 3)
                 .map(|at| Extent { offset: (number + at) * BLOCK_BYTES, length: BLOCK_BYTES })
@@ -357,11 +330,15 @@ mod tests {
                 model.remove(&victim);
                 pages.remove(&mut shelf, victim);
             }
-            if number % HELD == 7 {
-                views.push((pages.freeze(&shelf), model.clone()));
+            // Two views at a time, each for as long as a twentieth of the records take to change.
+            if number % (HELD / 40) == 7 {
+                views.push_back((pages.freeze(&shelf), model.clone()));
+                if views.len() > 2 {
+                    let (frozen, then) = views.pop_front().unwrap();
+                    assert!(contents(&frozen) == then);
+                }
             }
         }
-        assert!(views.iter().all(|(frozen, then)| contents(frozen) == *then));
         assert!(u64::from(pages.slot_limit()) < HELD * 12 / 10);
     }
 }

@@ -18,7 +18,7 @@ pub struct Config {
     pub spread: usize,
     /// An object gets one more copy when, for two seconds running, each copy is read faster than this.
     pub hot_bytes_per_s: u64,
-    /// For loading a snapshot.
+    /// For a batch of lookups, and for loading a snapshot.
     pub run_all: RunAll,
     pub aside: Aside,
 }

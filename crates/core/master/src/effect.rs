@@ -1,8 +1,10 @@
 //! All that a master asks of the world.
 
+use std::{mem, ops::Range};
+
 use kvkeep_catalog::Image;
 use kvkeep_consensus::{PeerMessage, StoreBatch, TransferJob};
-use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster};
+use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster, frame};
 
 use crate::{Job, LoadJob, SnapshotJob};
 
@@ -10,8 +12,8 @@ use crate::{Job, LoadJob, SnapshotJob};
 pub enum Effect {
     /// Keep the order on each connection. One that can't keep up is closed, never skipped.
     Send(ConnectionId, FromMaster),
-    /// A `Send` whose message is already a whole frame.
-    SendFrame(ConnectionId, Vec<u8>),
+    /// `Send`s whose messages are already encoded.
+    SendFrames(Frames),
     /// Send this, or drop it.
     SendToPeer { to: Address, message: PeerMessage },
     /// Write it to the log, then call `stored`.
@@ -26,4 +28,34 @@ pub enum Effect {
     LoadSnapshot(LoadJob),
     /// Send each of [`Image::into_extents`] as `AdminReply::Extents`, as fast as the reader takes them, then `Done`.
     Dump { connection: ConnectionId, request: RequestId, image: Image },
+}
+
+/// Whole frames, each for a connection, in one buffer.
+#[derive(Default)]
+pub struct Frames {
+    pub bytes: Vec<u8>,
+    ends: Vec<(ConnectionId, usize)>,
+}
+
+impl Frames {
+    pub(crate) fn with_capacity(frames: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(frames) }
+    }
+
+    /// The bytes since the last call are a frame for this connection.
+    pub(crate) fn end(&mut self, connection: ConnectionId) {
+        self.ends.push((connection, self.bytes.len()));
+    }
+
+    /// Where each is in `bytes`.
+    pub fn spans(&self) -> impl Iterator<Item = (ConnectionId, Range<usize>)> {
+        self.ends.iter().scan(0, |start, &(connection, end)| Some((connection, mem::replace(start, end)..end)))
+    }
+
+    /// For a driver that has no sockets.
+    pub fn decoded(&self) -> impl Iterator<Item = (ConnectionId, FromMaster)> {
+        let decode = |span: Range<usize>| frame::decode(&self.bytes[span][frame::PREFIX_BYTES..]);
+        self.spans()
+            .map(move |(connection, span)| (connection, decode(span).expect("a master's frames are well formed")))
+    }
 }

@@ -30,8 +30,9 @@ use kvkeep_protocol::{
 };
 
 pub use config::{Aside, Config, Errand};
-pub use effect::Effect;
+pub use effect::{Effect, Frames};
 pub use job::{Finished, Job};
+pub use kvkeep_catalog::Task;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
 use crate::{office::Office, peek::Peek, secrets::derive, turn::Outbox};
@@ -52,6 +53,7 @@ pub struct Master {
     peeks: Vec<Peek>,
     /// A snapshot whose ranks are still being gathered.
     snapshot: Option<SnapshotJob>,
+    spare_ranks: snapshot::Ranks,
     /// Room for applying an entry.
     commands: Vec<Command>,
     ahead: Ahead,
@@ -76,6 +78,7 @@ impl Master {
             connections: BTreeMap::new(),
             peeks: Vec::new(),
             snapshot: None,
+            spare_ranks: Vec::new(),
             commands: Vec::new(),
             ahead: Ahead::default(),
             changes: Vec::new(),
@@ -136,7 +139,7 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
-        self.gather_ranks(now, snapshot::RANKS_PER_TICK);
+        self.gather_ranks(now, snapshot::LOTS_PER_TICK);
         self.state.retention.pass_on_now(now);
     }
 
@@ -155,7 +158,7 @@ impl Master {
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
         self.drain_consensus(now, watch)?;
-        self.gather_ranks(now, snapshot::RANKS_PER_FLUSH);
+        self.gather_ranks(now, snapshot::LOTS_PER_FLUSH);
         self.as_primary(now, |primary, turn| primary.flush(turn));
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;

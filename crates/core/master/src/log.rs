@@ -36,7 +36,9 @@ impl Master {
                 Output::ReadsConfirmed { up_to } => {
                     self.as_primary(now, |primary, turn| primary.confirmed(turn, up_to));
                 }
-                Output::TakeSnapshot(meta) => self.snapshot = Some(SnapshotJob::new(meta, &self.state.catalog)),
+                Output::TakeSnapshot(meta) => {
+                    self.snapshot = Some(SnapshotJob::new(meta, &self.state.catalog, mem::take(&mut self.spare_ranks)));
+                }
                 Output::LoadSnapshot(meta) => self.out.effects.push(Effect::LoadSnapshot(LoadJob {
                     meta,
                     seed: self.seed,

@@ -17,9 +17,14 @@ use crate::{
 };
 
 /// Some 50 microseconds of work, so that requests hardly wait for it.
-pub(crate) const RANKS_PER_FLUSH: u32 = 1 << 13;
+const LOT_SLOTS: usize = 1 << 13;
+pub(crate) const LOTS_PER_FLUSH: usize = 1;
 /// So that an idle master gets on too.
-pub(crate) const RANKS_PER_TICK: u32 = 1 << 17;
+pub(crate) const LOTS_PER_TICK: usize = 16;
+
+/// A rank for each slot, in lots. The room is kept from one snapshot to the next, since the first touch of new memory
+/// can stop a thread for milliseconds.
+pub(crate) type Ranks = Vec<Vec<u32>>;
 
 /// What the log builds on every master.
 pub struct State {
@@ -40,35 +45,41 @@ pub struct SnapshotJob {
     meta: SnapshotMeta,
     image: Image,
     /// By slot. Gathered just after the image was frozen, so a few belong to later records, which costs only hits.
-    ranks: Vec<u32>,
+    ranks: Ranks,
+    gathered_lots: usize,
     slots: u32,
 }
 
 pub struct SnapshotWritten {
     pub(crate) meta: SnapshotMeta,
     pub(crate) size_bytes: io::Result<u64>,
+    ranks: Ranks,
 }
 
 impl SnapshotJob {
-    pub(crate) fn new(meta: SnapshotMeta, catalog: &Catalog) -> Self {
-        let slots = catalog.slot_limit();
-        Self { meta, image: catalog.image(), ranks: Vec::with_capacity(slots as usize), slots }
+    pub(crate) fn new(meta: SnapshotMeta, catalog: &Catalog, mut ranks: Ranks) -> Self {
+        ranks.resize_with((catalog.slot_limit() as usize).div_ceil(LOT_SLOTS), Vec::new);
+        Self { meta, image: catalog.image(), ranks, gathered_lots: 0, slots: catalog.slot_limit() }
     }
 
     /// Gathers some more, and returns whether that was all.
-    pub(crate) fn gather_ranks(&mut self, now: Time, policy: &Policy, count: u32) -> bool {
-        let from = self.ranks.len() as u32;
-        let to = self.slots.min(from.saturating_add(count));
-        self.ranks.extend((from..to).map(|slot| policy.rank(now, ranked(Slot(slot))).0));
-        to == self.slots
+    fn gather_ranks(&mut self, now: Time, policy: &Policy, lots: usize) -> bool {
+        for lot in self.ranks.iter_mut().skip(self.gathered_lots).take(lots) {
+            let slots = ((self.gathered_lots * LOT_SLOTS) as u32..self.slots).take(LOT_SLOTS);
+            lot.clear();
+            lot.extend(slots.map(|slot| policy.rank(now, ranked(Slot(slot))).0));
+            self.gathered_lots += 1;
+        }
+        self.gathered_lots == self.ranks.len()
     }
 
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
-            self.image.write(&mut writer, |slot| self.ranks[slot.0 as usize])?;
+            self.image
+                .write(&mut writer, |slot| self.ranks[slot.0 as usize / LOT_SLOTS][slot.0 as usize % LOT_SLOTS])?;
             writer.finish()
         });
-        SnapshotWritten { meta: self.meta, size_bytes }
+        SnapshotWritten { meta: self.meta, size_bytes, ranks: self.ranks }
     }
 }
 
@@ -99,6 +110,7 @@ impl Master {
     }
 
     pub fn snapshot_written(&mut self, written: SnapshotWritten) {
+        self.spare_ranks = written.ranks;
         match written.size_bytes {
             Ok(size_bytes) => self.consensus.snapshot_taken(written.meta, size_bytes),
             Err(error) => {
@@ -114,8 +126,8 @@ impl Master {
         mem::replace(&mut self.state, state)
     }
 
-    pub(crate) fn gather_ranks(&mut self, now: Time, count: u32) {
-        if let Some(job) = self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), count)) {
+    pub(crate) fn gather_ranks(&mut self, now: Time, lots: usize) {
+        if let Some(job) = self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), lots)) {
             self.out.effects.push(Effect::WriteSnapshot(job));
         }
     }

@@ -13,9 +13,6 @@ use crate::{
     objects::{Found, Reply, Reserved},
 };
 
-/// Enough for an answer with one copy and a short address.
-const USUAL_HIT_BYTES: usize = 88;
-const USUAL_GRANT_BYTES: usize = 112;
 /// Where [`Found::Hit`] and [`Reserved::Granted`] stand among their variants.
 const FIRST_VARIANT: u8 = 0;
 
@@ -28,24 +25,27 @@ impl Site {
     }
 }
 
-pub struct ListFrame<Answer> {
-    bytes: Vec<u8>,
+/// Appends a frame to a buffer.
+pub struct ListFrame<'a, Answer> {
+    bytes: &'a mut Vec<u8>,
+    start: usize,
     /// The count of answers ends here.
     header_bytes: usize,
     answers: u32,
     of: PhantomData<Answer>,
 }
 
-impl<Answer: BorshSerialize> ListFrame<Answer> {
-    fn new(request: RequestId, empty: Reply, room: usize) -> Self {
-        let mut bytes = Vec::with_capacity(32 + room);
-        frame::encode(&FromMaster::Reply(request, empty), &mut bytes);
-        Self { header_bytes: bytes.len(), bytes, answers: 0, of: PhantomData }
+impl<'a, Answer: BorshSerialize> ListFrame<'a, Answer> {
+    #[inline]
+    fn new(request: RequestId, empty: Reply, bytes: &'a mut Vec<u8>) -> Self {
+        let start = bytes.len();
+        frame::encode(&FromMaster::Reply(request, empty), bytes);
+        Self { start, header_bytes: bytes.len(), bytes, answers: 0, of: PhantomData }
     }
 
     #[inline]
     fn write(&mut self, value: impl BorshSerialize) {
-        value.serialize(&mut self.bytes).expect("writing to memory cannot fail");
+        value.serialize(self.bytes).expect("writing to memory cannot fail");
     }
 
     pub fn push(&mut self, answer: &Answer) {
@@ -53,25 +53,24 @@ impl<Answer: BorshSerialize> ListFrame<Answer> {
         self.write(answer);
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
-        let length = (self.bytes.len() - PREFIX_BYTES) as u32;
-        self.bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+    pub fn finish(self) {
+        let length = (self.bytes.len() - self.start - PREFIX_BYTES) as u32;
+        self.bytes[self.start..][..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
         self.bytes[self.header_bytes - 4..self.header_bytes].copy_from_slice(&self.answers.to_le_bytes());
-        self.bytes
     }
 }
 
-impl ListFrame<Found> {
-    pub fn found(request: RequestId, keys: usize) -> Self {
-        Self::new(request, Reply::Found(Vec::new()), keys * USUAL_HIT_BYTES)
+impl<'a> ListFrame<'a, Found> {
+    pub fn found(request: RequestId, bytes: &'a mut Vec<u8>) -> Self {
+        Self::new(request, Reply::Found(Vec::new()), bytes)
     }
 
     #[inline]
-    pub fn push_hit<'a>(
+    pub fn push_hit<'b>(
         &mut self,
         object: ObjectId,
         size: u64,
-        copies: impl ExactSizeIterator<Item = (&'a Site, ExtentGeneration)>,
+        copies: impl ExactSizeIterator<Item = (&'b Site, ExtentGeneration)>,
     ) {
         self.answers += 1;
         self.write((FIRST_VARIANT, object, size, copies.len() as u32));
@@ -82,16 +81,16 @@ impl ListFrame<Found> {
     }
 }
 
-impl ListFrame<Reserved> {
-    pub fn reserved(request: RequestId, keys: usize) -> Self {
-        Self::new(request, Reply::Reserved(Vec::new()), keys * USUAL_GRANT_BYTES)
+impl<'a> ListFrame<'a, Reserved> {
+    pub fn reserved(request: RequestId, bytes: &'a mut Vec<u8>) -> Self {
+        Self::new(request, Reply::Reserved(Vec::new()), bytes)
     }
 
     /// Each grant's fields are in the order of a [`Grant`](crate::data::Grant)'s.
     #[inline]
-    pub fn push_granted<'a>(
+    pub fn push_granted<'b>(
         &mut self,
-        grants: impl ExactSizeIterator<Item = (&'a Site, MountGeneration, ExtentGeneration, &'a [Extent], [u8; 16])>,
+        grants: impl ExactSizeIterator<Item = (&'b Site, MountGeneration, ExtentGeneration, &'b [Extent], [u8; 16])>,
     ) {
         self.answers += 1;
         self.write((FIRST_VARIANT, grants.len() as u32));
@@ -125,22 +124,26 @@ mod tests {
         });
         let sites = copies.each_ref().map(|at| Site::new(at.namespace, &at.address));
 
-        let mut built = ListFrame::found(RequestId(5), 3);
+        let mut bytes = Vec::new();
+        let mut built = ListFrame::found(RequestId(5), &mut bytes);
         built.push(&Found::Miss);
         built.push_hit(7.into(), 9, sites.iter().zip(copies.iter().map(|at| at.generation)));
         built.push(&Found::Later);
         let stored = Stored { object: 7.into(), size: 9, copies: copies.to_vec() };
-        assert_eq!(built.finish(), frame_of(Reply::Found(vec![Found::Miss, Found::Hit(stored), Found::Later])));
+        built.finish();
+        assert_eq!(bytes, frame_of(Reply::Found(vec![Found::Miss, Found::Hit(stored), Found::Later])));
 
         let grants = copies.map(|CopyAt { namespace, address, generation }| {
             let extents = vec![Extent { offset: 4096, length: 8192 }; generation.0 as usize];
             Grant { namespace, address, mount: MountGeneration(3), generation, extents, seal: [4; 16] }
         });
-        let mut built = ListFrame::reserved(RequestId(5), 2);
+        let second = bytes.len();
+        let mut built = ListFrame::reserved(RequestId(5), &mut bytes);
         let fields =
             sites.iter().zip(&grants).map(|(site, it)| (site, it.mount, it.generation, &it.extents[..], it.seal));
         built.push_granted(fields);
         built.push(&Reserved::Busy);
-        assert_eq!(built.finish(), frame_of(Reply::Reserved(vec![Reserved::Granted(grants.into()), Reserved::Busy])));
+        built.finish();
+        assert_eq!(bytes[second..], frame_of(Reply::Reserved(vec![Reserved::Granted(grants.into()), Reserved::Busy])));
     }
 }

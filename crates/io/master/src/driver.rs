@@ -132,7 +132,7 @@ impl Driver {
         for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
             match effect {
                 Effect::Send(connection, message) => replies.send(connection, &message),
-                Effect::SendFrame(connection, frame) => replies.send_frame(connection, frame),
+                Effect::SendFrames(frames) => replies.send_frames(frames),
                 Effect::Dump { connection, request, image } => {
                     replies.push(connection, Outgoing::Dump(request, image.into()));
                 }

@@ -128,7 +128,9 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    threads.spawn("core", move || driver.run())?;
+    // The core thread is one of the pool, so it does a batch's lookups itself unless another thread gets there first.
+    let crew = rayon::ThreadPoolBuilder::new().num_threads(share.min(4)).thread_name(|_| "core".into()).build()?;
+    threads.spawn("core", move || crew.install(|| driver.run()))?;
 
     let asked = events.clone();
     let _web = kvkeep_telemetry::serve_master(&endpoint, move || {

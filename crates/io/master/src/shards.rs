@@ -9,6 +9,8 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use kvkeep_catalog::Image;
+use kvkeep_consensus::Bytes;
+use kvkeep_master::Frames;
 use kvkeep_net::FrameSender;
 use kvkeep_protocol::{ConnectionId, RequestId, control::FromMaster, frame};
 use parking_lot::Mutex;
@@ -35,7 +37,7 @@ const COALESCED_BYTES: usize = 64 << 10;
 pub enum Outgoing {
     /// Where it is in its batch's bytes.
     Frame(Range<usize>),
-    LargeFrame(Vec<u8>),
+    LargeFrame(Bytes),
     Dump(RequestId, Box<Image>),
     /// The answer to [`Event::Marker`].
     Reached(oneshot::Sender<()>),
@@ -163,11 +165,15 @@ impl Replies {
         self.append(connection, |bytes| frame::encode(message, bytes));
     }
 
-    pub fn send_frame(&mut self, connection: ConnectionId, frame: Vec<u8>) {
-        if frame.len() >= LARGE_FRAME_BYTES {
-            return self.push(connection, Outgoing::LargeFrame(frame));
+    pub fn send_frames(&mut self, mut frames: Frames) {
+        let all = Bytes::from(std::mem::take(&mut frames.bytes));
+        for (connection, span) in frames.spans() {
+            if span.len() >= LARGE_FRAME_BYTES {
+                self.push(connection, Outgoing::LargeFrame(all.slice(span)));
+            } else {
+                self.append(connection, |bytes| bytes.extend_from_slice(&all[span]));
+            }
         }
-        self.append(connection, |bytes| bytes.extend_from_slice(&frame));
     }
 
     fn append(&mut self, connection: ConnectionId, write_frame: impl FnOnce(&mut Vec<u8>)) {

@@ -14,7 +14,6 @@ use kvkeep_protocol::{
     admin::{NamespaceState, Role},
     control::FromMaster,
     data::Grant,
-    frame,
     mount::NodeOrder,
     objects::{Found, Reply, Reserved},
 };
@@ -139,9 +138,10 @@ impl World {
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
                 self.send_down(connection, message);
             }
-            Effect::SendFrame(connection, bytes) => {
-                let message = frame::decode(&bytes[frame::PREFIX_BYTES..]).expect("a master's frames are well formed");
-                self.carry_out(host, Effect::Send(connection, message));
+            Effect::SendFrames(frames) => {
+                frames
+                    .decoded()
+                    .for_each(|(connection, message)| self.carry_out(host, Effect::Send(connection, message)));
             }
             Effect::SendToPeer { to, message } => self.post(host, host_at(&to), message),
             Effect::Store(batch) => {

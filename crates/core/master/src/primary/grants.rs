@@ -14,14 +14,13 @@ use smallvec::SmallVec;
 
 use super::{
     Primary,
-    lookups::Readable,
     placement::{Need, Unplaced},
     reads::Read,
     reservations::Reservation,
 };
 use crate::{
-    Effect, WARMED_KEYS,
-    retention::ranked,
+    Effect, Frames, WARMED_KEYS,
+    retention::{Use, Uses, ranked},
     turn::{Caller, Turn},
 };
 
@@ -30,6 +29,8 @@ const MAX_RESERVATIONS: usize = 1 << 18;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
 const MAX_AVOIDED: usize = 64;
+/// Enough for a grant of one extent with a short address, in a reply of its own.
+const USUAL_GRANT_BYTES: usize = 128;
 
 pub(super) struct Reserving {
     pub caller: Caller,
@@ -65,7 +66,7 @@ struct Granting<'a> {
     /// Where each object should go, if that was planned.
     plan: &'a [Option<NamespaceNumber>],
     deadline: Time,
-    frame: ListFrame<Reserved>,
+    frame: ListFrame<'a, Reserved>,
     /// The number of the object that is being answered.
     at: usize,
     /// The namespaces of this chain's first blocks, which its later blocks reuse in turn.
@@ -142,6 +143,11 @@ impl Primary {
 
     /// Empties `requests`. They are `confirmed` if this master is known to have led since they came.
     pub(super) fn grant_all(&mut self, turn: &mut Turn, requests: &mut Vec<Reserving>, confirmed: bool) {
+        if requests.is_empty() {
+            return;
+        }
+        let objects: usize = requests.iter().map(|asked| asked.prospects.len()).sum();
+        let mut frames = Frames::with_capacity(requests.len(), objects * USUAL_GRANT_BYTES);
         let (mut finder, mut plan, mut requests) = (mem::take(&mut self.finder), Vec::new(), requests.drain(..));
         while requests.len() > 0 {
             finder.find_some(turn.catalog, requests.as_slice().iter().map(|asked| (asked.tenant, asked.keys())));
@@ -154,14 +160,23 @@ impl Primary {
                 if must_wait(held) {
                     self.confirm_first(turn, Read::Reserve(asked));
                 } else {
-                    self.grant(turn, &asked, held, plans.split_off(..asked.prospects.len()).unwrap_or_default());
+                    let plan = plans.split_off(..asked.prospects.len()).unwrap_or_default();
+                    self.grant(turn, &asked, held, plan, &mut frames);
                 }
             }
         }
         self.finder = finder;
+        turn.out.effects.push(Effect::SendFrames(frames));
     }
 
-    fn grant(&mut self, turn: &mut Turn, asked: &Reserving, held: Held, plan: &[Option<NamespaceNumber>]) {
+    fn grant(
+        &mut self,
+        turn: &mut Turn,
+        asked: &Reserving,
+        held: Held,
+        plan: &[Option<NamespaceNumber>],
+        frames: &mut Frames,
+    ) {
         let Reserving { caller, ref request, .. } = *asked;
         if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
             return turn.out.reply(caller, Reply::Overloaded);
@@ -171,14 +186,15 @@ impl Primary {
             held,
             plan,
             deadline: turn.now + MAX_RESERVATION.min(Duration::from_millis(request.hold_ms.into()) + GRACE),
-            frame: ListFrame::reserved(caller.request, request.objects.len()),
+            frame: ListFrame::reserved(caller.request, &mut frames.bytes),
             at: 0,
             stripe: SmallVec::new(),
             cut: false,
             smallest: None,
         };
         asked.chains().for_each(|chain| self.grant_chain(turn, &mut granting, chain));
-        turn.out.effects.push(Effect::SendFrame(caller.connection, granting.frame.finish()));
+        granting.frame.finish();
+        frames.end(caller.connection);
     }
 
     fn grant_chain(&mut self, turn: &mut Turn, granting: &mut Granting, chain: &[Wanted]) {
@@ -188,12 +204,12 @@ impl Primary {
         granting.smallest = outgrows_room(turn.catalog, tenant, deepest, bytes).then_some(bytes);
         granting.stripe.clear();
         granting.cut = false;
-        let mut readable = Readable::new();
         // The leading blocks that exist count as used, and so do their copies.
-        let (mut existing, mut leading_copies) = (SmallVec::<[_; 32]>::new(), 0);
+        let (mut existing, mut leading_copies) = (Vec::new(), 0);
+        let mut readable = Vec::new();
         for (in_chain, wanted) in chain.iter().enumerate() {
             let copies = granting.held.copies(granting.at);
-            match self.find(turn, copies, &mut readable) {
+            match self.view(turn).find(copies, &mut readable) {
                 Ok(()) => {
                     if existing.len() == in_chain {
                         existing.push(wanted.identity.key);
@@ -216,7 +232,10 @@ impl Primary {
             }
             granting.at += 1;
         }
-        turn.retention.used(turn.now, tenant, &existing, &readable[..leading_copies], request.pin);
+        let used = Use { tenant: Some(tenant), keys: 0..existing.len(), slots: 0..leading_copies, pin: request.pin };
+        if !existing.is_empty() {
+            turn.retention.used(Uses { list: vec![used], keys: existing, slots: readable });
+        }
     }
 
     /// Adds the grant to the reply, or gives the answer that should stand in its place.

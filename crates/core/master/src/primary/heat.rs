@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use kvkeep_catalog::Name;
-use kvkeep_protocol::{KeyDigest, TenantId, Time, limits::MAX_COPIES};
+use kvkeep_protocol::{Time, limits::MAX_COPIES};
 use rand::Rng;
 
 use super::{Primary, namespace::Visibility};
@@ -49,13 +49,17 @@ impl HeatMeter {
         self.hot.get(&name).map_or(0, |heat| heat.copies)
     }
 
-    pub fn saw_read(&mut self, tenant: TenantId, key: &KeyDigest, size: u64, rng: &mut impl Rng) {
-        let one_in = (SAMPLE_BYTES / size).max(SAMPLE_READS) * self.thinning;
-        if rng.random_range(0..one_in) == 0 {
-            self.samples += 1;
-            if self.samples <= SAMPLES_PER_WINDOW {
-                *self.read_bytes.entry(Name { tenant, key: *key }).or_default() += size * one_in;
-            }
+    /// If this read is sampled, the bytes that it stands for.
+    #[inline]
+    pub fn sample(&self, size: u64, rng: &mut impl Rng) -> Option<u64> {
+        let stands_for = SAMPLE_BYTES.max(size * SAMPLE_READS) * self.thinning;
+        ((u128::from(rng.next_u64()) * u128::from(stands_for)) >> 64 < size.into()).then_some(stands_for)
+    }
+
+    pub fn saw(&mut self, name: Name, bytes: u64) {
+        self.samples += 1;
+        if self.samples <= SAMPLES_PER_WINDOW {
+            *self.read_bytes.entry(name).or_default() += bytes;
         }
     }
 }

@@ -1,109 +1,61 @@
-//! Answering a confirmed lookup, and noting what it used.
+//! Answering confirmed lookups, and noting what they used.
 
-use std::{mem, slice};
+use kvkeep_protocol::{TenantId, objects::Lookup};
+use rand::Rng;
 
-use kvkeep_catalog::{Held, Name, Slot};
-use kvkeep_protocol::{
-    ListFrame, TenantId, Time,
-    mount::Health,
-    objects::{Found, Lookup},
-    probe::{self, Guard},
+use super::{
+    Primary,
+    answers::{Answers, Asked, Share, View},
 };
-use smallvec::SmallVec;
-
-use super::{Primary, namespace::Visibility};
 use crate::{
-    Effect,
+    Effect, Task,
     turn::{Caller, Turn},
 };
 
-pub(super) struct Asked {
-    pub caller: Caller,
-    pub tenant: TenantId,
-    pub lookup: Lookup,
-    pub arrived: Time,
+/// Keys and requests in a share: about a tenth of a millisecond, which is what waking a thread takes.
+const SHARE_WEIGHT: usize = 512;
+
+/// Lookups that wait for the same quorum check.
+#[derive(Default)]
+pub(super) struct Lookups(Vec<Share>);
+
+impl Lookups {
+    pub fn push(&mut self, turn: &Turn, caller: Caller, tenant: TenantId, Lookup { keys, prefix, probe }: Lookup) {
+        if self.0.last().is_none_or(|share| share.keys.len() + share.asked.len() >= SHARE_WEIGHT) {
+            let room = (SHARE_WEIGHT / (keys.len() + 1)).min(64) + 1;
+            self.0.push(Share { asked: Vec::with_capacity(room), keys: Vec::with_capacity(room * keys.len()) });
+        }
+        let share = self.0.last_mut().expect("a share was just opened");
+        let span = share.keys.len()..share.keys.len() + keys.len();
+        share.keys.extend(keys);
+        share.asked.push(Asked { caller, tenant, keys: span, prefix, probe, arrived: turn.now });
+    }
 }
 
-/// The readable copies of some keys, back to back.
-pub(super) type Readable = SmallVec<[Slot; 64]>;
-
 impl Primary {
-    pub(super) fn answer_lookups(&mut self, turn: &mut Turn, mut lookups: &[Asked]) {
-        let mut finder = mem::take(&mut self.finder);
-        while !lookups.is_empty() {
-            let keys = lookups.iter().map(|asked| (asked.tenant, asked.lookup.keys.iter().copied()));
-            let group = lookups.split_off(..finder.find_some(turn.catalog, keys)).expect("it found no more than these");
-            group.iter().zip(finder.held()).for_each(|(asked, held)| self.answer(turn, asked, held));
-        }
-        self.finder = finder;
+    pub(super) fn view<'a>(&'a self, &Turn { catalog, unix_s, .. }: &Turn<'a>) -> View<'a> {
+        View { catalog, namespaces: &self.namespaces, reservations: &self.reservations, heat: &self.heat, unix_s }
     }
 
-    fn answer(&mut self, turn: &mut Turn, &Asked { caller, tenant, ref lookup, arrived }: &Asked, held: Held) {
-        let (catalog, mut frame) = (turn.catalog, ListFrame::found(caller.request, lookup.keys.len()));
-        let (mut readable, mut hits) = (Readable::new(), 0);
-        for (at, key) in lookup.keys.iter().enumerate() {
-            let earlier = readable.len();
-            if let Err(found) = self.find(turn, held.copies(at), &mut readable) {
-                frame.push(&found);
-                let is_load = lookup.prefix && !lookup.probe;
-                if found == Found::Miss && is_load && self.reservations.has(Name { tenant, key: *key }) {
-                    frame.push(&Found::BEING_PUT[1]);
-                }
-                let totals = &mut turn.out.totals;
-                *match found {
-                    Found::Later => &mut totals.quarantined,
-                    Found::Hidden | Found::Unmounted(_) => &mut totals.hidden,
-                    _ => &mut totals.misses,
-                } += u64::from(!lookup.probe);
-                if lookup.prefix { break } else { continue }
-            }
-            let (record, copies) = (catalog.record(readable[earlier]), &readable[earlier..]);
-            let locate = |&slot| (&self.namespaces[catalog.namespace_of(slot)].site, catalog.record(slot).generation);
-            frame.push_hit(record.object, record.size(), copies.iter().map(locate));
-            if !lookup.probe {
-                hits += 1;
-                self.heat.saw_read(tenant, key, record.size(), &mut turn.out.rng);
-                if !lookup.prefix {
-                    turn.retention.used(turn.now, tenant, slice::from_ref(key), copies, false);
-                }
-            }
-        }
-        if lookup.prefix && !lookup.probe {
-            turn.retention.used(turn.now, tenant, &lookup.keys[..hits], &readable, false);
-        }
-        turn.out.totals.hits += hits as u64;
-        turn.out.totals.lookup_took(turn.now - arrived);
-        turn.out.effects.push(Effect::SendFrame(caller.connection, frame.finish()));
-    }
-
-    /// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
-    #[inline]
-    pub(super) fn find(&self, turn: &Turn, copies: &[Slot], readable: &mut Readable) -> Result<(), Found> {
-        if copies.first().is_none_or(|&slot| turn.catalog.record(slot).terms().expired(turn.unix_s)) {
-            return Err(Found::Miss);
-        }
-        let (earlier, mut soon) = (readable.len(), false);
-        for &slot in copies {
-            match self.namespaces[turn.catalog.namespace_of(slot)].visibility() {
-                Visibility::Visible(_) => readable.push(slot),
-                Visibility::Soon if probe::broken(Guard::Quarantine) => readable.push(slot),
-                Visibility::Soon => soon = true,
-                Visibility::Hidden => {}
-            }
-        }
-        match (readable.len() > earlier, soon) {
-            (true, _) => Ok(()),
-            (false, true) => Err(Found::Later),
-            (false, false) => Err(self.why_hidden(turn, copies)),
-        }
-    }
-
-    #[cold]
-    fn why_hidden(&self, Turn { catalog, .. }: &Turn, copies: &[Slot]) -> Found {
-        let mut homes = copies.iter().map(|&slot| catalog.namespace_of(slot));
-        let lent = homes.find(|&home| {
-            catalog.namespace(home).mounted.owner.is_some() && self.namespaces[home].health == Health::Good
+    pub(super) fn answer_lookups(&mut self, turn: &mut Turn, Lookups(shares): Lookups) {
+        let (view, mut all) = (self.view(turn), Vec::new());
+        all.resize_with(shares.len(), Answers::default);
+        let tasks = shares.iter().zip(&mut all).map(|(share, answers)| {
+            let seed = turn.out.rng.random();
+            Box::new(move || *answers = view.answer_all(share, seed)) as Task
         });
-        lent.map_or(Found::Hidden, |home| Found::Unmounted(self.namespaces[home].id))
+        (turn.config.run_all)(&mut tasks.collect::<Vec<_>>());
+        for (Share { asked, keys }, mut answers) in shares.into_iter().zip(all) {
+            let totals = &mut turn.out.totals;
+            totals.hits += answers.hits;
+            totals.misses += answers.misses;
+            totals.quarantined += answers.quarantined;
+            totals.hidden += answers.hidden;
+            asked.iter().for_each(|asked| totals.lookup_took(turn.now - asked.arrived));
+            answers.sampled.into_iter().for_each(|(name, bytes)| self.heat.saw(name, bytes));
+            answers.uses.keys = keys;
+            turn.retention.used(answers.uses);
+            turn.out.effects.push(Effect::SendFrames(answers.frames));
+        }
     }
 }

@@ -2,6 +2,7 @@
 //! it outlives its epoch.
 
 mod admin;
+mod answers;
 mod copies;
 mod eviction;
 mod finder;
@@ -42,7 +43,6 @@ use self::{
     grants::Reserving,
     handover::Handover,
     heat::HeatMeter,
-    lookups::Asked,
     mounts::Mounts,
     namespace::Namespaces,
     placement::Placements,
@@ -149,9 +149,7 @@ impl Primary {
 
     pub fn request(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, request: Request) {
         match request {
-            Request::Lookup(lookup) | Request::Peek(lookup) => {
-                self.look_up(turn, Asked { caller, tenant, lookup, arrived: turn.now })
-            }
+            Request::Lookup(lookup) | Request::Peek(lookup) => self.look_up(turn, caller, tenant, lookup),
             Request::Reserve(reserve) => self.reserve(turn, caller, tenant, reserve),
             Request::Commit(objects) => self.commit(turn, caller, tenant, objects),
             Request::Abort(objects) => {
@@ -174,7 +172,7 @@ impl Primary {
 
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
-            self.answer_lookups(turn, &waiting.lookups);
+            self.answer_lookups(turn, waiting.lookups);
             let (mut others, mut reserves) = (waiting.others.into_iter().peekable(), Vec::new());
             while let Some(read) = others.next() {
                 self.serve(turn, read, &mut reserves);

@@ -10,11 +10,11 @@ use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{
     ConnectionId, KeyDigest, ObjectId, TenantId,
-    objects::Reply,
+    objects::{Lookup, Reply},
     probe::{self, Guard},
 };
 
-use super::{Primary, grants::Reserving, lookups::Asked, mounts::MountRequest};
+use super::{Primary, grants::Reserving, lookups::Lookups, mounts::MountRequest};
 use crate::turn::{Caller, Turn};
 
 /// Keys of waiting lookups and puts. A third of a second at the fleet's peak, and 64 MB or so.
@@ -47,7 +47,7 @@ impl Read {
 /// The requests that share one quorum check.
 #[derive(Default)]
 pub(super) struct Waiting {
-    pub lookups: Vec<Asked>,
+    pub lookups: Lookups,
     pub others: Vec<Read>,
     weight: usize,
 }
@@ -67,8 +67,7 @@ impl Reads {
         }
         let Ok(ticket) = consensus.read_barrier() else { return false };
         self.ticketed_weight += self.unticketed.weight;
-        let next = Waiting { lookups: Vec::with_capacity(self.unticketed.lookups.len()), ..Waiting::default() };
-        self.ticketed.push_back((ticket, mem::replace(&mut self.unticketed, next)));
+        self.ticketed.push_back((ticket, mem::take(&mut self.unticketed)));
         true
     }
 
@@ -98,14 +97,16 @@ impl Reads {
 }
 
 impl Primary {
-    pub(super) fn look_up(&mut self, turn: &mut Turn, asked: Asked) {
+    pub(super) fn look_up(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, lookup: Lookup) {
         if probe::broken(Guard::ReadBarrier) {
-            self.answer_lookups(turn, &[asked]);
+            let mut alone = Lookups::default();
+            alone.push(turn, caller, tenant, lookup);
+            self.answer_lookups(turn, alone);
         } else if self.reads.is_full() {
-            turn.out.reply(asked.caller, Reply::Overloaded);
+            turn.out.reply(caller, Reply::Overloaded);
         } else {
-            self.reads.unticketed.weight += KEYS_PER_REQUEST + asked.lookup.keys.len();
-            self.reads.unticketed.lookups.push(asked);
+            self.reads.unticketed.weight += KEYS_PER_REQUEST + lookup.keys.len();
+            self.reads.unticketed.lookups.push(turn, caller, tenant, lookup);
         }
     }
 

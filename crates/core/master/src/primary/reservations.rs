@@ -8,7 +8,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
 use kvkeep_protocol::{ConnectionId, ObjectId, Time, footprint, prefetch_whole};
-use slab::Slab;
+
+/// How many inserts ahead a vacancy is read.
+const VACANCIES_AHEAD: usize = 3;
 
 pub(super) struct Reservation {
     /// What its commit will propose.
@@ -37,7 +39,8 @@ impl Reservation {
 }
 
 pub(super) struct Reservations {
-    all: Slab<Reservation>,
+    all: Vec<Option<Reservation>>,
+    vacant: Vec<u32>,
     /// Each one's hash, and its place in `all`.
     index: HashTable<(u32, u32)>,
     hasher: FixedState,
@@ -50,15 +53,15 @@ fn widen(hash: u32) -> u64 {
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        Self { all: Slab::new(), index: HashTable::new(), hasher: FixedState::with_seed(hash_seed) }
+        Self { all: Vec::new(), vacant: Vec::new(), index: HashTable::new(), hasher: FixedState::with_seed(hash_seed) }
     }
 
     pub fn len(&self) -> usize {
-        self.all.len()
+        self.index.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
-        self.all.iter().map(|(_, reservation)| reservation)
+        self.all.iter().flatten()
     }
 
     fn hash(&self, name: Name) -> u32 {
@@ -67,8 +70,8 @@ impl Reservations {
 
     fn position(&self, name: Name) -> Option<usize> {
         let hash = self.hash(name);
-        let found = self.index.find(widen(hash), |&(held, at)| held == hash && self.all[at as usize].name() == name);
-        found.map(|&(_, at)| at as usize)
+        let is_it = |at: u32| self.all[at as usize].as_ref().is_some_and(|held| held.name() == name);
+        self.index.find(widen(hash), |&(held, at)| held == hash && is_it(at)).map(|&(_, at)| at as usize)
     }
 
     pub fn warm(&self, name: Name) {
@@ -84,28 +87,34 @@ impl Reservations {
 
     /// The key's reservation, if it is for this object.
     pub fn get_mut(&mut self, name: Name, object: ObjectId) -> Option<&mut Reservation> {
-        self.position(name).map(|at| &mut self.all[at]).filter(|held| held.save.identity.object == object)
+        self.position(name).and_then(|at| self.all[at].as_mut()).filter(|held| held.save.identity.object == object)
     }
 
     /// Its key must have none.
     pub fn insert(&mut self, reservation: Reservation) {
         let hash = self.hash(reservation.name());
-        let at = self.all.insert(reservation) as u32;
+        let at = self.vacant.pop().unwrap_or_else(|| {
+            self.all.push(None);
+            self.all.len() as u32 - 1
+        });
+        self.vacant.iter().nth_back(VACANCIES_AHEAD).inspect(|&&soon| prefetch_whole(&self.all[soon as usize]));
+        self.all[at as usize] = Some(reservation);
         self.index.insert_unique(widen(hash), (hash, at), |&(hash, _)| widen(hash));
     }
 
     pub fn remove_if(&mut self, name: Name, is_over: impl Fn(&Reservation) -> bool) -> Option<Reservation> {
-        let (hash, all) = (self.hash(name), &mut self.all);
-        let found = self.index.find_entry(widen(hash), |&(held, at)| held == hash && all[at as usize].name() == name);
-        let ((_, at), _) = found.ok().filter(|found| is_over(&all[found.get().1 as usize]))?.remove();
-        Some(all.remove(at as usize))
+        let (at, hash) = (self.position(name)?, self.hash(name));
+        let reservation = self.all[at].take_if(|held| is_over(held))?;
+        self.index.find_entry(widen(hash), |&held| held == (hash, at as u32)).expect("it was just found").remove();
+        self.vacant.push(at as u32);
+        Some(reservation)
     }
 
     /// A table left large by a burst would miss the CPU's cache at every step.
     pub fn shrink(&mut self) {
-        if self.all.capacity() > 8 * self.len() + 8192 {
-            self.index = HashTable::new();
-            mem::take(&mut self.all).into_iter().for_each(|(_, reservation)| self.insert(reservation));
+        if self.all.len() > 8 * self.len() + 8192 {
+            (self.index, self.vacant) = Default::default();
+            mem::take(&mut self.all).into_iter().flatten().for_each(|reservation| self.insert(reservation));
         }
     }
 }

@@ -51,9 +51,7 @@ impl Gossip {
         news
     }
 
-    /// Also says until when no more will be told, pins apart.
-    pub fn take_news(&mut self, news: &mut Vec<Command>) -> Time {
+    pub fn take_news(&mut self, news: &mut Vec<Command>) {
         news.append(&mut self.news);
-        if self.spent >= KEYS_PER_ROUND { self.next_round } else { Time::default() }
     }
 }

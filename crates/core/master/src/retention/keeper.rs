@@ -8,7 +8,8 @@ use kvkeep_protocol::{KeyDigest, Time};
 use super::{
     gossip::Gossip,
     growing::Growing,
-    notes::{Note, Notes},
+    notes::{Note, Notes, Use, Uses},
+    ranked,
 };
 use crate::WARMED_KEYS;
 
@@ -46,8 +47,8 @@ impl Keeper {
         self.gossip.advance(now);
         self.growing.expire(now);
         let mut rest = &notes.list[..];
-        while let Some(group) = rest.split_off(..self.warm(rest, &notes)).filter(|group| !group.is_empty()) {
-            group.iter().for_each(|note| self.see_to(now, note, &notes));
+        while let Some(group) = rest.split_off(..self.warm(rest)).filter(|group| !group.is_empty()) {
+            group.iter().for_each(|note| self.see_to(now, note));
         }
         if !notes.wants.is_empty() {
             let wants: Vec<_> = notes.wants.iter().map(|(queues, count)| (&queues[..], *count)).collect();
@@ -58,14 +59,13 @@ impl Keeper {
     }
 
     /// Reads ahead for the first few, and says for how many.
-    fn warm(&mut self, list: &[Note], notes: &Notes) -> usize {
-        let Ahead { changed, read, keys, queues } = &mut self.ahead;
+    fn warm(&mut self, list: &[Note]) -> usize {
+        let Ahead { changed, keys, queues, .. } = &mut self.ahead;
         changed.clear();
-        read.clear();
         keys.clear();
         queues.clear();
         let mut count = 0;
-        while let Some(note) = list.get(count).filter(|_| changed.len() + read.len() < WARMED_KEYS) {
+        while let Some(note) = list.get(count).filter(|_| changed.len() < WARMED_KEYS) {
             count += 1;
             match *note {
                 Note::Saved { slot, queue, hint, .. } => {
@@ -77,17 +77,36 @@ impl Keeper {
                     changed.push(slot);
                     keys.extend(evicted);
                 }
-                Note::Used { ref slots, .. } => read.extend_from_slice(&notes.slots[slots.clone()]),
                 _ => {}
             }
         }
-        self.policy.warm_reads(read);
         self.policy.warm_queues(queues);
         self.policy.warm(changed, keys);
         count
     }
 
-    fn see_to(&mut self, now: Time, note: &Note, notes: &Notes) {
+    fn see_to_uses(&mut self, now: Time, uses: &Uses) {
+        let (policy, read, mut warmed) = (&mut self.policy, &mut self.ahead.read, 0);
+        read.clear();
+        read.extend(uses.slots.iter().copied().map(ranked));
+        for &Use { tenant, ref keys, ref slots, pin } in &uses.list {
+            if warmed < slots.end {
+                let from = mem::replace(&mut warmed, read.len().min(slots.end + WARMED_KEYS));
+                policy.warm_reads(&read[from..warmed]);
+            }
+            let chain = &read[slots.clone()];
+            if pin {
+                policy.pin_chain(now, chain)
+            } else {
+                policy.touch_chain(now, chain)
+            }
+            if let Some(tenant) = tenant {
+                self.gossip.consider(policy, tenant, &uses.keys[keys.clone()], chain, pin);
+            }
+        }
+    }
+
+    fn see_to(&mut self, now: Time, note: &Note) {
         let Self { policy, growing, .. } = self;
         match *note {
             Note::Saved { slot, queue, bytes, ref hint, follows } => {
@@ -113,17 +132,7 @@ impl Keeper {
                 policy.rename(moves);
                 growing.rename(moves);
             }
-            Note::Used { ref slots, pin, ref keys } => {
-                let slots = &notes.slots[slots.clone()];
-                if pin {
-                    policy.pin_chain(now, slots)
-                } else {
-                    policy.touch_chain(now, slots)
-                }
-                if let Some((tenant, keys)) = keys {
-                    self.gossip.consider(policy, *tenant, &notes.keys[keys.clone()], slots, pin);
-                }
-            }
+            Note::Used(ref uses) => self.see_to_uses(now, uses),
             Note::Declined(ref hint) => policy.decline(now, hint),
             Note::Growing { slot, deadline } => growing.expect_after_slot(slot, deadline),
             Note::Awaited { key, deadline } => growing.expect_after_key(key, deadline),

@@ -18,10 +18,11 @@ use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Gone, MAX_NAMESPACES, Move, Name, NamespaceNumber, Slot, Standing, TenantNumber,
 };
 use kvkeep_eviction::{self as eviction, Hint, Policy, Queue, Rank};
-use kvkeep_protocol::{KeyDigest, TenantId, Time};
+use kvkeep_protocol::{KeyDigest, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+pub(crate) use self::notes::{Use, Uses};
 use self::{
     keeper::Keeper,
     notes::{Note, Notes, Queues},
@@ -50,7 +51,6 @@ pub(crate) struct Retention {
     unnoticed: FxHashSet<Slot>,
     /// Uses that should go into the log.
     news: Vec<Command>,
-    no_news_until: Time,
     queues: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
     queues_of: FxHashMap<Scope, Queues>,
     /// Blocks that committed before their parent, by the parent's key.
@@ -71,7 +71,6 @@ impl Retention {
             notes: Notes::default(),
             unnoticed: FxHashSet::default(),
             news: Vec::new(),
-            no_news_until: Time::default(),
             queues: FxHashMap::default(),
             queues_of: FxHashMap::default(),
             early: FxHashMap::default(),
@@ -110,7 +109,7 @@ impl Retention {
         let keeper = self.keeper.get_or_insert_with(|| {
             returning.take().and_then(|returning| returning.recv().ok()).expect("the policy's thread has failed")
         });
-        self.no_news_until = keeper.gossip.take_news(&mut self.news);
+        keeper.gossip.take_news(&mut self.news);
         keeper
     }
 
@@ -166,8 +165,9 @@ impl Retention {
             Change::Inserted { slot, standing } => self.inserted(catalog, slot, standing),
             Change::Removed(ref gone) => self.removed(gone),
             Change::Used { tenant, ref chain, pin } if !leading => {
-                let slots = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
-                self.notes.used(slots.map(ranked), pin, None);
+                let slots: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
+                let list = vec![Use { tenant: None, keys: 0..0, slots: 0..slots.len(), pin }];
+                self.used(Uses { list, keys: Vec::new(), slots });
             }
             // The last primary's victims were not this policy's.
             Change::Promoted { .. } => _ = self.settled(now),
@@ -211,11 +211,9 @@ impl Retention {
         self.notes.push(Note::Moved(moves.iter().map(|it| (ranked(it.from), ranked(it.to))).collect()));
     }
 
-    /// The primary has seen a use of these keys, whose readable copies are `slots`.
-    pub fn used(&mut self, now: Time, tenant: TenantId, chain: &[KeyDigest], slots: &[Slot], pin: bool) {
-        if !slots.is_empty() {
-            let told = (pin || now >= self.no_news_until).then_some((tenant, chain));
-            self.notes.used(slots.iter().copied().map(ranked), pin, told);
+    pub fn used(&mut self, uses: Uses) {
+        if !uses.list.is_empty() {
+            self.notes.push(Note::Used(uses));
         }
     }
 

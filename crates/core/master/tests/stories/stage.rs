@@ -178,13 +178,13 @@ impl Stage {
             if effects.is_empty() && !storing {
                 return;
             }
-            for effect in effects {
-                let effect = match effect {
-                    Effect::SendFrame(link, bytes) => {
-                        Effect::Send(link, frame::decode(&bytes[frame::PREFIX_BYTES..]).unwrap())
-                    }
-                    effect => effect,
-                };
+            let decode = |effect| match effect {
+                Effect::SendFrames(frames) => {
+                    frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect()
+                }
+                effect => vec![effect],
+            };
+            for effect in effects.into_iter().flat_map(decode) {
                 match effect {
                     Effect::Store(batch) => self.unstored.push(batch),
                     Effect::Run(job) if self.hold_jobs => self.held.push(job),
