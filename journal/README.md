@@ -27,7 +27,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store? |
+| | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
-| | [Many machines](many-machines.md) | What had loopback hidden? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |
 | | [Bugs](bugs.md) | What did the tests and runs find, and what guards each fix? |

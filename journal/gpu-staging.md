@@ -1,0 +1,58 @@
+# How blocks get to and from a GPU
+
+Nothing here has been run on a GPU, since none could be had. The order of streams is tested on a model, and the numbers are
+the host's side alone.
+
+## The problem
+
+The client fills host memory, and an engine's blocks lie scattered over a GPU's pool: 256 pieces of 64 KiB for 128 tokens of
+an 8B model. A load must land before it is reported, must follow the last use of its blocks, and must not hold up the
+engine's stream. A save must follow the step that fills its blocks.
+
+## Options
+
+Only the last was built.
+
+| Design | Why not |
+|---|---|
+| Pin a buffer for the whole prefix, and copy when it is full | 4 GB for each load of 32,000 tokens, and no overlap |
+| Copy each piece from pinned memory to its place | 64,000 copies for that load, each a call from Python |
+| One ring of buffers, with an event for each and a thread to retire them | Fewer threads, but a buffer's reuse and a load's report would each need a rule |
+| **Lanes:** a thread takes 32 MiB over the network, copies it whole, scatters it with one kernel, and waits for its stream | Chosen. That one wait covers reuse, the report, deadlines and errors. Other lanes give the overlap |
+
+## How many lanes
+
+At 7d603c2, with the lanes' GPU copies replaced by nothing and no bytes compared: 250 objects of 16 MiB, 4 nodes on tmpfs,
+and everything on 16 of a shared machine's 32 AMD EPYC cores. GB/s, the median and range of three. Raw TCP on those cores
+gave 4.9 on one stream and 33.5 on 16.
+
+| Lanes | Batch, MiB | Loads | Saves |
+|---|---|---|---|
+| 1 | 32 | 6.0 (5.8 to 6.2) | 3.4 (3.3 to 3.7) |
+| 2 | 32 | 11.2 (6.1 to 11.3) | **6.7** (4.3 to 6.7) |
+| 4 | 32 | 16.5 (15.6 to 17.0) | 11.2 (11.2 to 11.6) |
+| 8 | 32 | **17.1** (16.8 to 18.1) | 14.8 (14.6 to 14.9) |
+| 16 | 32 | 18.2 (18.0 to 19.0) | |
+| 8 | 16 | 13.8 (13.8 to 14.1) | |
+| 8 | 64 | 18.7 (18.2 to 19.3) | |
+
+Loads keep eight lanes of 32 MiB. Twice the memory, which comes out of the GPU's too, buys under a tenth. Saves keep two:
+6.7 GB/s is 51,000 tokens a second of an 8B model, and no step waits for a save.
+
+So loads reach half of raw TCP before any GPU is involved, against a target of 80%. Lanes are not the cause: plain gets
+into host memory reached 37% and 59% in two runs on those cores. Over loopback both ends share the cores, and raw TCP costs
+0.34 to 0.39 CPU seconds a GB where a get costs 0.53 to 0.60, as it also reads the file, is verified at both ends, and is
+copied once verified. That ratio bounds the share at 57 to 74%. [Many machines](many-machines.md) has runs where the network is the limit.
+
+## What was wrong
+
+- **Loads waited for the step beside them.** They began in `start_load_kv`, on the guess that it precedes the forward pass.
+  For asynchronous loads vLLM calls it afterwards, so the lanes would have filled and then sat out a whole prefill. They now
+  begin in `bind_connector_metadata`, which follows vLLM's zeroing of new blocks and precedes the pass. Found by reading vLLM.
+- **A short load queued behind all of a long one,** since a call put every batch in the queue at once. A call now has one
+  batch waiting at most.
+- **Lanes went on writing after Ctrl-C** had ended the call.
+- **A tensor whose pages were not a multiple of 8 bytes** put the others out of line in staging, and every transfer failed.
+- **The first tests could not have seen a missing wait,** since their stubs ran every copy at once. In
+  `tests/engines/modelled_cuda.py` a stream is a thread. Five mutations each fail on it: no wait for the engine before a load,
+  none before a save, no wait for the lane's stream, none after an error, and a wait for the whole GPU.
