@@ -62,10 +62,6 @@ impl Ghosts {
         Ghost::unpack(self.sets[index / WAYS].0[index % WAYS])
     }
 
-    pub fn warm_at(&self, index: usize) {
-        prefetch(&self.sets[index / WAYS]);
-    }
-
     pub fn warm(&self, keys: &[KeyDigest]) {
         keys.iter().filter_map(|key| self.set(key)).for_each(|set| prefetch(&self.sets[set]));
     }

@@ -45,8 +45,6 @@ pub struct Policy {
     rng: SmallRng,
     tick: u32,
     refitted: u32,
-    /// Where the next census starts among slots and ghosts. It is drawn early, to be read ahead.
-    next_census: [u32; 2],
     /// A running mean of the blocks that one choice of a victim dooms.
     doomed_per_choice: f32,
     /// A running mean of the level of those choices, last blocks apart. It stays zero until this master evicts.
@@ -68,7 +66,6 @@ impl Policy {
             rng: SmallRng::seed_from_u64(seed),
             tick: 0,
             refitted: 0,
-            next_census: [0; 2],
             doomed_per_choice: 1.0,
             victim_level: 0,
             spared: Vec::new(),
@@ -315,7 +312,7 @@ impl Policy {
         if self.tick & (period * looks - 1) == 0 {
             self.take_census(looks, period.into());
         }
-        if self.age(self.refitted) as usize >= (records / 8).clamp(512, 262_144) {
+        if self.age(self.refitted) as usize >= (records / 8).clamp(512, 65_536) {
             self.refit();
         }
     }
@@ -331,15 +328,12 @@ impl Policy {
     /// Looks at slots and ghosts from a random start, each standing for all of its kind for this many ticks.
     #[inline(never)]
     fn take_census(&mut self, looks: u32, ticks: f64) {
-        let run = |draw: u32, span: u32| {
-            let start = ((u64::from(draw) * u64::from(span)) >> 32) as u32;
+        let mut run = |span: u32| {
+            let start = self.rng.random_range(0..span.max(1));
             (start..span).chain(0..start).take(looks as usize)
         };
-        let (span, ghost_span) = (self.table.span(), self.ghosts.len() as u32);
-        let [slot_draw, ghost_draw] = std::mem::replace(&mut self.next_census, self.rng.random());
-        run(self.next_census[0], span).step_by(3).for_each(|slot| self.table.warm_worth(Slot(slot)));
-        run(self.next_census[1], ghost_span).step_by(4).for_each(|index| self.ghosts.warm_at(index as usize));
-        let (slots, ghosts) = (run(slot_draw, span).map(Slot), run(ghost_draw, ghost_span));
+        let (slots, ghosts) = (run(self.table.span()).map(Slot), run(self.ghosts.len() as u32));
+        slots.clone().step_by(3).for_each(|slot| self.table.warm_worth(slot));
         let ghost_ticks = self.ghosts.len() as f64 * ticks;
         for Ghost { history, used } in ghosts.filter_map(|index| self.ghosts.at(index as usize)) {
             self.model.saw_waiting(history, self.tick.wrapping_sub(used), ghost_ticks * weight(history, GHOST_WEIGHT));
