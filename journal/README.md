@@ -19,6 +19,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Space | [Extents](extents.md) | One extent an object, or several? |
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
+| | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many disks does one save go? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |

@@ -258,3 +258,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** the node listened before its web server was set, and took the request for a bad handshake.
 - **Fix:** the web server is set first.
 - **Guarded by** that test.
+
+## The first evictions stalled a large master
+
+- **Symptom:** a turn of 370 ms just after a fill to 60 million records, and once a false failover.
+- **Found by** `bench fleet`. `bench policy --puts` then showed batches of up to 780 ms in the policy alone.
+- **Cause:** very likely the 240 MB table of ghosts, which was allocated whole and first touched within one batch.
+- **Fix:** each eviction readies 256 bytes of it.
+- **Guarded by** `the_memory_of_evicted_blocks_grows_in_small_steps_and_then_works`.
