@@ -3,15 +3,21 @@
 //! A round is named by the last ticket that it covers, and tickets never repeat in a boot, so a late reply can vouch
 //! only for reads that began before its question was sent.
 
+use std::collections::VecDeque;
+
 use kvkeep_protocol::{Address, probe, probe::Guard};
 
-use super::Consensus;
+use super::{Consensus, leading::Leading};
 use crate::{Output, ReadTicket, Refused, message::Body};
+
+/// With only one, a read would wait for the round before its own. With no limit, each read could cost a round.
+const ROUNDS_IN_FLIGHT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Reads {
-    in_flight: Option<u64>,
-    /// The last ticket taken since that round was sent.
+    /// Oldest first.
+    in_flight: VecDeque<u64>,
+    /// The last ticket taken since the newest round was sent.
     waiting: Option<u64>,
 }
 
@@ -32,31 +38,26 @@ impl Consensus {
     }
 
     pub(super) fn confirm_reads(&mut self) {
-        if self.applied < self.committed() {
-            return;
-        }
-        while let Some(lead) = &mut self.lead {
-            match lead.reads.in_flight {
-                Some(round) => {
-                    let agrees = |who: &Address| lead.followers.get(who).is_none_or(|it| it.confirmed_round >= round);
-                    if !self.members.has_quorum(agrees) && !probe::broken(Guard::ReadBarrier) {
-                        return;
-                    }
-                    lead.reads.in_flight = None;
-                    self.outputs.push_back(Output::ReadsConfirmed { up_to: ReadTicket(round) });
-                }
-                None if lead.reads.waiting.is_some() => {
-                    lead.reads.in_flight = lead.reads.waiting.take();
-                    self.ask_for_confirmation();
-                }
-                None => return,
+        let all_applied = self.applied >= self.committed();
+        while let Some(Leading { reads, followers, .. }) = &mut self.lead {
+            let is_confirmed = |round: &mut u64| {
+                let agrees = |who: &Address| followers.get(who).is_none_or(|it| it.confirmed_round >= *round);
+                all_applied && (self.members.has_quorum(agrees) || probe::broken(Guard::ReadBarrier))
+            };
+            if let Some(round) = reads.in_flight.pop_front_if(is_confirmed) {
+                self.outputs.push_back(Output::ReadsConfirmed { up_to: ReadTicket(round) });
+            } else if let Some(round) = reads.waiting.take_if(|_| reads.in_flight.len() < ROUNDS_IN_FLIGHT) {
+                reads.in_flight.push_back(round);
+                self.ask_for_confirmation();
+            } else {
+                return;
             }
         }
     }
 
-    /// Also runs at each heartbeat, in case a message was lost.
+    /// Also runs at each heartbeat, in case a message was lost. A reply to the newest round vouches for the older ones.
     pub(super) fn ask_for_confirmation(&mut self) {
-        let Some(round) = self.lead.as_ref().and_then(|lead| lead.reads.in_flight) else { return };
+        let Some(round) = self.lead.as_ref().and_then(|lead| lead.reads.in_flight.back().copied()) else { return };
         let voters = self.members.all_voters().filter(|who| **who != self.config.me && self.counts(who));
         for who in voters.cloned().collect::<Vec<_>>() {
             self.send(&who, Body::Confirm { round });
