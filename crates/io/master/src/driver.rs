@@ -17,6 +17,7 @@ use kvkeep_protocol::{Address, ConnectionId, Time, control::ToMaster};
 use crate::{
     background::{Background, SnapshotTask},
     event::{Event, Events},
+    inbox::Batch,
     peers::Peers,
     shards::{Outgoing, Replies},
     station::{NAP, Rush, Sleepers},
@@ -48,23 +49,26 @@ impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
         let busy = metrics::counter!("kvkeep_master_busy_microseconds_total");
-        let (mut urgent, mut batches) = (Vec::new(), Vec::new());
+        let (mut urgent, mut batches) = (Vec::new(), Default::default());
         let (mut last_tick, mut next_tick, mut requests) = (Instant::now(), Instant::now(), 0);
         loop {
             let rush = self.rush.is_on();
             self.events.take(if rush { last_tick } else { next_tick }, &mut urgent, &mut batches);
             let began = Instant::now();
-            if urgent.is_empty() && batches.is_empty() && began < next_tick {
+            if urgent.is_empty() && batches.iter().all(Vec::is_empty) && began < next_tick {
                 thread::sleep(NAP);
                 continue;
             }
             let now = Time(began - self.started);
+            let [lookups, others] = &mut batches;
+            let answers_due = !urgent.is_empty() && !others.is_empty();
             urgent.drain(..).for_each(|event| self.handle(now, event, &mut &[][..]));
-            for batch in batches.drain(..) {
-                requests += batch.events.len();
-                let mut bytes = &batch.bytes[..];
-                batch.events.into_iter().for_each(|event| self.handle(now, event, &mut bytes));
+            requests += self.handle_all(now, lookups);
+            if rush && answers_due {
+                // So that confirmed lookups, and the next quorum check, do not wait for this turn's puts.
+                self.flush(now, Sleepers::default())?;
             }
+            requests += self.handle_all(now, others);
             let mut sleepers = Sleepers::default();
             if began >= next_tick {
                 self.rush.observe(mem::take(&mut requests), began - last_tick);
@@ -82,6 +86,17 @@ impl Driver {
                 tracing::warn!(?took, "requests waited for a long pause");
             }
         }
+    }
+
+    /// Returns how many events there were.
+    fn handle_all(&mut self, now: Time, batches: &mut Vec<Batch<Event>>) -> usize {
+        let mut count = 0;
+        for batch in batches.drain(..) {
+            count += batch.events.len();
+            let mut bytes = &batch.bytes[..];
+            batch.events.into_iter().for_each(|event| self.handle(now, event, &mut bytes));
+        }
+        count
     }
 
     fn handle(&mut self, now: Time, event: Event, bytes: &mut &[u8]) {

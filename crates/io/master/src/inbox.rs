@@ -102,7 +102,7 @@ impl<E> Inbox<E> {
     }
 
     /// Takes one turn's events, waiting until `deadline` if there are none.
-    pub fn take(&self, deadline: Instant, urgent: &mut Vec<E>, batches: &mut Vec<Batch<E>>) {
+    pub fn take(&self, deadline: Instant, urgent: &mut Vec<E>, batches: &mut [Vec<Batch<E>>; 2]) {
         let mut queues = self.queues.lock();
         let is_empty = |queues: &mut Queues<E>| queues.urgent.is_empty() && queues.lanes.iter().all(VecDeque::is_empty);
         if is_empty(&mut queues) && Instant::now() < deadline {
@@ -110,7 +110,7 @@ impl<E> Inbox<E> {
         }
         urgent.append(&mut queues.urgent);
         let Queues { lanes, work, .. } = &mut *queues;
-        for (lane, waiting) in lanes.iter_mut().zip(work) {
+        for ((lane, waiting), batches) in lanes.iter_mut().zip(work).zip(batches) {
             let mut taken = 0;
             while let Some(batch) = lane.pop_front_if(|_| taken < BATCH_WORK) {
                 taken += batch.work;
@@ -143,10 +143,10 @@ mod tests {
             inbox.push(lane, &mut staged);
         };
         let take = || {
-            let (mut events, mut batches) = (Vec::new(), Vec::new());
+            let (mut events, mut batches) = (Vec::new(), Default::default());
             inbox.take(Instant::now(), &mut events, &mut batches);
-            events.extend(batches.iter().flat_map(|batch| &batch.events));
-            (events, batches.into_iter().flat_map(|batch| batch.bytes).collect::<Vec<_>>())
+            events.extend(batches.iter().flatten().flat_map(|batch| &batch.events));
+            (events, batches.into_iter().flatten().flat_map(|batch| batch.bytes).collect::<Vec<_>>())
         };
         while !inbox.is_full(Lane::Others) {
             push(Lane::Others, BATCH_WORK / 2, "reserve", b"key");
