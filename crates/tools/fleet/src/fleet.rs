@@ -24,7 +24,7 @@ use crate::{
     disk,
     load::{Load, Stream, Tally},
     member::{Input, Member},
-    threads::{self, Threads},
+    threads::{self, Thread},
     worker::Worker,
     world::World,
 };
@@ -52,7 +52,7 @@ pub struct Shape {
 /// Members are numbered nodes first, then clients. Each has a disk of the same number, which a client mounts only
 /// once it is told to lend it.
 pub struct Fleet {
-    _threads: Threads,
+    _threads: Vec<Thread>,
     pub cluster: Cluster,
     pub shape: Shape,
     world: Arc<World>,
@@ -84,14 +84,14 @@ impl Fleet {
         };
         check_room_for(members * spec.masters)?;
         let cluster = Cluster::start(spec)?;
-        let threads = Threads::start()?;
+        let threads = (0..*threads::COUNT).map(|_| Thread::start()).collect::<Result<Vec<_>, _>>()?;
         let world = Arc::new(World::new(shape.clients, shape.records, members, shape.disk_bytes));
         let (security, masters, idle) = (cluster.security(), Arc::from(cluster.addresses()), Arc::new(Load::idle()));
         let spawn = |member: usize| {
-            let _entered = threads.of(member.checked_sub(shape.nodes).unwrap_or(member)).enter();
+            let thread = &threads[member.checked_sub(shape.nodes).unwrap_or(member) % threads.len()];
             let worker = member.checked_sub(shape.nodes).map(|index| Worker::new(index, world.clone(), idle.clone()));
             let role = if worker.is_some() { Role::Tenant("fleet".into()) } else { Role::Node };
-            Ok(Member::spawn(world.clone(), Endpoint::new(&security, role)?, Arc::clone(&masters), worker))
+            Ok(Member::spawn(thread, world.clone(), Endpoint::new(&security, role)?, Arc::clone(&masters), worker))
         };
         let mut fleet = Self {
             members: (0..members).map(spawn).collect::<anyhow::Result<_>>()?,

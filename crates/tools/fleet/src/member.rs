@@ -18,10 +18,16 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
-    time::{sleep, sleep_until},
+    time::sleep,
 };
 
-use crate::{disk, load::Load, threads::REPORTERS, worker::Worker, world::World};
+use crate::{
+    disk,
+    load::Load,
+    threads::{Alarms, REPORTERS, Thread},
+    worker::Worker,
+    world::World,
+};
 
 /// As real clients redial.
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -33,8 +39,6 @@ pub enum Input {
     Restart(Option<usize>, oneshot::Sender<()>),
     /// Drops its connections, until a restart.
     Kill,
-    /// Something has become due before the timer will fire.
-    Rearm,
 }
 
 enum LinkEvent {
@@ -43,13 +47,12 @@ enum LinkEvent {
     Down,
 }
 
-/// Its timer's task and its links' tasks share it, all on one thread.
+/// Its alarm and its links' tasks share it, all on one thread.
 pub struct Member {
     me: Weak<Mutex<Member>>,
     world: Arc<World>,
     endpoint: Endpoint,
     masters: Arc<[Address]>,
-    inputs: mpsc::UnboundedSender<Input>,
     worker: Option<Worker>,
     disk: Option<usize>,
     boot: u64,
@@ -58,7 +61,8 @@ pub struct Member {
     finder: PrimaryFinder,
     primary: Option<(ConnectionId, Epoch)>,
     next_heartbeat: Instant,
-    /// When the timer will fire.
+    alarm: (Arc<Alarms>, usize),
+    /// When the alarm will ring.
     armed: Option<Instant>,
     frames: Vec<u8>,
 }
@@ -66,19 +70,19 @@ pub struct Member {
 impl Member {
     /// It connects at its first restart.
     pub fn spawn(
+        thread: &Thread,
         world: Arc<World>,
         endpoint: Endpoint,
         masters: Arc<[Address]>,
         worker: Option<Worker>,
     ) -> mpsc::UnboundedSender<Input> {
-        let (inputs, received) = mpsc::unbounded_channel();
-        let member = |me: &Weak<_>| Self {
+        let member = |number, me: &Weak<_>| Self {
+            alarm: (thread.alarms.clone(), number),
             me: me.clone(),
             world,
             endpoint,
             senders: vec![None; masters.len()],
             masters,
-            inputs: inputs.clone(),
             worker,
             disk: None,
             boot: 0,
@@ -89,8 +93,21 @@ impl Member {
             armed: None,
             frames: Vec::new(),
         };
-        tokio::spawn(run(Arc::new_cyclic(|me| Mutex::new(member(me))), received));
+        let member = thread.alarms.add(|number| Arc::new_cyclic(|me| Mutex::new(member(number, me))));
+        let (inputs, mut received) = mpsc::unbounded_channel();
+        thread.runtime.spawn(async move {
+            while let Some(input) = received.recv().await {
+                member.lock().obey(input);
+            }
+        });
         inputs
+    }
+
+    /// An alarm that was replaced by a sooner one rings too, and is ignored.
+    pub fn ring(&mut self, at: Instant) {
+        if self.armed.take_if(|armed| *armed == at).is_some() {
+            self.advance(Instant::now());
+        }
     }
 
     fn next_due(&self) -> Option<Instant> {
@@ -98,7 +115,8 @@ impl Member {
         self.worker.as_ref().and_then(Worker::next_due).into_iter().chain(heartbeat).min()
     }
 
-    fn obey(&mut self, now: Instant, input: Input) {
+    fn obey(&mut self, input: Input) {
+        let now = Instant::now();
         match input {
             Input::SetLoad(load) => self.worker.iter_mut().for_each(|worker| worker.set_load(now, load.clone())),
             Input::Kill => self.disconnect(),
@@ -106,9 +124,9 @@ impl Member {
                 self.restart(disk);
                 let _ = done.send(());
             }
-            Input::Rearm => {}
         }
         self.follow_primary(now);
+        self.advance(now);
     }
 
     /// A connection's id is its boot and the number of its master.
@@ -118,10 +136,6 @@ impl Member {
             self.handle(now, link, event);
         }
         self.advance(now);
-        if let Some(due) = self.next_due().filter(|&due| self.armed.is_none_or(|armed| due < armed)) {
-            self.armed = Some(due);
-            let _ = self.inputs.send(Input::Rearm);
-        }
     }
 
     fn handle(&mut self, now: Instant, link: ConnectionId, event: LinkEvent) {
@@ -193,6 +207,14 @@ impl Member {
     }
 
     fn advance(&mut self, now: Instant) {
+        self.send_due(now);
+        if let Some(due) = self.next_due().filter(|&due| self.armed.is_none_or(|armed| due < armed)) {
+            self.armed = Some(due);
+            self.alarm.0.set(due, self.alarm.1);
+        }
+    }
+
+    fn send_due(&mut self, now: Instant) {
         if self.disk.is_some() && now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
             self.send_for_disk(NodeMessage::Heartbeat(Health::Good));
@@ -219,23 +241,6 @@ impl Member {
 
 fn master_of(link: ConnectionId) -> usize {
     usize::from(link.0 as u8)
-}
-
-async fn run(member: Arc<Mutex<Member>>, mut inputs: mpsc::UnboundedReceiver<Input>) {
-    let (mut timer, mut due) = (std::pin::pin!(sleep_until(Instant::now().into())), None);
-    loop {
-        let input = tokio::select! {
-            biased;
-            Some(input) = inputs.recv() => Some(input),
-            () = &mut timer, if due.is_some() => None,
-        };
-        let (mut member, now) = (member.lock(), Instant::now());
-        input.into_iter().for_each(|input| member.obey(now, input));
-        member.advance(now);
-        due = member.next_due();
-        member.armed = due;
-        due.into_iter().for_each(|due| timer.as_mut().reset(due.into()));
-    }
 }
 
 async fn keep(id: ConnectionId, endpoint: Endpoint, master: Address, member: Weak<Mutex<Member>>) {

@@ -22,7 +22,8 @@ const PEAK_GETS: f64 = 300_000.0;
 /// Faults and chores run under this share of the peak. At a master's limit a queue would hide the pauses that they cause.
 const FAULT_SHARE: f64 = 0.5;
 const LOOKUPS_BESIDE_PUTS: f64 = 900_000.0;
-const BUSY_READERS: usize = 512;
+/// With half as many, the primary waited an eighth of the time for their next requests.
+const BUSY_READERS: usize = 1024;
 const KEYS_PER_LENDER: u64 = 100_000;
 const WARM_UP: Duration = Duration::from_secs(1);
 
@@ -201,6 +202,7 @@ impl<'a> Run<'a> {
     fn lookups(&mut self) -> Result<()> {
         let (tally, seconds) = self.timed(Stream::flat_out(BUSY_READERS, CHAIN), Stream::default());
         self.report.measured("lookups_per_s", (tally.hits + tally.misses) as f64 / seconds)?;
+        self.report.measured("lookups_p99_ms", tally.lookup_ms(0.99))?;
         self.report.measured("lookups_hit_share", tally.hits as f64 / (tally.hits + tally.misses).max(1) as f64)?;
         self.audit()
     }
