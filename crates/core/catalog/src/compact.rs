@@ -26,7 +26,7 @@ impl Catalog {
             };
         };
         let hashes: Vec<_> = page.records().map(|(_, record)| self.hash(record.tenant, record.key)).collect();
-        hashes.iter().for_each(|&hash| self.index.warm(hash));
+        self.index.warm(&hashes);
         let shelf = &mut self.namespaces[home.0 as usize].as_mut().expect("it was just found").shelf;
         let mut moves = Vec::with_capacity(hashes.len());
         for ((from, record), hash) in page.records().zip(hashes) {

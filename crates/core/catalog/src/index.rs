@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use kvkeep_protocol::prefetch;
+use kvkeep_protocol::prefetch_whole;
 
 use crate::{RunAll, Slot, Task};
 
@@ -18,6 +18,7 @@ const SHARDS: usize = 1024;
 const VACANT: u64 = u64::MAX;
 /// These words lie in two cache lines.
 const WINDOW: usize = 9;
+const WARMED: usize = 64;
 
 #[derive(Clone, Debug)]
 struct Shard {
@@ -128,12 +129,17 @@ impl Index {
             .map(|&found| Slot(found as u32))
     }
 
-    /// Asks for the first words that this hash leads to.
-    #[inline]
-    pub fn warm(&self, hash: u64) {
-        let shard = &self.shards[hash as usize % SHARDS];
-        prefetch(&shard.words[shard.home(hash)]);
-        prefetch(&shard.words[shard.home(hash) + WINDOW - 1]);
+    /// Asks for the first words that each hash leads to.
+    pub fn warm(&self, hashes: &[u64]) {
+        let shard = |hash: u64| &self.shards[hash as usize % SHARDS];
+        for hashes in hashes.chunks(WARMED) {
+            let mut windows = [&[VACANT; WINDOW]; WARMED];
+            for (window, &hash) in windows.iter_mut().zip(hashes) {
+                *window =
+                    shard(hash).words[shard(hash).home(hash)..].first_chunk().expect("a window follows each home");
+            }
+            windows[..hashes.len()].iter().for_each(|&window| prefetch_whole(window));
+        }
     }
 
     pub fn insert(&mut self, hash: u64, slot: Slot) {

@@ -11,7 +11,6 @@ mod history;
 mod image;
 mod index;
 mod load;
-mod occupied;
 mod pages;
 mod record;
 mod rows;
@@ -28,6 +27,7 @@ use kvkeep_protocol::{
     Epoch, Extent, InstanceId, KeyDigest, MountGeneration, NamespaceId, TenantId,
     mount::{Disk, Mark},
 };
+use kvkeep_space::Occupied;
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
@@ -43,7 +43,6 @@ pub use warm::{Ahead, Held, Holdings};
 use crate::{
     history::History,
     index::Index,
-    occupied::Occupied,
     pages::{Pages, Shelf},
 };
 
@@ -238,14 +237,19 @@ impl Catalog {
     /// The key's copies, in no particular order, hidden and expired ones included.
     #[inline]
     pub fn copies(&self, name: Name) -> impl Iterator<Item = Slot> {
-        self.tenant_number(name.tenant).into_iter().flat_map(move |tenant| self.copies_in(tenant, name.key))
+        self.copies_of(self.tenant_number(name.tenant), name.key)
     }
 
     #[inline]
     pub fn copies_in(&self, tenant: TenantNumber, key: KeyDigest) -> impl Iterator<Item = Slot> {
-        self.index.candidates(self.hash(tenant, key)).filter(move |&slot| {
+        self.copies_of(Some(tenant), key)
+    }
+
+    #[inline]
+    fn copies_of(&self, tenant: Option<TenantNumber>, key: KeyDigest) -> impl Iterator<Item = Slot> {
+        self.index.candidates(self.hash(tenant.unwrap_or(TenantNumber(0)), key)).filter(move |&slot| {
             let record = self.record(slot);
-            record.key == key && record.tenant == tenant
+            record.key == key && Some(record.tenant) == tenant
         })
     }
 

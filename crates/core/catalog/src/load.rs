@@ -7,6 +7,7 @@ use kvkeep_protocol::{
     Extent,
     limits::{MAX_DISK_BYTES, MAX_EXTENTS},
 };
+use kvkeep_space::Occupied;
 
 use crate::{
     Catalog, Mounted, NamespaceNumber, Record, Slot, TenantNumber,
@@ -14,7 +15,6 @@ use crate::{
     command::check_version,
     image::{Header, Row},
     index::{Index, IndexPart},
-    occupied::Occupied,
 };
 
 pub type Task<'a> = Box<dyn FnMut() + Send + 'a>;

@@ -6,20 +6,22 @@
 use std::ops::Range;
 
 use kvkeep_protocol::{Extent, KeyDigest, prefetch_whole};
+use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Catalog, Command, NamespaceNumber, Slot, TenantNumber, occupied::Occupied};
+use crate::{Catalog, Command, NamespaceNumber, Slot, TenantNumber};
 
 /// Room to read ahead in, kept from one batch to the next.
 #[derive(Default)]
 pub struct Ahead {
     /// What the commands are about to remove.
+    pub slots: Vec<Slot>,
     pub leaving: Vec<(NamespaceNumber, Extent)>,
     arriving: Vec<(NamespaceNumber, Extent)>,
     /// How many records each namespace is about to gain.
     arrivals: Vec<(NamespaceNumber, usize)>,
-    hashes: Vec<u64>,
-    slots: Vec<Slot>,
+    saved: Vec<u64>,
+    removed: Vec<u64>,
 }
 
 /// The copies of each of a batch of keys, as [`Catalog::copies_in`] gives them.
@@ -61,18 +63,16 @@ impl Catalog {
     pub fn find_all(&self, keys: &[(TenantNumber, KeyDigest)], holdings: &mut Holdings) {
         let Holdings { slots, bounds, hashes } = holdings;
         hashes.clear();
-        hashes.extend(keys.iter().map(|&(tenant, key)| self.hash_ahead(tenant, key)));
+        hashes.extend(keys.iter().map(|&(tenant, key)| self.hash(tenant, key)));
+        self.index.warm(hashes);
         slots.clear();
         bounds.clear();
         bounds.push(0);
         for &hash in hashes.iter() {
-            for slot in self.index.candidates(hash) {
-                self.pages.warm_page(slot);
-                slots.push(slot);
-            }
+            self.index.candidates(hash).for_each(|slot| slots.push(slot));
             bounds.push(slots.len());
         }
-        slots.iter().for_each(|&slot| self.record(slot).warm());
+        self.warm_slots(slots);
         // Drops the rare candidate that only shares a hash with its key.
         let (mut checked, mut kept) = (0, 0);
         for (&(tenant, key), end) in keys.iter().zip(&mut bounds[1..]) {
@@ -86,13 +86,6 @@ impl Catalog {
         slots.truncate(kept);
     }
 
-    #[inline]
-    fn hash_ahead(&self, tenant: TenantNumber, key: KeyDigest) -> u64 {
-        let hash = self.hash(tenant, key);
-        self.index.warm(hash);
-        hash
-    }
-
     pub fn warm_slots(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.pages.warm_page(slot));
         slots.iter().for_each(|&slot| self.record(slot).warm());
@@ -101,44 +94,40 @@ impl Catalog {
     /// For commands that are about to be applied.
     pub fn warm_for(&self, commands: &[Command], ahead: &mut Ahead) {
         self.list_changes(commands, ahead);
-        let Ahead { leaving, arriving, arrivals, hashes, slots } = ahead;
+        let Ahead { slots, leaving, arriving, arrivals, saved, removed } = ahead;
+        self.index.warm(removed);
+        arrivals.iter().for_each(|&(home, _)| prefetch_whole(self.namespace(home)));
+        self.index.warm(saved);
         let shelves = || arrivals.iter().map(|&(home, count)| (&self.namespace(home).shelf, count));
         shelves().for_each(|(shelf, _)| shelf.warm());
         slots.clear();
-        for slot in hashes.iter().flat_map(|&hash| self.index.candidates(hash)) {
-            self.pages.warm_removal(slot);
-            slots.push(slot);
-        }
+        removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
+        slots.iter().for_each(|&slot| self.pages.warm_removal(slot));
         shelves().for_each(|(shelf, _)| self.pages.warm_filling(shelf));
         slots.iter().for_each(|&slot| self.record(slot).warm());
         shelves().for_each(|(shelf, count)| self.pages.warm_vacancies(shelf, count));
         leaving.clear();
         leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
+        leaving.chunk_by(|a, b| a.0 == b.0).for_each(|run| prefetch_whole(self.namespace(run[0].0)));
         let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
         Occupied::warm(&ranges.collect::<SmallVec<[_; 256]>>());
     }
 
-    fn list_changes(&self, commands: &[Command], Ahead { arriving, arrivals, hashes, .. }: &mut Ahead) {
+    fn list_changes(&self, commands: &[Command], Ahead { arriving, arrivals, saved, removed, .. }: &mut Ahead) {
         arriving.clear();
         arrivals.clear();
-        hashes.clear();
+        saved.clear();
+        removed.clear();
         for command in commands {
-            let earlier = hashes.len();
-            command.names(|name| {
-                hashes.extend(self.tenant_number(name.tenant).map(|tenant| self.hash_ahead(tenant, name.key)));
-            });
+            let hashes = if let Command::Save(_) = command { &mut *saved } else { &mut *removed };
+            command.names(|name| hashes.extend(self.tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
             let Command::Save(save) = command else { continue };
-            // A saved key seldom holds anything.
-            hashes.truncate(earlier);
             for place in &save.places {
                 let Some(home) = self.namespace_number(place.namespace) else { continue };
                 arriving.extend(place.extents.first().map(|&extent| (home, extent)));
                 match arrivals.iter_mut().rev().find(|arrival| arrival.0 == home) {
                     Some(arrival) => arrival.1 += 1,
-                    None => {
-                        prefetch_whole(self.namespace(home));
-                        arrivals.push((home, 1));
-                    }
+                    None => arrivals.push((home, 1)),
                 }
             }
         }

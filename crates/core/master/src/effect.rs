@@ -1,10 +1,10 @@
 //! All that a master asks of the world.
 
-use std::{mem, ops::Range};
+use std::ops::Range;
 
 use kvkeep_catalog::Image;
 use kvkeep_consensus::{PeerMessage, StoreBatch, TransferJob};
-use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster, frame};
+use kvkeep_protocol::{Address, ConnectionId, Listed, RequestId, Unsealed, control::FromMaster, frame};
 
 use crate::{Job, LoadJob, SnapshotJob};
 
@@ -14,6 +14,8 @@ pub enum Effect {
     Send(ConnectionId, FromMaster),
     /// `Send`s whose messages are already encoded.
     SendFrames(Frames),
+    /// Seal them on any thread, and then send them. Later messages may pass them.
+    SendGrants(Grants),
     /// Send this, or drop it.
     SendToPeer { to: Address, message: PeerMessage },
     /// Write it to the log, then call `stored`.
@@ -34,22 +36,17 @@ pub enum Effect {
 #[derive(Default)]
 pub struct Frames {
     pub bytes: Vec<u8>,
-    ends: Vec<(ConnectionId, usize)>,
+    pub(crate) listed: Vec<(ConnectionId, Listed)>,
 }
 
 impl Frames {
     pub(crate) fn with_capacity(frames: usize, bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(frames) }
-    }
-
-    /// The bytes since the last call are a frame for this connection.
-    pub(crate) fn end(&mut self, connection: ConnectionId) {
-        self.ends.push((connection, self.bytes.len()));
+        Self { bytes: Vec::with_capacity(bytes), listed: Vec::with_capacity(frames) }
     }
 
     /// Where each is in `bytes`.
     pub fn spans(&self) -> impl Iterator<Item = (ConnectionId, Range<usize>)> {
-        self.ends.iter().scan(0, |start, &(connection, end)| Some((connection, mem::replace(start, end)..end)))
+        self.listed.iter().map(|(connection, listed)| (*connection, listed.span.clone()))
     }
 
     /// For a driver that has no sockets.
@@ -57,5 +54,22 @@ impl Frames {
         let decode = |span: Range<usize>| frame::decode(&self.bytes[span][frame::PREFIX_BYTES..]);
         self.spans()
             .map(move |(connection, span)| (connection, decode(span).expect("a master's frames are well formed")))
+    }
+}
+
+/// Replies to reserves, all but the seals of their grants.
+pub struct Grants {
+    pub(crate) frames: Frames,
+    pub(crate) unsealed: Vec<Unsealed>,
+}
+
+impl Grants {
+    pub fn count(&self) -> usize {
+        self.unsealed.len()
+    }
+
+    pub fn seal(mut self) -> Frames {
+        self.unsealed.into_iter().for_each(|grant| grant.seal(&mut self.frames.bytes));
+        self.frames
     }
 }

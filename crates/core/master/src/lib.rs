@@ -30,12 +30,12 @@ use kvkeep_protocol::{
 };
 
 pub use config::{Aside, Config, Errand};
-pub use effect::{Effect, Frames};
+pub use effect::{Effect, Frames, Grants};
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{office::Office, peek::Peek, secrets::derive, turn::Outbox};
+use crate::{office::Office, peek::Peek, primary::Primary, secrets::derive, turn::Outbox};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const WARMED_KEYS: usize = 64;
@@ -163,6 +163,7 @@ impl Master {
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
+        self.as_primary(now, Primary::answer_lookups);
         self.state.retention.pass_on(now);
         peek::answer_all(&mut self.peeks, &self.consensus, &self.state.catalog, self.unix_s, &mut self.out);
         if mem::take(&mut self.news) {

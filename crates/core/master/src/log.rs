@@ -83,7 +83,7 @@ impl Master {
                 Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
                 _ => None,
             });
-            primary.warm_for(saved, &self.ahead.leaving);
+            primary.warm_for(saved, &self.ahead);
         }
         commands.drain(..).for_each(|command| self.apply(now, position, command));
     }
@@ -105,6 +105,7 @@ impl Master {
                     self.office = Office::Primary(Box::new(Primary::new(now, &self.state.catalog, secret)));
                     self.news = true;
                 }
+                (Change::Inserted { .. }, _) => {}
                 (change, _) => _ = self.as_primary(now, |primary, turn| primary.observe(turn, change)),
             }
         }

@@ -19,7 +19,7 @@ mod time;
 pub use checksum::Identity;
 pub use extent::*;
 pub use ids::*;
-pub use list_frame::{ListFrame, Site};
+pub use list_frame::{ListFrame, Listed, Site, Unsealed};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
 pub use time::Time;

@@ -1,14 +1,15 @@
 //! Builds the frame of a [`Reply::Found`] or a [`Reply::Reserved`] without building the reply, which would cost
 //! allocations for each key.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, ops::Range};
 
 use borsh::BorshSerialize;
 use smallvec::SmallVec;
 
 use crate::{
-    Address, Extent, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, RequestId,
+    Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, ObjectId, RequestId, TenantId,
     control::FromMaster,
+    data::GrantKey,
     frame::{self, PREFIX_BYTES},
     objects::{Found, Reply, Reserved},
 };
@@ -17,7 +18,8 @@ use crate::{
 const FIRST_VARIANT: u8 = 0;
 
 /// A namespace and its address, encoded once. A copy's location and a grant both begin with these bytes.
-pub struct Site(SmallVec<[u8; 56]>);
+#[derive(Clone, Default)]
+pub struct Site(SmallVec<[u8; 48]>);
 
 impl Site {
     pub fn new(namespace: NamespaceId, address: &Address) -> Self {
@@ -28,10 +30,7 @@ impl Site {
 /// Appends a frame to a buffer.
 pub struct ListFrame<'a, Answer> {
     bytes: &'a mut Vec<u8>,
-    start: usize,
-    /// The count of answers ends here.
-    header_bytes: usize,
-    answers: u32,
+    listed: Listed,
     of: PhantomData<Answer>,
 }
 
@@ -40,7 +39,7 @@ impl<'a, Answer: BorshSerialize> ListFrame<'a, Answer> {
     fn new(request: RequestId, empty: Reply, bytes: &'a mut Vec<u8>) -> Self {
         let start = bytes.len();
         frame::encode(&FromMaster::Reply(request, empty), bytes);
-        Self { start, header_bytes: bytes.len(), bytes, answers: 0, of: PhantomData }
+        Self { listed: Listed { span: start..start, header_end: bytes.len(), answers: 0 }, bytes, of: PhantomData }
     }
 
     #[inline]
@@ -49,14 +48,56 @@ impl<'a, Answer: BorshSerialize> ListFrame<'a, Answer> {
     }
 
     pub fn push(&mut self, answer: &Answer) {
-        self.answers += 1;
+        self.listed.answers += 1;
         self.write(answer);
     }
 
-    pub fn finish(self) {
-        let length = (self.bytes.len() - self.start - PREFIX_BYTES) as u32;
-        self.bytes[self.start..][..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
-        self.bytes[self.header_bytes - 4..self.header_bytes].copy_from_slice(&self.answers.to_le_bytes());
+    pub fn finish(mut self) -> Listed {
+        self.listed.span.end = self.bytes.len();
+        self.listed.write_header(self.bytes);
+        self.listed
+    }
+}
+
+/// A finished frame.
+pub struct Listed {
+    /// Where it is in its buffer.
+    pub span: Range<usize>,
+    /// The count of answers ends here.
+    header_end: usize,
+    answers: u32,
+}
+
+impl Listed {
+    fn write_header(&self, bytes: &mut [u8]) {
+        let length = (self.span.len() - PREFIX_BYTES) as u32;
+        bytes[self.span.start..][..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+        bytes[self.header_end - 4..self.header_end].copy_from_slice(&self.answers.to_le_bytes());
+    }
+
+    /// Takes back the last answer, which must have no fields.
+    pub fn withdraw_last(&mut self, bytes: &mut [u8]) {
+        self.span.end -= 1;
+        self.answers -= 1;
+        self.write_header(bytes);
+    }
+}
+
+/// A grant whose seal has yet to be written.
+pub struct Unsealed {
+    key: GrantKey,
+    tenant: TenantId,
+    identity: Identity,
+    namespace: NamespaceId,
+    /// Its mount, generation and extents, which the seal follows.
+    place: Range<usize>,
+}
+
+impl Unsealed {
+    /// `bytes` is the buffer that the grant was pushed to.
+    pub fn seal(self, bytes: &mut [u8]) {
+        let seal = self.key.seal_encoded(self.tenant, &self.identity, self.namespace, &bytes[self.place.clone()]);
+        bytes[self.place.end..][..seal.len()].copy_from_slice(&seal);
     }
 }
 
@@ -72,7 +113,7 @@ impl<'a> ListFrame<'a, Found> {
         size: u64,
         copies: impl ExactSizeIterator<Item = (&'b Site, ExtentGeneration)>,
     ) {
-        self.answers += 1;
+        self.listed.answers += 1;
         self.write((FIRST_VARIANT, object, size, copies.len() as u32));
         for (site, generation) in copies {
             self.bytes.extend_from_slice(&site.0);
@@ -86,18 +127,26 @@ impl<'a> ListFrame<'a, Reserved> {
         Self::new(request, Reply::Reserved(Vec::new()), bytes)
     }
 
-    /// Each grant's fields are in the order of a [`Grant`](crate::data::Grant)'s.
+    /// Follow it with this many calls of [`Self::push_grant`].
     #[inline]
-    pub fn push_granted<'b>(
+    pub fn begin_granted(&mut self, copies: usize) {
+        self.listed.answers += 1;
+        self.write((FIRST_VARIANT, copies as u32));
+    }
+
+    #[inline]
+    pub fn push_grant(
         &mut self,
-        grants: impl ExactSizeIterator<Item = (&'b Site, MountGeneration, ExtentGeneration, &'b [Extent], [u8; 16])>,
-    ) {
-        self.answers += 1;
-        self.write((FIRST_VARIANT, grants.len() as u32));
-        for (site, mount, generation, extents, seal) in grants {
-            self.bytes.extend_from_slice(&site.0);
-            self.write((mount, generation, extents, seal));
-        }
+        (key, tenant, identity): (GrantKey, TenantId, Identity),
+        (namespace, site): (NamespaceId, &Site),
+        place: (MountGeneration, ExtentGeneration, &[Extent]),
+    ) -> Unsealed {
+        self.bytes.extend_from_slice(&site.0);
+        let start = self.bytes.len();
+        self.write(place);
+        let place = start..self.bytes.len();
+        self.write([0u8; 16]);
+        Unsealed { key, tenant, identity, namespace, place }
     }
 }
 
@@ -130,20 +179,27 @@ mod tests {
         built.push_hit(7.into(), 9, sites.iter().zip(copies.iter().map(|at| at.generation)));
         built.push(&Found::Later);
         let stored = Stored { object: 7.into(), size: 9, copies: copies.to_vec() };
-        built.finish();
-        assert_eq!(bytes, frame_of(Reply::Found(vec![Found::Miss, Found::Hit(stored), Found::Later])));
+        built.push(&Found::Hidden);
+        let mut listed = built.finish();
+        listed.withdraw_last(&mut bytes);
+        assert_eq!(bytes[listed.span], frame_of(Reply::Found(vec![Found::Miss, Found::Hit(stored), Found::Later])));
 
+        let identity = Identity { key: 1.into(), object: 2.into(), size: 3 };
+        let (key, tenant) = (GrantKey([6; 32]), TenantId::of("acme"));
         let grants = copies.map(|CopyAt { namespace, address, generation }| {
             let extents = vec![Extent { offset: 4096, length: 8192 }; generation.0 as usize];
-            Grant { namespace, address, mount: MountGeneration(3), generation, extents, seal: [4; 16] }
+            let grant = Grant { namespace, address, mount: MountGeneration(3), generation, extents, seal: [0; 16] };
+            Grant { seal: key.seal(tenant, &identity, &grant), ..grant }
         });
-        let second = bytes.len();
         let mut built = ListFrame::reserved(RequestId(5), &mut bytes);
-        let fields =
-            sites.iter().zip(&grants).map(|(site, it)| (site, it.mount, it.generation, &it.extents[..], it.seal));
-        built.push_granted(fields);
+        built.begin_granted(2);
+        let push = |(site, it): (_, &Grant)| {
+            built.push_grant((key, tenant, identity), (it.namespace, site), (it.mount, it.generation, &it.extents))
+        };
+        let unsealed: Vec<_> = sites.iter().zip(&grants).map(push).collect();
         built.push(&Reserved::Busy);
-        built.finish();
-        assert_eq!(bytes[second..], frame_of(Reply::Reserved(vec![Reserved::Granted(grants.into()), Reserved::Busy])));
+        let span = built.finish().span;
+        unsealed.into_iter().for_each(|grant| grant.seal(&mut bytes));
+        assert_eq!(bytes[span], frame_of(Reply::Reserved(vec![Reserved::Granted(grants.into()), Reserved::Busy])));
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! A master's tables are far larger than any cache, and a miss that is waited for costs as much as twenty that overlap.
 //! So a batch is taken one step at a time: ask for each item's next line, then go over the items again.
+//! A request for a page that the CPU has no translation for holds up what follows it, so these overlap only in a loop
+//! that does little else.
 
 const LINE_BYTES: usize = 64;
 
@@ -31,5 +33,8 @@ fn prefetch_line(address: *const i8) {
 pub fn prefetch_whole<T>(value: &T) {
     let first = std::ptr::from_ref(value).cast::<i8>();
     (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|offset| prefetch_line(first.wrapping_add(offset)));
-    prefetch_line(first.wrapping_add(size_of::<T>().saturating_sub(1)));
+    // Its alignment may be enough to show that the last byte lies in one of those.
+    if (size_of::<T>().saturating_sub(1)) % LINE_BYTES >= align_of::<T>().min(LINE_BYTES) {
+        prefetch_line(first.wrapping_add(size_of::<T>() - 1));
+    }
 }

@@ -19,6 +19,7 @@ use crate::{
     event::{Event, Events},
     inbox::Batch,
     peers::Peers,
+    sealer::Sealer,
     shards::{Outgoing, Replies},
     station::{NAP, Rush, Sleepers},
 };
@@ -35,6 +36,7 @@ pub struct Driver {
     pub endpoint: Endpoint,
     pub rush: Rush,
     pub replies: Replies,
+    pub sealer: Sealer,
     pub peers: Peers,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
@@ -143,11 +145,12 @@ impl Driver {
 
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
     fn flush(&mut self, now: Time, mut sleepers: Sleepers) -> anyhow::Result<()> {
-        let Self { replies, peers, background, .. } = self;
+        let Self { replies, sealer, peers, background, .. } = self;
         for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
             match effect {
                 Effect::Send(connection, message) => replies.send(connection, &message),
                 Effect::SendFrames(frames) => replies.send_frames(frames),
+                Effect::SendGrants(grants) => sealer.send(grants, replies, &mut sleepers),
                 Effect::Dump { connection, request, image } => {
                     replies.push(connection, Outgoing::Dump(request, image.into()));
                 }

@@ -8,6 +8,7 @@
 
 mod args;
 mod background;
+mod crew;
 mod driver;
 mod dumps;
 mod event;
@@ -16,6 +17,7 @@ mod inbox;
 mod listener;
 mod peers;
 mod reader;
+mod sealer;
 mod shards;
 mod station;
 mod threads;
@@ -29,10 +31,9 @@ use std::{
 };
 
 pub use args::Args;
-use kvkeep_master::{Config, Errand, Master};
+use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
-use rayon::prelude::*;
 use rustix::process::{Resource, getrlimit};
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},
@@ -51,6 +52,7 @@ use crate::{
     inbox::Inbox,
     listener::{Listener, SPARE_CONNECTIONS},
     peers::Peers,
+    sealer::Sealer,
     shards::{Replies, Shards},
     station::Rush,
     threads::Threads,
@@ -64,7 +66,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config { run_all: |tasks| tasks.par_iter_mut().for_each(|task| task()), ..args.config()? };
+    let config = Config { run_all: crew::run_all, ..args.config()? };
     let cores = thread::available_parallelism()?.get();
     let runtime = runtime::Builder::new_multi_thread()
         .thread_name("greeter")
@@ -97,11 +99,7 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     // How many threads each kind of parallel work gets.
     let share = (cores / 4).clamp(1, 8);
-    let errands = threads.pool("policy", 1, |errand: Errand| {
-        errand();
-        Ok(())
-    })?;
-    config.aside.run = Arc::new(move |errand| _ = errands.send(errand));
+    config.aside.run = crew::spawn_policy_thread(&threads)?;
     let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
@@ -120,6 +118,7 @@ async fn serve(
         events: events.clone(),
         endpoint: endpoint.clone(),
         replies: Replies::new(shards.clone()),
+        sealer: Sealer::start(&threads, shards.clone(), rush.clone())?,
         peers,
         background: Background::start(&threads, &events, rush.clone(), opened.log, opened.snapshots, share)?,
         rush,
@@ -128,9 +127,7 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    // The core thread is one of the pool, so it does a batch's lookups itself unless another thread gets there first.
-    let crew = rayon::ThreadPoolBuilder::new().num_threads(share.min(4)).thread_name(|_| "core".into()).build()?;
-    threads.spawn("core", move || crew.install(|| driver.run()))?;
+    crew::spawn_core(&threads, share.min(4), move || driver.run())?;
 
     let asked = events.clone();
     let _web = kvkeep_telemetry::serve_master(&endpoint, move || {

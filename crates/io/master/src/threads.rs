@@ -46,14 +46,16 @@ impl Threads {
         name: &'static str,
         work: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let failures = self.failures.clone();
-        let run = move || {
-            let outcome = catch_unwind(AssertUnwindSafe(work));
-            if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("the {name} thread panicked"))) {
-                let _ = failures.send(error);
-            }
-        };
-        thread::Builder::new().name(name.into()).spawn(run).map(drop)
+        let threads = self.clone();
+        thread::Builder::new().name(name.into()).spawn(move || threads.run_here(name, work)).map(drop)
+    }
+
+    /// For a thread that something else has started.
+    pub fn run_here(&self, name: &str, work: impl FnOnce() -> anyhow::Result<()>) {
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("the {name} thread panicked"))) {
+            let _ = self.failures.send(error);
+        }
     }
 
     /// Drives the runtime until its main task fails, or its sockets are to be closed.

@@ -143,6 +143,7 @@ impl World {
                     .decoded()
                     .for_each(|(connection, message)| self.carry_out(host, Effect::Send(connection, message)));
             }
+            Effect::SendGrants(grants) => self.carry_out(host, Effect::SendFrames(grants.seal())),
             Effect::SendToPeer { to, message } => self.post(host, host_at(&to), message),
             Effect::Store(batch) => {
                 self.running(host).unstored.push(batch);

@@ -1,25 +1,15 @@
 //! The part of a confirmed lookup that changes nothing: finding its keys and building its reply.
 //!
-//! It is most of a lookup's cost. So a large batch is cut into shares that the driver may run on several threads, while
-//! the master's own waits. Their results are used in order, so the outcome does not depend on how they were run.
+//! It is most of a lookup's cost. So a large batch is cut into shares that the driver may run on several threads, beside
+//! the master's own. Their results are used in order, so the outcome does not depend on how they were run.
 
 use std::ops::Range;
 
-use kvkeep_catalog::{Catalog, Held, Name, Slot};
-use kvkeep_protocol::{
-    KeyDigest, ListFrame, TenantId, Time,
-    mount::Health,
-    objects::Found,
-    probe::{self, Guard},
-};
+use kvkeep_catalog::{Catalog, Held, Name};
+use kvkeep_protocol::{KeyDigest, ListFrame, TenantId, Time, objects::Found};
 use rand::{SeedableRng, rngs::SmallRng};
 
-use super::{
-    finder::Finder,
-    heat::HeatMeter,
-    namespace::{Namespaces, Visibility},
-    reservations::Reservations,
-};
+use super::{finder::Finder, heat::Sampler, sights::Sights};
 use crate::{
     Frames,
     retention::{Use, Uses},
@@ -36,6 +26,12 @@ pub(super) struct Share {
     pub keys: Vec<KeyDigest>,
 }
 
+impl Share {
+    pub fn weight(&self) -> usize {
+        self.asked.len() + self.keys.len()
+    }
+}
+
 pub(super) struct Asked {
     pub caller: Caller,
     pub tenant: TenantId,
@@ -49,9 +45,8 @@ pub(super) struct Asked {
 #[derive(Clone, Copy)]
 pub(super) struct View<'a> {
     pub catalog: &'a Catalog,
-    pub namespaces: &'a Namespaces,
-    pub reservations: &'a Reservations,
-    pub heat: &'a HeatMeter,
+    pub sights: &'a Sights,
+    pub sampler: Sampler,
     pub unix_s: u32,
 }
 
@@ -63,6 +58,8 @@ pub(super) struct Answers {
     pub uses: Uses,
     /// Some of the reads, each with the bytes that it stands for.
     pub sampled: Vec<(Name, u64)>,
+    /// The frames that end in [`Found::BEING_PUT`], which is true only if the key has a reservation.
+    pub cut_at: Vec<(usize, Name)>,
     pub hits: u64,
     pub misses: u64,
     pub quarantined: u64,
@@ -99,9 +96,10 @@ impl View<'_> {
         let (first_slot, first_key, mut hits) = (readable.len(), asked.keys.start, 0);
         for (at, &key) in keys.iter().enumerate() {
             let earlier = readable.len();
-            if let Err(found) = self.find(held.copies(at), readable) {
+            if let Err(found) = self.sights.find(catalog, self.unix_s, held.copies(at), readable) {
                 frame.push(&found);
-                if found == Found::Miss && prefix && !probe && self.reservations.has(Name { tenant, key }) {
+                if found == Found::Miss && prefix && !probe {
+                    answers.cut_at.push((frames.listed.len(), Name { tenant, key }));
                     frame.push(&Found::BEING_PUT[1]);
                 }
                 *match found {
@@ -112,14 +110,14 @@ impl View<'_> {
                 if prefix { break } else { continue }
             }
             let record = catalog.record(readable[earlier]);
-            let locate = |&slot| (&self.namespaces[catalog.namespace_of(slot)].site, catalog.record(slot).generation);
+            let locate = |&slot| (&self.sights[catalog.namespace_of(slot)].site, catalog.record(slot).generation);
             frame.push_hit(record.object, record.size(), readable[earlier..].iter().map(locate));
             if probe {
                 readable.truncate(earlier);
                 continue;
             }
             hits += 1;
-            answers.sampled.extend(self.heat.sample(record.size(), rng).map(|bytes| (Name { tenant, key }, bytes)));
+            answers.sampled.extend(self.sampler.sample(record.size(), rng).map(|bytes| (Name { tenant, key }, bytes)));
             if !prefix {
                 let keys = first_key + at..first_key + at + 1;
                 uses.push(Use { tenant: Some(tenant), keys, slots: earlier..readable.len(), pin: false });
@@ -130,38 +128,6 @@ impl View<'_> {
             uses.push(Use { tenant: Some(tenant), keys, slots: first_slot..readable.len(), pin: false });
         }
         answers.hits += hits as u64;
-        frame.finish();
-        frames.end(caller.connection);
-    }
-
-    /// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
-    #[inline]
-    pub fn find(self, copies: &[Slot], readable: &mut Vec<Slot>) -> Result<(), Found> {
-        if copies.first().is_none_or(|&slot| self.catalog.record(slot).terms().expired(self.unix_s)) {
-            return Err(Found::Miss);
-        }
-        let (earlier, mut soon) = (readable.len(), false);
-        for &slot in copies {
-            match self.namespaces[self.catalog.namespace_of(slot)].visibility() {
-                Visibility::Visible(_) => readable.push(slot),
-                Visibility::Soon if probe::broken(Guard::Quarantine) => readable.push(slot),
-                Visibility::Soon => soon = true,
-                Visibility::Hidden => {}
-            }
-        }
-        match (readable.len() > earlier, soon) {
-            (true, _) => Ok(()),
-            (false, true) => Err(Found::Later),
-            (false, false) => Err(self.hidden(copies)),
-        }
-    }
-
-    #[cold]
-    fn hidden(self, copies: &[Slot]) -> Found {
-        let mut homes = copies.iter().map(|&slot| self.catalog.namespace_of(slot));
-        let lent = homes.find(|&home| {
-            self.catalog.namespace(home).mounted.owner.is_some() && self.namespaces[home].health == Health::Good
-        });
-        lent.map_or(Found::Hidden, |home| Found::Unmounted(self.namespaces[home].id))
+        frames.listed.push((caller.connection, frame.finish()));
     }
 }

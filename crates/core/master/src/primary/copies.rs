@@ -151,10 +151,11 @@ impl Primary {
         };
         let Some(link) = self.namespaces[home].link else { return };
         let identity = record.identity();
-        let (place, seal) = self.hold(turn.catalog, home, tenant, &identity);
+        let (place, key) = self.hold(turn.catalog, home, record.footprint());
         let Place { namespace, mount, generation, ref extents } = place;
         let address = turn.catalog.namespace(home).mounted.disk.address.clone();
-        let grant = Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal };
+        let mut grant = Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal: [0; 16] };
+        grant.seal = key.seal(tenant, &identity, &grant);
         turn.out.order(link, namespace, NodeOrder::Copy { tenant, identity, sources, grant });
         self.copies.under_way.insert(
             name,

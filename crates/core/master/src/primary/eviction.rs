@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    hint::black_box,
     mem,
 };
 
@@ -64,6 +65,11 @@ pub(super) struct Evictions {
 impl Evictions {
     pub fn review(&mut self, number: NamespaceNumber) {
         self.to_review.insert(Scope::Namespace(number));
+    }
+
+    /// Reads ahead for these slots' being chosen, or removed.
+    pub fn warm(&self, slots: &[Slot]) {
+        black_box(slots.iter().filter(|slot| self.victims.contains_key(slot)).count());
     }
 
     /// The tenant to charge, if it has a quota.
@@ -187,6 +193,7 @@ impl Primary {
         turn.retention.stock(&[number], short.stocked.min(2 * MAX_BURST as usize));
         *allowance -= victims.len();
         turn.catalog.warm_slots(&victims);
+        self.evictions.warm(&victims);
         for &slot in &victims {
             short.count(turn.catalog.record(slot));
             self.evict(turn, slot);
@@ -248,6 +255,7 @@ impl Primary {
                 }
             };
             catalog.warm_slots(&victims);
+            self.evictions.warm(&victims);
             victims.into_iter().for_each(|slot| self.evict(turn, slot));
         }
         while bursts > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Save, Slot, Standing, Terms};
 use kvkeep_eviction::Rank;
 use kvkeep_protocol::{
-    KeyDigest, ListFrame, ObjectId, TenantId, Time, footprint,
+    KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed, footprint,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
     objects::{Found, Reply, Reserve, Reserved, Wanted},
 };
@@ -17,9 +17,10 @@ use super::{
     placement::{Need, Unplaced},
     reads::Read,
     reservations::Reservation,
+    sights::Sights,
 };
 use crate::{
-    Effect, Frames, WARMED_KEYS,
+    Effect, Frames, Grants, WARMED_KEYS,
     retention::{Use, Uses, ranked},
     turn::{Caller, Turn},
 };
@@ -65,8 +66,10 @@ struct Granting<'a> {
     held: Held<'a>,
     /// Where each object should go, if that was planned.
     plan: &'a [Option<NamespaceNumber>],
+    sights: &'a Sights,
     deadline: Time,
     frame: ListFrame<'a, Reserved>,
+    unsealed: &'a mut Vec<Unsealed>,
     /// The number of the object that is being answered.
     at: usize,
     /// The namespaces of this chain's first blocks, which its later blocks reuse in turn.
@@ -147,7 +150,8 @@ impl Primary {
             return;
         }
         let objects: usize = requests.iter().map(|asked| asked.prospects.len()).sum();
-        let mut frames = Frames::with_capacity(requests.len(), objects * USUAL_GRANT_BYTES);
+        let frames = Frames::with_capacity(requests.len(), objects * USUAL_GRANT_BYTES);
+        let mut grants = Grants { frames, unsealed: Vec::with_capacity(objects) };
         let (mut finder, mut plan, mut requests) = (mem::take(&mut self.finder), Vec::new(), requests.drain(..));
         while requests.len() > 0 {
             finder.find_some(turn.catalog, requests.as_slice().iter().map(|asked| (asked.tenant, asked.keys())));
@@ -161,12 +165,12 @@ impl Primary {
                     self.confirm_first(turn, Read::Reserve(asked));
                 } else {
                     let plan = plans.split_off(..asked.prospects.len()).unwrap_or_default();
-                    self.grant(turn, &asked, held, plan, &mut frames);
+                    self.grant(turn, &asked, held, plan, &mut grants);
                 }
             }
         }
         self.finder = finder;
-        turn.out.effects.push(Effect::SendFrames(frames));
+        turn.out.effects.push(Effect::SendGrants(grants));
     }
 
     fn grant(
@@ -175,16 +179,19 @@ impl Primary {
         asked: &Reserving,
         held: Held,
         plan: &[Option<NamespaceNumber>],
-        frames: &mut Frames,
+        Grants { frames, unsealed }: &mut Grants,
     ) {
         let Reserving { caller, ref request, .. } = *asked;
         if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
             return turn.out.reply(caller, Reply::Overloaded);
         }
+        let sights = self.namespaces.sights();
         let mut granting = Granting {
             asked,
             held,
             plan,
+            sights: &sights,
+            unsealed,
             deadline: turn.now + MAX_RESERVATION.min(Duration::from_millis(request.hold_ms.into()) + GRACE),
             frame: ListFrame::reserved(caller.request, &mut frames.bytes),
             at: 0,
@@ -193,8 +200,7 @@ impl Primary {
             smallest: None,
         };
         asked.chains().for_each(|chain| self.grant_chain(turn, &mut granting, chain));
-        granting.frame.finish();
-        frames.end(caller.connection);
+        frames.listed.push((caller.connection, granting.frame.finish()));
     }
 
     fn grant_chain(&mut self, turn: &mut Turn, granting: &mut Granting, chain: &[Wanted]) {
@@ -209,7 +215,7 @@ impl Primary {
         let mut readable = Vec::new();
         for (in_chain, wanted) in chain.iter().enumerate() {
             let copies = granting.held.copies(granting.at);
-            match self.view(turn).find(copies, &mut readable) {
+            match granting.sights.find(turn.catalog, turn.unix_s, copies, &mut readable) {
                 Ok(()) => {
                     if existing.len() == in_chain {
                         existing.push(wanted.identity.key);
@@ -262,22 +268,22 @@ impl Primary {
         let charged = self.evictions.quota_room(turn, tenant, bytes * u64::from(request.copies))?;
         let homes = self.choose_homes(turn, granting, bytes)?;
         let within_budget = |&home: &NamespaceNumber| {
-            self.namespaces[home].budget.as_mut().is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
+            self.namespaces.budget(home).is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
         };
         if !homes.iter().all(within_budget) {
             granting.cut = true;
             return Err(decline(turn, identity.key, rank));
         }
         granting.stripe.push(homes[0]);
-        let (mut places, mut seals) = (Few::new(), Few::new());
+        granting.frame.begin_granted(homes.len());
+        let mut places = Few::new();
         for &home in &homes {
-            let (place, seal) = self.hold(turn.catalog, home, tenant, &identity);
+            let (place, key) = self.hold(turn.catalog, home, bytes);
+            let (site, at) =
+                ((place.namespace, &granting.sights[home].site), (place.mount, place.generation, &*place.extents));
+            granting.unsealed.push(granting.frame.push_grant((key, tenant, identity), site, at));
             places.push(place);
-            seals.push(seal);
         }
-        granting.frame.push_granted(homes.iter().zip(&places).zip(&seals).map(|((&home, place), &seal)| {
-            (&self.namespaces[home].site, place.mount, place.generation, &place.extents[..], seal)
-        }));
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { turn.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let standing = Standing { rank: rank.0, parent: wanted.link.and_then(|link| link.parent) };

@@ -39,6 +39,20 @@ pub(super) struct HeatMeter {
     hot: BTreeMap<Name, Heat>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Sampler {
+    thinning: u64,
+}
+
+impl Sampler {
+    /// If this read is sampled, the bytes that it stands for.
+    #[inline]
+    pub fn sample(self, size: u64, rng: &mut impl Rng) -> Option<u64> {
+        let stands_for = SAMPLE_BYTES.max(size * SAMPLE_READS) * self.thinning;
+        ((u128::from(rng.next_u64()) * u128::from(stands_for)) >> 64 < size.into()).then_some(stands_for)
+    }
+}
+
 impl HeatMeter {
     pub fn new(now: Time) -> Self {
         Self { read_bytes: BTreeMap::new(), samples: 0, thinning: 1, window_start: now, hot: BTreeMap::new() }
@@ -49,11 +63,8 @@ impl HeatMeter {
         self.hot.get(&name).map_or(0, |heat| heat.copies)
     }
 
-    /// If this read is sampled, the bytes that it stands for.
-    #[inline]
-    pub fn sample(&self, size: u64, rng: &mut impl Rng) -> Option<u64> {
-        let stands_for = SAMPLE_BYTES.max(size * SAMPLE_READS) * self.thinning;
-        ((u128::from(rng.next_u64()) * u128::from(stands_for)) >> 64 < size.into()).then_some(stands_for)
+    pub fn sampler(&self) -> Sampler {
+        Sampler { thinning: self.thinning }
     }
 
     pub fn saw(&mut self, name: Name, bytes: u64) {

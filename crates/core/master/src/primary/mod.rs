@@ -18,6 +18,7 @@ mod plan;
 mod puts;
 mod reads;
 mod reservations;
+mod sights;
 mod strain;
 mod sweeps;
 
@@ -27,10 +28,10 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Name, NamespaceNumber};
+use kvkeep_catalog::{Ahead, Catalog, Cause, Change, Command, Gone, Name};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::{
-    ConnectionId, Extent, ExtentGeneration, InstanceId, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
+    ConnectionId, ExtentGeneration, InstanceId, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::AdminReply,
     mount::NodeOrder,
     objects::{Removed, Reply, Request},
@@ -43,6 +44,7 @@ use self::{
     grants::Reserving,
     handover::Handover,
     heat::HeatMeter,
+    lookups::Lookups,
     mounts::Mounts,
     namespace::Namespaces,
     placement::Placements,
@@ -69,6 +71,8 @@ pub(crate) struct Primary {
     runs: Runs,
     /// This batch's requests to reserve.
     unreserved: Vec<Reserving>,
+    /// They are answered at the flush.
+    confirmed_lookups: Lookups,
     reservations: Reservations,
     finder: Finder,
     evictions: Evictions,
@@ -110,6 +114,7 @@ impl Primary {
             placements: Placements::default(),
             runs: Runs::default(),
             unreserved: Vec::new(),
+            confirmed_lookups: Lookups::default(),
             reservations: Reservations::new(hash_seed),
             finder: Finder::default(),
             evictions: Evictions::default(),
@@ -172,7 +177,7 @@ impl Primary {
 
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
-            self.answer_lookups(turn, waiting.lookups);
+            self.confirmed_lookups.append(waiting.lookups);
             let (mut others, mut reserves) = (waiting.others.into_iter().peekable(), Vec::new());
             while let Some(read) = others.next() {
                 self.serve(turn, read, &mut reserves);
@@ -227,6 +232,10 @@ impl Primary {
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, turn: &mut Turn) {
+        self.answer_lookups_beside(turn, Self::flush_all_else);
+    }
+
+    fn flush_all_else(&mut self, turn: &mut Turn) {
         self.assess_unreserved(turn);
         // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
         let is_busy = turn.retention.is_busy();
@@ -258,9 +267,10 @@ impl Primary {
         }
     }
 
-    pub fn warm_for(&self, saved: impl Iterator<Item = Name>, released: &[(NamespaceNumber, Extent)]) {
-        saved.for_each(|name| self.reservations.warm(name));
-        self.namespaces.warm_releases(released);
+    pub fn warm_for(&self, saved: impl Iterator<Item = Name>, ahead: &Ahead) {
+        self.reservations.warm(saved);
+        self.evictions.warm(&ahead.slots);
+        self.namespaces.warm_releases(&ahead.leaving);
     }
 
     pub fn observe(&mut self, turn: &mut Turn, change: Change) {

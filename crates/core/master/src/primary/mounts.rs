@@ -201,7 +201,7 @@ impl Primary {
     pub(super) fn mounted(&mut self, turn: &mut Turn, number: NamespaceNumber) {
         let mounted = &turn.catalog.namespace(number).mounted;
         tracing::info!(namespace = %mounted.id, generation = %mounted.mount, address = %mounted.disk.address, "mounted");
-        if let Some(link) = self.namespaces.replace(number, Namespace::new(turn.now, mounted)).and_then(|old| old.link)
+        if let Some(link) = self.namespaces.replace(number, turn.now, mounted).and_then(|old| old.link)
             && !self.mounts.undecided.contains(&(link, mounted.id))
         {
             probe::reached("master: a mount took over from a live instance");

@@ -3,7 +3,7 @@
 //! Only a [`Serving`] namespace can allocate or locate, and the only way to get one is to hand a [`Quarantined`] the
 //! free map that was rebuilt from its records. Each epoch and each mount begins in quarantine.
 
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use kvkeep_catalog::{Catalog, Gone, Mounted, NamespaceNumber, Place, Record};
 use kvkeep_eviction::WriteBudget;
@@ -18,6 +18,7 @@ use kvkeep_protocol::{
 use kvkeep_space::{FreeMap, Headroom};
 use smallvec::SmallVec;
 
+use super::sights::{Shown, Sight, Sights};
 use crate::{
     WARMED_KEYS,
     job::{JobId, Report},
@@ -153,7 +154,7 @@ impl Serving {
 
 pub(super) struct Namespace {
     pub id: NamespaceId,
-    pub site: Site,
+    is_lent: bool,
     pub state: State,
     /// The connection that the current instance last mounted on.
     pub link: Option<ConnectionId>,
@@ -180,11 +181,11 @@ pub(super) enum Visibility<'a> {
 }
 
 impl Namespace {
-    pub fn new(now: Time, mounted: &Mounted) -> Self {
+    fn new(now: Time, mounted: &Mounted) -> Self {
         let capacity = mounted.disk.geometry.data.length;
         Self {
             id: mounted.id,
-            site: Site::new(mounted.id, &mounted.disk.address),
+            is_lent: mounted.owner.is_some(),
             state: if mounted.is_dormant() { State::Dormant } else { State::Quarantined(Quarantined::Fencing) },
             link: None,
             heard: now,
@@ -212,6 +213,15 @@ impl Namespace {
         }
     }
 
+    fn shown(&self) -> Shown {
+        match self.visibility() {
+            Visibility::Visible(_) => Shown::Visible,
+            Visibility::Soon => Shown::Soon,
+            Visibility::Hidden if self.is_lent && self.health == Health::Good => Shown::Unmounted,
+            Visibility::Hidden => Shown::Hidden,
+        }
+    }
+
     pub fn writable(&self, mounted: &Mounted) -> Option<&Serving> {
         match self.visibility() {
             Visibility::Visible(serving) if self.health == Health::Good && !mounted.draining => Some(serving),
@@ -220,27 +230,58 @@ impl Namespace {
     }
 }
 
-/// By the catalog's numbers.
+/// By the catalog's numbers. Whatever hands out a whole [`Namespace`] to change marks its sight as stale.
+#[derive(Default)]
 pub(super) struct Namespaces {
     all: Vec<Option<Namespace>>,
     releases_due: Vec<NamespaceNumber>,
+    sights: Arc<Sights>,
+    stale: Vec<NamespaceNumber>,
+    all_stale: bool,
 }
 
 impl Namespaces {
     pub fn quarantine_all(now: Time, catalog: &Catalog) -> Self {
-        let mut namespaces = Self { all: Vec::new(), releases_due: Vec::new() };
+        let mut namespaces = Self::default();
         for (number, logged) in catalog.namespaces() {
-            namespaces.replace(number, Namespace::new(now, &logged.mounted));
+            namespaces.replace(number, now, &logged.mounted);
         }
         namespaces
     }
 
-    pub fn replace(&mut self, number: NamespaceNumber, namespace: Namespace) -> Option<Namespace> {
-        let at = number.0 as usize;
+    /// Begins the namespace afresh, and gives what it was.
+    pub fn replace(&mut self, number: NamespaceNumber, now: Time, mounted: &Mounted) -> Option<Namespace> {
+        let (at, namespace, Sights(sights)) =
+            (number.0 as usize, Namespace::new(now, mounted), Arc::make_mut(&mut self.sights));
         if self.all.len() <= at {
             self.all.resize_with(at + 1, || None);
+            sights.resize_with(at + 1, Sight::default);
         }
+        sights[at] = Sight { site: Site::new(mounted.id, &mounted.disk.address), shown: namespace.shown() };
         self.all[at].replace(namespace)
+    }
+
+    /// As the namespaces are now.
+    pub fn sights(&mut self) -> Arc<Sights> {
+        if mem::take(&mut self.all_stale) {
+            self.stale = (0..self.all.len() as u32).map(NamespaceNumber).collect();
+        }
+        for number in self.stale.drain(..) {
+            let shown = self.all[number.0 as usize].as_ref().map_or(Shown::Hidden, Namespace::shown);
+            if self.sights[number].shown != shown {
+                Arc::make_mut(&mut self.sights).0[number.0 as usize].shown = shown;
+            }
+        }
+        self.sights.clone()
+    }
+
+    /// For changes that no lookup can see.
+    fn unseen(&mut self, number: NamespaceNumber) -> &mut Namespace {
+        self.all[number.0 as usize].as_mut().expect("the primary tracks every namespace in the catalog")
+    }
+
+    pub fn budget(&mut self, number: NamespaceNumber) -> Option<&mut WriteBudget> {
+        self.unseen(number).budget.as_mut()
     }
 
     pub fn forget(&mut self, number: NamespaceNumber) {
@@ -257,6 +298,8 @@ impl Namespaces {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (NamespaceNumber, &mut Namespace)> {
+        self.all_stale = true;
+        self.stale.clear();
         (0..)
             .map(NamespaceNumber)
             .zip(&mut self.all)
@@ -298,7 +341,7 @@ impl Namespaces {
     }
 
     pub fn free_record(&mut self, gone: &Gone) {
-        match &mut self[gone.namespace].state {
+        match &mut self.unseen(gone.namespace).state {
             State::Serving(serving) => serving.release(gone.extents.iter().copied()),
             State::Quarantined(Quarantined::Rebuilding(rebuilding)) => rebuilding.freed.extend(&gone.extents),
             State::Quarantined(_) | State::Dormant => {}
@@ -307,7 +350,7 @@ impl Namespaces {
     }
 
     fn release(&mut self, number: NamespaceNumber, copy: CopyId) {
-        let namespace = &mut self[number];
+        let namespace = self.unseen(number);
         if namespace.unreleased.is_empty() {
             namespace.unreleased.reserve(USUAL_RELEASES);
         }
@@ -324,7 +367,7 @@ impl Namespaces {
 
     pub fn take_releases(&mut self) -> impl Iterator<Item = (ConnectionId, NamespaceId, Vec<CopyId>)> {
         mem::take(&mut self.releases_due).into_iter().filter_map(|number| {
-            let copies = mem::take(&mut self[number].unreleased);
+            let copies = mem::take(&mut self.unseen(number).unreleased);
             Some((self[number].link?, self[number].id, copies)).filter(|(_, _, copies)| !copies.is_empty())
         })
     }
@@ -346,6 +389,9 @@ impl std::ops::Index<NamespaceNumber> for Namespaces {
 
 impl std::ops::IndexMut<NamespaceNumber> for Namespaces {
     fn index_mut(&mut self, number: NamespaceNumber) -> &mut Namespace {
-        self.all[number.0 as usize].as_mut().expect("the primary tracks every namespace in the catalog")
+        if !self.all_stale {
+            self.stale.push(number);
+        }
+        self.unseen(number)
     }
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, mem};
 
 use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber, Place};
-use kvkeep_protocol::{Identity, NamespaceId, TenantId, mount::Health, objects::NoRoom, probe};
+use kvkeep_protocol::{NamespaceId, TenantId, data::GrantKey, mount::Health, objects::NoRoom, probe};
 use kvkeep_space::{Candidate, Placement};
 
 use super::{
@@ -152,19 +152,11 @@ impl Primary {
         }
     }
 
-    /// Allocates in a namespace that [`Primary::choose`] has just given, and seals the grant.
-    pub(super) fn hold(
-        &mut self,
-        catalog: &Catalog,
-        home: NamespaceNumber,
-        tenant: TenantId,
-        identity: &Identity,
-    ) -> (Place, [u8; 16]) {
+    /// Allocates in a namespace that [`Primary::choose`] has just given, and gives the key to seal the grant with.
+    pub(super) fn hold(&mut self, catalog: &Catalog, home: NamespaceNumber, bytes: u64) -> (Place, GrantKey) {
         let (logged, serving) = (catalog.namespace(home), self.namespaces.serving(home).expect("it was chosen"));
-        let place = serving.allocate(logged, kvkeep_protocol::footprint(identity.size)).expect("it has room");
+        let place = serving.allocate(logged, bytes).expect("it has room");
         self.last_grant = self.last_grant.max(place.generation);
-        let sealed = (place.namespace, place.mount, place.generation, &place.extents[..]);
-        let seal = serving.key.seal_place(tenant, identity, sealed);
-        (place, seal)
+        (place, serving.key)
     }
 }

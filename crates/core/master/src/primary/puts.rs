@@ -23,7 +23,7 @@ impl Primary {
         tenant: TenantId,
         objects: Vec<(KeyDigest, ObjectId)>,
     ) {
-        objects.iter().for_each(|&(key, _)| self.reservations.warm(Name { tenant, key }));
+        self.reservations.warm(objects.iter().map(|&(key, _)| Name { tenant, key }));
         let mut in_log = false;
         for &(key, object) in &objects {
             let Some(reservation) = self.reservations.get_mut(Name { tenant, key }, object) else {

@@ -99,9 +99,7 @@ impl Reads {
 impl Primary {
     pub(super) fn look_up(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, lookup: Lookup) {
         if probe::broken(Guard::ReadBarrier) {
-            let mut alone = Lookups::default();
-            alone.push(turn, caller, tenant, lookup);
-            self.answer_lookups(turn, alone);
+            self.confirmed_lookups.push(turn, caller, tenant, lookup);
         } else if self.reads.is_full() {
             turn.out.reply(caller, Reply::Overloaded);
         } else {

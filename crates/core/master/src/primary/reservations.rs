@@ -8,6 +8,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
 use kvkeep_protocol::{ConnectionId, ObjectId, Time, footprint, prefetch_whole};
+use smallvec::SmallVec;
+
+use crate::WARMED_KEYS;
 
 /// How many inserts ahead a vacancy is read.
 const VACANCIES_AHEAD: usize = 3;
@@ -74,11 +77,11 @@ impl Reservations {
         self.index.find(widen(hash), |&(held, at)| held == hash && is_it(at)).map(|&(_, at)| at as usize)
     }
 
-    pub fn warm(&self, name: Name) {
-        let hash = self.hash(name);
-        if let Some(&(_, at)) = self.index.find(widen(hash), |&(held, _)| held == hash) {
-            prefetch_whole(&self.all[at as usize]);
-        }
+    pub fn warm(&self, names: impl Iterator<Item = Name>) {
+        let hashes: SmallVec<[_; WARMED_KEYS]> = names.map(|name| self.hash(name)).collect();
+        let find = |&hash: &u32| self.index.find(widen(hash), |&(held, _)| held == hash);
+        let found: SmallVec<[_; WARMED_KEYS]> = hashes.iter().filter_map(find).collect();
+        found.into_iter().for_each(|&(_, at)| prefetch_whole(&self.all[at as usize]));
     }
 
     pub fn has(&self, name: Name) -> bool {

@@ -10,6 +10,7 @@ mod keeper;
 mod notes;
 
 use std::{
+    hint::spin_loop,
     mem,
     sync::mpsc::{Receiver, sync_channel},
 };
@@ -33,6 +34,8 @@ use crate::Aside;
 const MAX_EARLY: usize = 16_384;
 /// With this many batches' worth of notes waiting, the master waits for the other thread.
 const BATCHES_BEHIND: usize = 8;
+/// Some 300 microseconds. A thread that sleeps may wake on another core, with nothing in its cache.
+const TRIES_BEFORE_SLEEP: usize = 10_000;
 
 /// Whose space is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,6 +58,8 @@ pub(crate) struct Retention {
     queues_of: FxHashMap<Scope, Queues>,
     /// Blocks that committed before their parent, by the parent's key.
     early: FxHashMap<KeyDigest, KeyDigest>,
+    /// The last block saved, which is usually the next one's parent.
+    newest: Option<(TenantNumber, KeyDigest, eviction::Slot)>,
 }
 
 /// The policy's name for a slot.
@@ -74,6 +79,7 @@ impl Retention {
             queues: FxHashMap::default(),
             queues_of: FxHashMap::default(),
             early: FxHashMap::default(),
+            newest: None,
         }
     }
 
@@ -107,7 +113,9 @@ impl Retention {
     fn recall(&mut self) -> &mut Keeper {
         let returning = &mut self.returning;
         let keeper = self.keeper.get_or_insert_with(|| {
-            returning.take().and_then(|returning| returning.recv().ok()).expect("the policy's thread has failed")
+            let returning = returning.take().expect("it is on its way back");
+            let soon = (0..TRIES_BEFORE_SLEEP).find_map(|_| returning.try_recv().inspect_err(|_| spin_loop()).ok());
+            soon.or_else(|| returning.recv().ok()).expect("the policy's thread has failed")
         });
         keeper.gossip.take_news(&mut self.news);
         keeper
@@ -182,7 +190,10 @@ impl Retention {
         let Some(Standing { rank, parent: follows }) = standing else {
             return self.notes.push(Note::Copied { slot, queue, bytes, key, original: other(key) });
         };
-        let hint = Hint { key, rank: Rank(rank), parent: follows.and_then(other) };
+        let newest =
+            |key| self.newest.filter(|it| (it.0, it.1) == (record.tenant, key) && key != record.key).map(|it| it.2);
+        let hint = Hint { key, rank: Rank(rank), parent: follows.and_then(|key| newest(key).or_else(|| other(key))) };
+        self.newest = Some((record.tenant, key, slot));
         self.notes.push(Note::Saved { slot, queue, bytes, hint, follows });
         if !self.early.is_empty()
             && let Some(child) = self.early.remove(&key).and_then(other)
@@ -198,6 +209,7 @@ impl Retention {
     }
 
     fn removed(&mut self, gone: &Gone) {
+        self.newest = None;
         let evicted = (gone.cause == Cause::Evicted).then_some(gone.record.key);
         // An object in several copies may have been evicted for the sake of another copy.
         if evicted.is_none() || gone.record.terms().copies > 1 {
@@ -207,7 +219,7 @@ impl Retention {
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
-        self.notes.has_moves = true;
+        (self.notes.has_moves, self.newest) = (true, None);
         self.notes.push(Note::Moved(moves.iter().map(|it| (ranked(it.from), ranked(it.to))).collect()));
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
-use kvkeep_master::{Config, Effect, Job, Master, SnapshotJob};
+use kvkeep_master::{Config, Effect, Frames, Job, Master, SnapshotJob};
 use kvkeep_protocol::{admin::*, control::*, data::Grant, mount::*, objects::*, *};
 
 pub const CLIENT: ConnectionId = ConnectionId(1);
@@ -178,10 +178,10 @@ impl Stage {
             if effects.is_empty() && !storing {
                 return;
             }
+            let sends = |frames: Frames| frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect();
             let decode = |effect| match effect {
-                Effect::SendFrames(frames) => {
-                    frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect()
-                }
+                Effect::SendFrames(frames) => sends(frames),
+                Effect::SendGrants(grants) => sends(grants.seal()),
                 effect => vec![effect],
             };
             for effect in effects.into_iter().flat_map(decode) {

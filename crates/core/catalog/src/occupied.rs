@@ -1,3 +1,0 @@
-//! The ranges that a namespace's records cover.
-
-pub(crate) use kvkeep_space::Occupied;
