@@ -134,7 +134,7 @@ class Rig:
         self.args, self.size = args, size
         # Room for the working set and one round of puts, with a margin that keeps eviction out of the measurement.
         held = args.working_set_gib * GIB + max(args.clients) * keys_per_round(args, size) * size
-        cluster = stack.enter_context(local_cluster(args, int(1.4 * held / args.nodes) + size))
+        self.cluster = cluster = stack.enter_context(local_cluster(args, int(1.4 * held / args.nodes) + size))
         self.cache = stack.enter_context(kvkeep.Client(cluster.addresses, tenant="bench", timeout=60))
         self.disks = [entry["data"] for entry in cluster.processes.values() if entry["role"] == "node"]
         self.pids: dict[str, list[int]] = {"master": [], "node": []}
@@ -182,7 +182,10 @@ class Rig:
             if elapsed >= seconds:
                 break
         if set(outcomes) != {"saved" if op == "put" else "hit"}:
-            sys.exit(f"not every {op} succeeded: {dict(outcomes)}")
+            # Puts avoid disks that readers find slow, so on a busy machine the others can fill and evict.
+            totals = self.cluster.status().get("totals", {})
+            dropped = {cause: totals.get(cause) for cause in ["evicted", "lost", "corrupt"]}
+            sys.exit(f"not every {op} succeeded: {dict(outcomes)}. Copies dropped: {dropped}")
         gigabytes = outcomes.total() * self.size / 1e9
         latencies.sort()
         return {

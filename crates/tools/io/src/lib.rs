@@ -97,7 +97,7 @@ impl Args {
     }
 
     fn start_cluster(&self, size: u64) -> anyhow::Result<Cluster> {
-        // With room to spare, so that nothing is evicted however the objects are spread.
+        // With room to spare, so that nothing is evicted unless a busy machine makes puts avoid some of the disks.
         let share = workload::object_count(self, size) as u64 * footprint(size) / u64::from(self.nodes);
         let mut node_args = vec!["--ram-cache".into(), self.ram_cache.to_string().into()];
         node_args.extend(self.plaintext_bodies.then(|| "--plaintext-bodies".into()));
