@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use kvkeep_protocol::{NamespaceId, ObjectId, RequestId, Time, objects::Reply};
 
-use crate::{CallError, CallId, Cause, Effect, Failure, JobId, Outcome, masters::Masters, streams::Streams};
+use crate::{
+    CallError, CallId, Cause, Effect, Failure, JobId, Outcome, masters::Masters, streams::Streams, timing::Hope,
+};
 
 /// The parts of the machine that calls share.
 pub(crate) struct Context {
     pub now: Time,
     pub masters: Masters,
     pub streams: Streams,
+    pub hope: Hope,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
     pub random: blake3::OutputReader,
@@ -39,6 +42,10 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
+    pub fn timeout(&self) -> Duration {
+        self.deadline - self.began
+    }
+
     /// Transfers run in this order. A millisecond for each megabyte ahead of one in its own call puts heads before
     /// tails, and lets a short call pass the tail of a long one without ever starving it.
     pub fn due(&self, bytes_ahead: u64) -> Time {

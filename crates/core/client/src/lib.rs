@@ -16,6 +16,7 @@ mod remove;
 mod save;
 mod streams;
 mod timing;
+mod window;
 
 pub use call::{Answer, Call, CallError, Cause, Location, Outcome, PutOptions, Status};
 pub use effect::{CallId, Effect, Failure, Job, JobId};

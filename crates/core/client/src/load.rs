@@ -23,6 +23,8 @@ use crate::{
 const RECHECK_PERIOD: Duration = Duration::from_millis(200);
 /// How long past due a load may wait for its first turn at a disk before it gives way to newer loads.
 const MAX_QUEUE_WAIT: Duration = Duration::from_millis(50);
+/// A piece that takes this long leaves its load little chance of being on time, and saves should make room.
+const CROWDED_READ: Duration = Duration::from_millis(50);
 /// Broken connections for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
 /// A watch visits every slot, and must take far less time than the pause before the next, or nothing else would run.
@@ -33,7 +35,7 @@ const LAGGING_WAIT: Duration = Duration::from_millis(60);
 /// A node is lagging when its lag is this part of the call's timeout, since a patient caller wants every block.
 const LAG_PER_TIMEOUT: u32 = 16;
 const MIN_LAG: Duration = Duration::from_millis(60);
-/// How long past due a prefix waits for a block that is being saved, and how often it asks.
+/// How long past due a prefix waits for a block that another worker is about to save, and how often it asks.
 const SAVE_WAIT: Duration = Duration::from_millis(50);
 /// However long the head is, a put that has not ended by then has stalled.
 const MAX_SAVE_WAIT: Duration = Duration::from_millis(200);
@@ -68,7 +70,7 @@ pub(crate) struct Load {
     served_by: BTreeSet<NamespaceId>,
     /// The slots from here on have given way to other loads.
     postponed_from: usize,
-    /// The slot at which a prefix missed, while a put of its key was under way.
+    /// The slot at which a prefix missed, while a put of its key was expected.
     awaited: Option<Awaited>,
 }
 
@@ -218,7 +220,7 @@ impl Load {
     fn await_put(&mut self, cx: &mut Context, index: usize) {
         probe::reached("client: a prefix waited for a put");
         // Half of the timeout is kept for reading.
-        let halfway = self.terms.began + (self.terms.deadline - self.terms.began) / 2;
+        let halfway = self.terms.began + self.terms.timeout() / 2;
         let until = (self.due(index).min(self.terms.began + MAX_SAVE_WAIT) + SAVE_WAIT).min(halfway);
         self.awaited = Some(Awaited { index, ask_at: cx.now + SAVE_POLL, until });
         (index..self.slots.len()).for_each(|index| self.mark_asked(index));
@@ -229,7 +231,7 @@ impl Load {
         let Some(index) = self.slots.iter().position(|slot| slot.answer.is_none()) else { return };
         let slot = &self.slots[index];
         let lag = slot.usable_copies().map(|copy| cx.streams.lag(cx.now, &copy.address)).min();
-        let too_long = MIN_LAG.max((self.terms.deadline - self.terms.began) / LAG_PER_TIMEOUT);
+        let too_long = MIN_LAG.max(self.terms.timeout() / LAG_PER_TIMEOUT);
         if lag.is_none_or(|lag| lag < too_long) || cx.now < self.due(index) + LAGGING_WAIT {
             return;
         }
@@ -271,6 +273,7 @@ impl Load {
             let Some(mut pieces) = slot.pieces.take() else { continue };
             for piece in &mut pieces {
                 let Some((job, copy)) = &piece.job else { continue };
+                cx.streams.check_crowding(cx.now, *job, CROWDED_READ);
                 let is_overdue = cx.streams.is_overdue(cx.now, *job, piece.moves);
                 // A read with another copy to go to leaves before it can be said to crawl.
                 let is_slow = cx.streams.is_crawling(cx.now, *job) || is_overdue && slot.usable_copies().count() > 1;
@@ -412,6 +415,7 @@ impl Slot {
 impl Task for Load {
     fn advance(&mut self, cx: &mut Context) -> Step {
         if let Some(Awaited { index, .. }) = self.awaited.take_if(|awaited| awaited.until <= cx.now) {
+            cx.hope.waited(false);
             self.settle(cx, index, Status::Miss.into());
         }
         if self.goal == Goal::Bytes && self.unasked == 0 && std::mem::take(&mut self.to_read) {
@@ -443,7 +447,7 @@ impl Task for Load {
         let (Some((_, indexes)), Reply::Found(mut found)) = (self.lookup.take(), reply) else {
             return Err(unexpected_reply());
         };
-        let is_being_put = self.prefix && found.ends_with(&Found::BEING_PUT) && found.pop().is_some();
+        let is_expected = self.prefix && found.ends_with(&Found::EXPECTED) && found.pop().is_some();
         self.to_read = true;
         for (index, found) in indexes.into_iter().zip(found) {
             self.mark_asked(index);
@@ -451,12 +455,16 @@ impl Task for Load {
                 continue;
             }
             self.slots[index].obstacle = None;
-            self.awaited.take_if(|awaited| awaited.index == index);
+            let was_awaited = self.awaited.take_if(|awaited| awaited.index == index).is_some();
+            let may_wait = is_expected && found == Found::Miss && self.slots[index].location.is_none();
+            if may_wait && self.goal == Goal::Bytes && (was_awaited || cx.hope.takes_chance()) {
+                self.await_put(cx, index);
+                continue;
+            } else if was_awaited {
+                cx.hope.waited(matches!(found, Found::Hit(_)));
+            }
             match found {
                 Found::Hit(stored) => self.found(cx, index, stored)?,
-                Found::Miss if is_being_put && self.goal == Goal::Bytes && self.slots[index].location.is_none() => {
-                    self.await_put(cx, index);
-                }
                 Found::Miss => self.settle(cx, index, Status::Miss.into()),
                 Found::Hidden => self.settle(cx, index, Cause::Offline.into()),
                 Found::Unmounted(disk) if Some(disk) != cx.own_disk => self.settle(cx, index, Cause::Offline.into()),

@@ -15,7 +15,7 @@ use crate::{
     remove::Remove,
     save::Save,
     streams::Streams,
-    timing::earliest,
+    timing::{Hope, earliest},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +59,7 @@ impl Machine {
             now: Time::default(),
             masters: Masters::default(),
             streams: Streams::new(settings),
+            hope: Hope::default(),
             effects: Vec::new(),
             own_disk: None,
             random: blake3::Hasher::new_keyed(&seed).finalize_xof(),

@@ -28,6 +28,9 @@ const WINDOW_BYTES: u64 = 512 << 20;
 const MAX_COMMITS: usize = 4;
 /// This close to the deadline, a written block is committed at once.
 const GATHER_MARGIN: Duration = Duration::from_millis(100);
+/// A write may queue for one such part of its call's timeout before newer ones go first, and run for one before it counts
+/// as crowded.
+const SHARES_OF_TIMEOUT: u32 = 4;
 /// The latest namespaces to have failed this call are avoided.
 const MAX_AVOIDED: usize = 32;
 
@@ -210,11 +213,19 @@ impl Save {
         }
     }
 
-    /// Starts over the writes that have stalled, and those whose grants died with their epoch.
+    /// Starts over the writes that have stalled, and those whose grants died with their epoch. Makes late ones give way.
     fn watch(&mut self, cx: &mut Context) {
         self.watch_at = Some(cx.now + WATCH_PERIOD);
+        let share = self.terms.timeout() / SHARES_OF_TIMEOUT;
         for index in self.reserved.clone() {
             let block = &mut self.blocks[index];
+            for &(job, _) in &block.writes {
+                cx.streams.check_crowding(cx.now, job, share);
+                // In order of arrival, an overloaded client would begin every write just before its deadline.
+                if block.due + share <= cx.now {
+                    cx.streams.postpone(job);
+                }
+            }
             let is_stalled =
                 |job| cx.streams.is_overdue(cx.now, job, block.stalls) || cx.streams.is_stuck_in_queue(job);
             if let Some(&(_, namespace)) = block.writes.iter().find(|(job, _)| is_stalled(*job)) {

@@ -11,6 +11,7 @@ use crate::{
     CallId, Effect, Failure, Job, JobId, Settings,
     lag::Lags,
     timing::{Typical, WATCH_PERIOD},
+    window::Window,
 };
 
 const READ: usize = 0;
@@ -44,6 +45,7 @@ pub(crate) struct Streams {
     nodes: BTreeMap<Address, Node>,
     suspects: BTreeMap<Address, Time>,
     lags: Lags,
+    window: Window,
     /// The streams in use, each named by its first job.
     running: BTreeMap<JobId, Stream>,
     /// For reads and for writes: the streams in use that are not overdue.
@@ -71,11 +73,12 @@ struct Stream {
     address: Address,
     kind: usize,
     jobs: usize,
+    began: Time,
     /// When a read began, or a write last moved.
     since: Time,
     overdue: bool,
     bytes: u64,
-    /// Seconds a byte, of the last read from another node to end while this one ran.
+    /// Seconds a byte, of the last transfer of its kind with another node to end while this one ran.
     rival_pace: Option<f64>,
 }
 
@@ -108,6 +111,7 @@ impl Streams {
             nodes: BTreeMap::new(),
             suspects: BTreeMap::new(),
             lags: Lags::default(),
+            window: Window::new(settings.streams),
             running: BTreeMap::new(),
             counted: [0; 2],
             typical: Default::default(),
@@ -137,6 +141,9 @@ impl Streams {
         let Settings { streams, streams_per_node, .. } = self.settings;
         let mut limit = streams;
         for kind in [READ, WRITE] {
+            if kind == WRITE {
+                limit = limit.min(self.window.size());
+            }
             while self.running.len() < 2 * streams * OVERDUE_FACTOR {
                 let must_yield = kind == WRITE && self.counted[WRITE] >= WRITES_UNDER_LOAD;
                 let ready = self.nodes.values().filter(|node| {
@@ -156,8 +163,16 @@ impl Streams {
     /// Starts the job at the head of a node's queue, and any small reads right behind it.
     fn start_stream(&mut self, now: Time, first: JobId, out: &mut Vec<Effect>) {
         let Transfer { kind, ref address, .. } = self.jobs[&first];
-        let mut stream =
-            Stream { address: address.clone(), kind, jobs: 0, since: now, overdue: false, bytes: 0, rival_pace: None };
+        let mut stream = Stream {
+            address: address.clone(),
+            kind,
+            jobs: 0,
+            began: now,
+            since: now,
+            overdue: false,
+            bytes: 0,
+            rival_pace: None,
+        };
         let node = self.nodes.get_mut(address).expect("every transfer has its node");
         while let Some(head) = node.queued[kind].first_entry() {
             let id = head.key().1;
@@ -212,7 +227,7 @@ impl Streams {
         result: Result<(), Failure>,
         own_disk: Option<NamespaceId>,
     ) -> Option<(CallId, usize)> {
-        let &Stream { since, bytes, overdue, .. } = self.stream_of(id)?;
+        let &Stream { began, since, bytes, overdue, .. } = self.stream_of(id)?;
         let took = now - since;
         let transfer = self.remove(id)?;
         match result {
@@ -223,13 +238,18 @@ impl Streams {
                 if let Some(node) = self.nodes.get_mut(&transfer.address) {
                     *if transfer.kind == WRITE { &mut node.last_written } else { &mut node.last_heard } = now;
                 }
-                if transfer.kind == READ && !overdue {
+                if transfer.kind == WRITE {
+                    self.window.written(now);
+                } else if !overdue {
                     self.lags.credit(&transfer.address);
                 }
-                // The client's own disk is no measure of a node across a network, and nor is a read that fits in a burst.
-                if transfer.kind == READ && Some(transfer.namespace) != own_disk && bytes > CHUNK_BYTES as u64 {
-                    let others = self.running.values_mut().filter(|other| other.address != transfer.address);
-                    others.for_each(|other| other.rival_pace = Some(took.as_secs_f64() / bytes as f64));
+                // The client's own disk is no measure of a node across a network, and nor is a body that fits in a burst.
+                if Some(transfer.namespace) != own_disk && bytes > CHUNK_BYTES as u64 {
+                    let others = self
+                        .running
+                        .values_mut()
+                        .filter(|other| other.kind == transfer.kind && other.address != transfer.address);
+                    others.for_each(|other| other.rival_pace = Some((now - began).as_secs_f64() / bytes as f64));
                 }
             }
             Err(Failure::Broken) => self.suspect(now, transfer.address),
@@ -283,18 +303,26 @@ impl Streams {
                 self.nodes.get_mut(&stream.address).expect("every stream has its node").overdue[stream.kind] += 1;
             }
             let address = stream.address.clone();
-            if now - due < LATE_WATCH && self.is_to_blame(now, &self.running[&first]) {
+            if now - due < LATE_WATCH && stream.kind == READ && self.is_to_blame(now, &self.running[&first]) {
                 self.lags.blame(now, address.clone());
             }
             self.suspect(now, address);
         }
     }
 
-    /// Whether an overdue stream is a read whose node is silent, or outpaced.
+    /// Whether a stream's node is silent, or outpaced by another.
     fn is_to_blame(&self, now: Time, stream: &Stream) -> bool {
-        let is_silent = now - self.nodes[&stream.address].last_heard > self.patience(READ);
-        let is_outpaced = |pace| (now - stream.since).as_secs_f64() > OUTPACED_BY * pace * stream.bytes as f64;
-        stream.kind == READ && (is_silent || stream.rival_pace.is_some_and(is_outpaced))
+        let moved = if stream.kind == READ { self.nodes[&stream.address].last_heard } else { stream.since };
+        let is_outpaced = |pace| (now - stream.began).as_secs_f64() > OUTPACED_BY * pace * stream.bytes as f64;
+        now - moved > self.patience(stream.kind) || stream.rival_pace.is_some_and(is_outpaced)
+    }
+
+    /// Narrows the window of writes if this transfer has run for longer than `limit`, on a node that is no worse than
+    /// the others.
+    pub fn check_crowding(&mut self, now: Time, id: JobId, limit: Duration) {
+        if self.stream_of(id).is_some_and(|stream| now - stream.began > limit && !self.is_to_blame(now, stream)) {
+            self.window.crowded(now);
+        }
     }
 
     /// See [`Lags`].

@@ -41,3 +41,27 @@ impl Typical {
         self.0 = (self.0 * 7 + sample) / 8;
     }
 }
+
+/// Whether waiting for other workers' saves pays. It does not if engines take longer to compute than a load can wait.
+/// While fewer than a third of the waits succeed, ever more chances are passed over, up to 63 in 64.
+#[derive(Default)]
+pub(crate) struct Hope {
+    failures: u32,
+    to_pass_over: u32,
+}
+
+impl Hope {
+    const FREE_FAILURES: u32 = 3;
+
+    pub fn takes_chance(&mut self) -> bool {
+        let takes = self.to_pass_over == 0;
+        self.to_pass_over = self.to_pass_over.saturating_sub(1);
+        takes
+    }
+
+    pub fn waited(&mut self, succeeded: bool) {
+        self.failures = if succeeded { self.failures.saturating_sub(2) } else { self.failures + 1 };
+        self.failures = self.failures.min(Self::FREE_FAILURES + 6);
+        self.to_pass_over = (1 << self.failures.saturating_sub(Self::FREE_FAILURES)) - 1;
+    }
+}

@@ -41,7 +41,7 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
-    /// may be [`Found::BEING_PUT`].
+    /// may be [`Found::EXPECTED`].
     Found(Vec<Found>),
     /// `None` if this master's word counts toward no majority.
     Peeked(Option<Peeked>),
@@ -78,9 +78,9 @@ pub enum Found {
 }
 
 impl Found {
-    /// Ends a prefix at a key that is a miss now, but has a put under way. A client may ask again shortly, or read no
-    /// further than the miss.
-    pub const BEING_PUT: [Self; 2] = [Self::Miss, Self::Later];
+    /// Ends a prefix at a key that is a miss now, but has a put under way, or was just missed by a worker that is
+    /// likely to save it. A client may ask again shortly, or read no further than the miss.
+    pub const EXPECTED: [Self; 2] = [Self::Miss, Self::Later];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

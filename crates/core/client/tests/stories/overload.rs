@@ -51,3 +51,41 @@ fn saves_keep_few_streams_to_a_node_that_is_behind_with_loads() {
     stage.answer(Reply::Reserved(vec![granted(1, &[1]); 10]));
     assert_eq!(stage.running.iter().filter(|job| job.call == save).count(), 2);
 }
+
+fn save(stage: &mut Stage, blocks: usize) -> kvkeep_client_core::CallId {
+    stage.sent.clear();
+    let call = stage.put(&vec![SIZE; blocks]);
+    stage.answer(Reply::Reserved((0..blocks as u128).map(|block| granted(1, &[2 + block % 4])).collect()));
+    call
+}
+
+#[test]
+fn saves_make_room_while_loads_crawl_and_take_it_back_afterwards() {
+    let mut stage = Stage::new();
+    load(&mut stage, 0);
+    stage.trickle_ms(500);
+    stage.finish_all();
+    save(&mut stage, 100);
+    assert_eq!(stage.running.len(), 1);
+    stage.trickle_ms(600);
+    (0..15).for_each(|_| _ = stage.end(0, Ok(())));
+    assert_eq!(stage.running.len(), 16);
+}
+
+#[test]
+fn one_frozen_node_takes_no_streams_from_saves_to_others() {
+    let mut stage = clogged();
+    stage.wait_ms(500);
+    let call = save(&mut stage, 100);
+    assert_eq!(stage.running.iter().filter(|job| job.call == call).count(), 16);
+}
+
+#[test]
+fn writes_that_crawl_become_fewer_and_a_new_save_passes_a_stale_one() {
+    let mut stage = Stage::new();
+    save(&mut stage, 20);
+    stage.trickle_ms(1700);
+    let fresh = save(&mut stage, 1);
+    (0..16).for_each(|_| _ = stage.end(0, Ok(())));
+    assert_eq!(stage.running.iter().map(|job| job.call).collect::<Vec<_>>(), [fresh]);
+}

@@ -145,6 +145,14 @@ impl Stage {
         self.now = end;
     }
 
+    /// Every transfer moves, and none ends.
+    pub fn trickle_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.running.iter().for_each(|job| self.machine.progressed(self.now, job.id));
+            self.wait_ms(1);
+        }
+    }
+
     pub fn result(&self, call: CallId) -> Option<&Result<Outcome, CallError>> {
         self.done.iter().find(|(id, _)| *id == call).map(|(_, result)| result)
     }

@@ -10,15 +10,15 @@ use crate::stage::*;
 /// One piece.
 const SIZE: u64 = MIB / 2;
 
-fn then_being_put(head: &[Found]) -> Reply {
-    Reply::Found([head, &Found::BEING_PUT].concat())
+fn then_expected(head: &[Found]) -> Reply {
+    Reply::Found([head, &Found::EXPECTED].concat())
 }
 
 #[test]
 fn a_prefix_loads_its_head_while_it_waits_for_a_put() {
     let mut stage = Stage::new();
     let call = stage.get(&[SIZE; 3], true);
-    stage.answer(then_being_put(&[hit(1, SIZE, &[1])]));
+    stage.answer(then_expected(&[hit(1, SIZE, &[1])]));
     assert_eq!(stage.end(0, Ok(())).buffer, 0);
     stage.wait_ms(10);
     let asked = stage.answer(Reply::Found(vec![hit(2, SIZE, &[1]), Found::Miss]));
@@ -35,15 +35,38 @@ fn a_put_that_never_ends_is_a_miss_in_good_time() {
         let get = Call::Get { keys: keys(2), capacities: vec![SIZE; 2], prefix: true };
         let call = stage.machine.start(stage.now, get, Duration::from_millis(timeout_ms)).unwrap();
         stage.collect();
-        stage.answer(then_being_put(&[]));
+        stage.answer(then_expected(&[]));
         for _ in 0..within_ms {
             if answered && !stage.sent.is_empty() {
-                stage.answer(then_being_put(&[]));
+                stage.answer(then_expected(&[]));
             }
             stage.wait_ms(1);
         }
         assert_eq!(stage.statuses(call), [Miss, Miss]);
     }
+}
+
+#[test]
+fn waits_become_rare_while_they_fail_and_return_when_they_pay() {
+    let mut stage = Stage::new();
+    let mut waits_in = |loads: usize, then: Found| {
+        let waits = |_: &usize| {
+            let call = stage.get(&[SIZE], true);
+            stage.answer(then_expected(&[]));
+            if stage.result(call).is_some() {
+                return false;
+            }
+            stage.wait_ms(10);
+            stage.answer(Reply::Found(vec![then.clone()]));
+            stage.finish_all();
+            true
+        };
+        (0..loads).filter(waits).count()
+    };
+    waits_in(100, Found::Miss);
+    assert_eq!(waits_in(640, Found::Miss), 10);
+    waits_in(100, hit(1, SIZE, &[1]));
+    assert_eq!(waits_in(100, hit(1, SIZE, &[1])), 100);
 }
 
 #[test]
@@ -62,17 +85,9 @@ fn load(stage: &mut Stage, prefix: bool, head_ms: u64, nodes: &[u128]) -> CallId
     stage.sent.clear();
     let call = stage.get(&[SIZE; 2], prefix);
     stage.answer(Reply::Found(vec![hit(1, SIZE, &[2]), hit(2, SIZE, nodes)]));
-    trickle(stage, head_ms);
+    stage.trickle_ms(head_ms);
     stage.end(stage.running.iter().position(|job| job.call == call).unwrap(), Ok(()));
     call
-}
-
-/// Every transfer moves, and none ends.
-fn trickle(stage: &mut Stage, milliseconds: u64) {
-    for _ in 0..milliseconds {
-        stage.running.iter().for_each(|job| stage.machine.progressed(stage.now, job.id));
-        stage.wait_ms(1);
-    }
 }
 
 /// Node 1 has just been given up.
@@ -123,7 +138,7 @@ fn a_slow_node_lags_only_beside_a_fast_one() {
     for (head_ms, is_left) in [(1, true), (300, false)] {
         let mut stage = Stage::new();
         let call = load(&mut stage, true, head_ms, &[1]);
-        trickle(&mut stage, 2000);
+        stage.trickle_ms(2000);
         assert_eq!(stage.result(call).is_some(), is_left);
     }
 }
@@ -133,7 +148,7 @@ fn the_clients_own_disk_makes_no_node_look_slow() {
     let mut stage = Stage::new();
     stage.machine.set_own_disk(Some(2.into()));
     let call = load(&mut stage, true, 1, &[1]);
-    trickle(&mut stage, 2000);
+    stage.trickle_ms(2000);
     assert_eq!(stage.result(call), None);
 }
 

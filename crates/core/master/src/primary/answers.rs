@@ -58,7 +58,7 @@ pub(super) struct Answers {
     pub uses: Uses,
     /// Some of the reads, each with the bytes that it stands for.
     pub sampled: Vec<(Name, u64)>,
-    /// The frames that end in [`Found::BEING_PUT`], which is true only if the key has a reservation.
+    /// The frames that end in [`Found::EXPECTED`], which is withdrawn unless a put of the key is likely.
     pub cut_at: Vec<(usize, Name)>,
     pub hits: u64,
     pub misses: u64,
@@ -100,7 +100,7 @@ impl View<'_> {
                 frame.push(&found);
                 if found == Found::Miss && prefix && !probe {
                     answers.cut_at.push((frames.listed.len(), Name { tenant, key }));
-                    frame.push(&Found::BEING_PUT[1]);
+                    frame.push(&Found::EXPECTED[1]);
                 }
                 *match found {
                     Found::Later => &mut answers.quarantined,

@@ -83,8 +83,10 @@ impl Primary {
             totals.hidden += answers.hidden;
             asked.iter().for_each(|asked| totals.lookup_took(turn.now - asked.arrived));
             answers.sampled.into_iter().for_each(|(name, bytes)| self.heat.saw(name, bytes));
-            for (frame, _) in answers.cut_at.into_iter().filter(|&(_, name)| !self.reservations.has(name)) {
-                answers.frames.listed[frame].1.withdraw_last(&mut answers.frames.bytes);
+            for (frame, name) in answers.cut_at {
+                if !self.reservations.has(name) && self.gaps.is_first_miss(name) {
+                    answers.frames.listed[frame].1.withdraw_last(&mut answers.frames.bytes);
+                }
             }
             answers.uses.keys = keys;
             turn.retention.used(answers.uses);

@@ -6,6 +6,7 @@ mod answers;
 mod copies;
 mod eviction;
 mod finder;
+mod gaps;
 mod grants;
 mod handover;
 mod heat;
@@ -74,6 +75,7 @@ pub(crate) struct Primary {
     /// They are answered at the flush.
     confirmed_lookups: Lookups,
     reservations: Reservations,
+    gaps: gaps::Gaps,
     finder: Finder,
     evictions: Evictions,
     copies: Copies,
@@ -116,6 +118,7 @@ impl Primary {
             unreserved: Vec::new(),
             confirmed_lookups: Lookups::default(),
             reservations: Reservations::new(hash_seed),
+            gaps: gaps::Gaps::new(hash_seed),
             finder: Finder::default(),
             evictions: Evictions::default(),
             strain: Default::default(),
@@ -227,6 +230,7 @@ impl Primary {
             self.namespaces.make_releases_due();
             self.placements.invalidate();
             self.runs.end();
+            self.gaps.next_round();
         }
     }
 

@@ -167,16 +167,21 @@ fn an_abort_or_a_disconnect_that_overtakes_a_quorum_check_still_frees_the_key() 
 }
 
 #[test]
-fn a_prefix_that_misses_learns_whether_a_put_is_under_way() {
+fn a_prefix_that_misses_learns_whether_a_put_is_likely() {
     let mut stage = Stage::with_nodes(1);
     let look_up = |stage: &mut Stage, prefix, probe| {
         let lookup = Lookup { keys: vec![0.into()], prefix, probe };
         let Some(Reply::Found(found)) = stage.try_ask(CLIENT, Request::Lookup(lookup)) else { panic!() };
         found
     };
-    assert_eq!(look_up(&mut stage, true, false), [Found::Miss]);
+    assert_eq!(look_up(&mut stage, true, true), [Found::Miss]);
+    for _ in 0..2 {
+        assert_eq!(look_up(&mut stage, true, false), [Found::Miss]);
+        assert_eq!(look_up(&mut stage, true, false), Found::EXPECTED);
+        stage.pass_ms(200);
+    }
     let put = stage.wanted(0, SMALL);
     assert!(matches!(stage.reserve(CLIENT, &put), Reserved::Granted(_)));
-    assert_eq!(look_up(&mut stage, true, false), Found::BEING_PUT);
+    assert_eq!(look_up(&mut stage, true, false), Found::EXPECTED);
     assert_eq!([look_up(&mut stage, false, false), look_up(&mut stage, true, true)], [[Found::Miss], [Found::Miss]]);
 }
