@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_net::{Authority, Holder, RotationStep, parse_duration};
+use kvkeep_net::{Authority, Holder, RotationStep};
+use kvkeep_units::parse_duration;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -11,8 +11,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use kvkeep::{Answer, Client, Config, Operation, PutOptions, Status};
-use kvkeep_net::{ConnectArgs, parse_duration};
+use kvkeep_net::ConnectArgs;
 use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
+use kvkeep_units::parse_duration;
 
 use crate::{exit::Failure, operator::parse_timeout, output};
 

@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::bail;
-use kvkeep_net::{Admin, AdminError, ConnectArgs, parse_duration};
+use kvkeep_net::{Admin, AdminError, ConnectArgs};
 use kvkeep_protocol::admin::{AdminRequest, ClusterStatus};
+use kvkeep_units::parse_duration;
 
 use crate::exit::Failure;
 

@@ -1,7 +1,7 @@
 //! `kvkeep quota` and `kvkeep purge`.
 
-use kvkeep_net::parse_size;
 use kvkeep_protocol::{TenantId, admin::AdminRequest, limits::MAX_TENANT_BYTES};
+use kvkeep_units::parse_size;
 use serde_json::json;
 
 use crate::{

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
-use kvkeep_net::parse_size;
+use kvkeep_units::parse_size;
 use serde_json::json;
 
 use crate::{layout, output};

@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, time::Duration}
 use anyhow::ensure;
 use kvkeep_consensus::{MAX_MASTERS, Timings};
 use kvkeep_master::Config;
-use kvkeep_net::{SecurityArgs, parse_duration, parse_size};
+use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::{Address, limits::SILENT_AFTER};
+use kvkeep_units::{parse_duration, parse_size};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -50,6 +50,7 @@ pub fn unix_seconds() -> u32 {
 impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
+        kvkeep_host::run_promptly();
         let busy = metrics::counter!("kvkeep_master_busy_microseconds_total");
         let (mut urgent, mut batches) = (Vec::new(), Default::default());
         let (mut last_tick, mut next_tick, mut requests) = (Instant::now(), Instant::now(), 0);

@@ -24,7 +24,7 @@ pub fn open(path: &Path) -> anyhow::Result<Opened> {
     let open = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = fs::File::open(path)?;
-        if !kvkeep_net::lock_after_predecessor(&handle)? {
+        if !kvkeep_host::lock_after_predecessor(&handle)? {
             bail!("another master is running on it");
         }
         let directory = Arc::new(Directory { path: path.to_owned(), handle });

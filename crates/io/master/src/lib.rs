@@ -25,6 +25,7 @@ mod threads;
 use std::{
     convert::Infallible,
     io,
+    os::fd::RawFd,
     sync::{Arc, mpsc::sync_channel},
     thread,
     time::{Duration, Instant},
@@ -34,7 +35,10 @@ pub use args::Args;
 use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, getrlimit},
+};
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},
     iterator::Signals,
@@ -104,6 +108,7 @@ async fn serve(
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
     socket.set_nonblocking(true)?;
+    tokio::task::spawn_blocking(move || make_room_for_descriptors(places));
     let opened = tokio::task::spawn_blocking(move || folder::open(&args.dir)).await??;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
@@ -148,6 +153,11 @@ fn watch_signals(threads: &Threads, events: Events) -> io::Result<oneshot::Recei
         Ok(())
     })?;
     Ok(stopped)
+}
+
+/// The kernel doubles its table of descriptors on demand, and each time stops whoever asked for tens of milliseconds.
+fn make_room_for_descriptors(connections: usize) {
+    let _ = fcntl_dupfd_cloexec(io::stderr(), connections.min(1 << 16) as RawFd);
 }
 
 /// How many connections the limit on open files leaves room for.

@@ -62,6 +62,7 @@ impl Threads {
     pub fn drive(&self, name: &'static str, runtime: Runtime, main: JoinHandle<anyhow::Result<()>>) -> io::Result<()> {
         let mut stopping = self.stopping.subscribe();
         self.spawn(name, move || {
+            kvkeep_host::run_promptly();
             let outcome = runtime.block_on(async {
                 tokio::select! {
                     outcome = main => outcome?,

@@ -7,10 +7,11 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_host::after_predecessor;
 use kvkeep_protocol::{Address, ClusterId, Principal, TenantId, limits::MAX_TENANT_BYTES};
 use socket2::{Domain, Socket, Type};
 
-use crate::{Error, Security, link::Budgets, predecessor::after_predecessor, tls::Keyring, web::WebServer};
+use crate::{Error, Security, link::Budgets, tls::Keyring, web::WebServer};
 
 /// Thousands of workers dial a restarted master at once. The kernel caps this at `net.core.somaxconn`.
 const BACKLOG: i32 = 8192;

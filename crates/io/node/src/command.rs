@@ -11,8 +11,9 @@ use std::{
     thread,
 };
 
-use kvkeep_net::{Endpoint, Role, SecurityArgs, parse_size};
+use kvkeep_net::{Endpoint, Role, SecurityArgs};
 use kvkeep_protocol::{Address, limits::HEARTBEAT};
+use kvkeep_units::parse_size;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};

@@ -84,7 +84,7 @@ impl DiskFile {
             return Err(DiskProblem::NotAFile);
         }
         let file = ParentOnly::new(options.open(path)?)?;
-        if kvkeep_net::lock_after_predecessor(&file)? {
+        if kvkeep_host::lock_after_predecessor(&file)? {
             Ok(Self { file, direct: None })
         } else {
             Err(DiskProblem::Locked)

@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Result, ensure};
 use kvkeep::{Address, Client, Config, Disk};
 use kvkeep_cluster::{catch_interrupts, dump, interrupted};
-use kvkeep_net::{Admin, ConnectArgs, parse_duration, parse_size};
+use kvkeep_net::{Admin, ConnectArgs};
+use kvkeep_units::{parse_duration, parse_size};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{

@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kvkeep_cluster::{PATIENCE, catch_interrupts, interrupted, program, spawn_tied};
-use kvkeep_net::parse_duration;
 use kvkeep_protocol::admin::AdminRequest;
+use kvkeep_units::parse_duration;
 
 use crate::{
     check::{self, Verdict},

@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Result, ensure};
 use kvkeep::{Client, Config, Location, Status};
 use kvkeep_cluster::{Cluster, MARKER, Spec, catch_interrupts, interrupted, overlaps};
-use kvkeep_net::parse_duration;
 use kvkeep_protocol::{admin::ClusterStatus, footprint};
+use kvkeep_units::parse_duration;
 use serde::Serialize;
 
 use crate::{body, history::Contents};

@@ -24,8 +24,8 @@ use clap::{
     builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser},
 };
 pub use fleet::{Fleet, Shape};
-use kvkeep_net::{parse_duration, parse_size};
 use kvkeep_protocol::limits::MAX_DISK_BYTES;
+use kvkeep_units::{parse_duration, parse_size};
 pub use load::{Load, Stream, Tally};
 
 use crate::{

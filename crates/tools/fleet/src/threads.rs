@@ -95,7 +95,10 @@ impl Thread {
         let (handle, alarms, (stop, stopped)) =
             (runtime.handle().clone(), Arc::<Alarms>::default(), oneshot::channel());
         runtime.spawn(alarms.clone().run());
-        let thread = thread::Builder::new().name("members".into()).spawn(move || _ = runtime.block_on(stopped))?;
+        let thread = thread::Builder::new().name("members".into()).spawn(move || {
+            kvkeep_host::run_promptly();
+            let _ = runtime.block_on(stopped);
+        })?;
         Ok(Self { runtime: handle, alarms, running: Some((stop, thread)) })
     }
 }

@@ -13,11 +13,12 @@ use std::{
 
 use anyhow::ensure;
 use kvkeep_cluster::{Cluster, Spec, usage};
-use kvkeep_net::{SecurityArgs, parse_duration, parse_size};
+use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::{
     Address, footprint,
     limits::{MAX_BATCH, MAX_OBJECT_BYTES},
 };
+use kvkeep_units::{parse_duration, parse_size};
 
 use crate::{
     limits::Limits,

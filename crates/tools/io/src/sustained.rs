@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use kvkeep_net::{parse_duration, parse_size};
+use kvkeep_units::{parse_duration, parse_size};
 
 /// Between spells, for what is left of one to drain.
 const REST: Duration = Duration::from_secs(2);

@@ -4,9 +4,10 @@ use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use clap::value_parser;
-use kvkeep_net::{SecurityArgs, parse_duration, parse_size};
+use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::Address;
 use kvkeep_traffic::{Generator, Kind, Request, Shape, read_trace};
+use kvkeep_units::{parse_duration, parse_size};
 
 use crate::{fault::Fault, sizes::SizeMix};
 

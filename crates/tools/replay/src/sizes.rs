@@ -3,8 +3,8 @@
 use std::{fmt, str::FromStr};
 
 use anyhow::{Context, ensure};
-use kvkeep_net::parse_size;
 use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
+use kvkeep_units::parse_size;
 
 /// One size, or several with weights: `2MB:3,40MB:1`.
 #[derive(Clone, Debug)]

@@ -12,8 +12,8 @@ use std::{
 };
 
 use kvkeep_cluster::overlaps;
-use kvkeep_net::parse_duration;
 use kvkeep_protocol::NamespaceId;
+use kvkeep_units::parse_duration;
 
 use self::key::{KeyHistory, Loss, NEVER, Put, Sighting, Span};
 pub use self::verdict::{Rule, Verdict};

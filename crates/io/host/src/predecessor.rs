@@ -9,7 +9,8 @@ use std::{
 
 const WAIT: Duration = Duration::from_secs(2);
 
-pub(crate) fn after_predecessor<T>(taken: io::ErrorKind, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+/// Tries again, for a short while, as long as the error is `taken`.
+pub fn after_predecessor<T>(taken: io::ErrorKind, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let deadline = Instant::now() + WAIT;
     loop {
         match take() {
