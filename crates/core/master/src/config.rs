@@ -30,6 +30,8 @@ pub type Errand = Box<dyn FnOnce() + Send>;
 pub struct Aside {
     /// Runs an errand, at once or on another thread. Only one is under way at a time.
     pub run: Arc<dyn Fn(Errand) + Send + Sync>,
+    /// Whether it has ended. Until then puts wait, so the driver must flush when it has.
+    pub is_done: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Less work than this many saves is not worth waking a thread for.
     pub least_notes: usize,
 }
@@ -42,7 +44,7 @@ impl std::fmt::Debug for Aside {
 
 impl Default for Aside {
     fn default() -> Self {
-        Self { run: Arc::new(|errand| errand()), least_notes: 256 }
+        Self { run: Arc::new(|errand| errand()), is_done: Arc::new(|| true), least_notes: 256 }
     }
 }
 

@@ -140,7 +140,6 @@ impl Master {
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
         self.gather_ranks(now, snapshot::LOTS_PER_TICK);
-        self.state.retention.pass_on_now(now);
     }
 
     /// Acts on the events since the last call, and returns what to do.

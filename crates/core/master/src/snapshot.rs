@@ -127,7 +127,11 @@ impl Master {
     }
 
     pub(crate) fn gather_ranks(&mut self, now: Time, lots: usize) {
-        if let Some(job) = self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), lots)) {
+        if self.snapshot.is_some()
+            && self.state.retention.is_at_hand()
+            && let Some(job) =
+                self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), lots))
+        {
             self.out.effects.push(Effect::WriteSnapshot(job));
         }
     }

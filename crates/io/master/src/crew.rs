@@ -5,16 +5,23 @@
 
 use std::{
     io, mem,
-    sync::{Arc, OnceLock, mpsc::channel},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc::{Receiver, channel},
+    },
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use kvkeep_master::{Errand, Task};
+use kvkeep_master::{Aside, Errand, Task};
 use parking_lot::Mutex;
 use rayon::{Yield, prelude::*};
 
-use crate::threads::Threads;
+use crate::{
+    event::{Event, Events},
+    threads::Threads,
+};
 
 const WATCH: Duration = Duration::from_millis(2);
 
@@ -60,21 +67,32 @@ pub fn run_all(tasks: &mut [Task]) {
     tasks.par_iter_mut().with_max_len(1).for_each(|task| task());
 }
 
-pub fn spawn_policy_thread(threads: &Threads) -> io::Result<Arc<dyn Fn(Errand) + Send + Sync>> {
-    let (sender, errands) = channel::<Errand>();
+pub fn spawn_policy_thread(threads: &Threads, events: Events) -> io::Result<Aside> {
+    let ((sender, errands), under_way) = (channel::<Errand>(), Arc::new(AtomicUsize::new(0)));
+    let (begun, asked) = (under_way.clone(), under_way.clone());
     threads.spawn("policy", move || {
-        while let Ok(errand) = errands.recv() {
+        while let Some(errand) = watch(&errands) {
             errand();
-            let mut worked = Instant::now();
-            while worked.elapsed() < WATCH {
-                match errands.try_recv() {
-                    Ok(errand) => (_, worked) = (errand(), Instant::now()),
-                    Err(_) => thread::yield_now(),
-                }
-            }
+            under_way.fetch_sub(1, Relaxed);
+            events.urgent(Event::ErrandDone);
         }
         Ok(())
     })?;
-    // If the thread has failed, it has already asked the process to stop.
-    Ok(Arc::new(move |errand| _ = sender.send(errand)))
+    let run = move |errand| {
+        begun.fetch_add(1, Relaxed);
+        // If the thread has failed, it has already asked the process to stop.
+        let _ = sender.send(errand);
+    };
+    Ok(Aside { run: Arc::new(run), is_done: Arc::new(move || asked.load(Relaxed) == 0), ..Aside::default() })
+}
+
+fn watch(errands: &Receiver<Errand>) -> Option<Errand> {
+    let began = Instant::now();
+    while began.elapsed() < WATCH {
+        match errands.try_recv() {
+            Ok(errand) => return Some(errand),
+            Err(_) => thread::yield_now(),
+        }
+    }
+    errands.recv().ok()
 }

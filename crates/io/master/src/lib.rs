@@ -103,7 +103,7 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     // How many threads each kind of parallel work gets.
     let share = (cores / 4).clamp(1, 8);
-    config.aside.run = crew::spawn_policy_thread(&threads)?;
+    config.aside = crew::spawn_policy_thread(&threads, events.clone())?;
     let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;

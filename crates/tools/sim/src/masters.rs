@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -45,6 +48,12 @@ pub struct Running {
     opened: BTreeSet<NamespaceId>,
 }
 
+/// Leaves the eviction policy behind after so few notes, and has it seem busy at two looks in three, as under load.
+fn lagging_aside(least_notes: usize) -> Aside {
+    let looks = AtomicUsize::new(0);
+    Aside { least_notes, is_done: Arc::new(move || looks.fetch_add(1, Relaxed).is_multiple_of(3)), ..Aside::default() }
+}
+
 impl World {
     pub fn start_master(&mut self, host: HostId) {
         let mut consensus = kvkeep_consensus::Config::new(address(host), self.master_hosts().map(address).collect());
@@ -53,8 +62,7 @@ impl World {
         let config = Config {
             lease: self.plan.lease,
             spread: 2,
-            // Small batches leave the policy behind here, as only a fleet's do.
-            aside: Aside { least_notes: [1, 4, 256][host % 3], ..Aside::default() },
+            aside: lagging_aside([1, 4, 256][host % 3]),
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
         };

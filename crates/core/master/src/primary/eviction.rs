@@ -58,8 +58,6 @@ pub(super) struct Evictions {
     unproposed: Vec<(NamespaceNumber, Doomed)>,
     /// Rivals that have had a burst chosen ahead, for the record limit.
     stocked: VecDeque<[NamespaceNumber; RIVALS]>,
-    /// A put has been turned away since eviction last ran.
-    pub puts_wait: bool,
 }
 
 impl Evictions {
@@ -86,7 +84,6 @@ impl Evictions {
             return Ok(Some(number));
         }
         account.waiting += bytes;
-        self.puts_wait = true;
         Err(Unplaced::Later)
     }
 
@@ -160,7 +157,6 @@ impl Primary {
     pub(super) fn make_room(&mut self, turn: &mut Turn) {
         let mut allowance = VICTIMS_PER_FLUSH;
         let scopes = mem::take(&mut self.evictions.to_review);
-        self.evictions.puts_wait = false;
         let mut shortfalls = Vec::new();
         for scope in scopes {
             let mut short = self.shortfall(turn, scope);

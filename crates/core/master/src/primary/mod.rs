@@ -64,13 +64,16 @@ use crate::{
 /// How often leases, reservations and placement weights are looked over.
 const ROUND: Duration = Duration::from_millis(50);
 
+/// With this many requests waiting for the eviction policy to come back, the primary waits too.
+const MAX_UNRESERVED: usize = 4096;
+
 pub(crate) struct Primary {
     pub reads: Reads,
     namespaces: Namespaces,
     mounts: Mounts,
     placements: Placements,
     runs: Runs,
-    /// This batch's requests to reserve.
+    /// Requests to reserve, until a flush that has the eviction policy at hand.
     unreserved: Vec<Reserving>,
     /// They are answered at the flush.
     confirmed_lookups: Lookups,
@@ -240,16 +243,20 @@ impl Primary {
     }
 
     fn flush_all_else(&mut self, turn: &mut Turn) {
-        self.assess_unreserved(turn);
+        let has_policy = turn.retention.is_at_hand() || self.unreserved.len() >= MAX_UNRESERVED;
         // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
         let is_busy = turn.retention.is_busy();
-        if is_busy {
-            self.make_room(turn);
-            turn.retention.pass_on(turn.now);
+        if has_policy {
+            self.assess_unreserved(turn);
+            if is_busy {
+                self.make_room(turn);
+                turn.retention.pass_on(turn.now);
+            }
+            self.grant_unreserved(turn);
         }
-        self.grant_unreserved(turn);
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);
+            self.unreserved.retain(|asked| !closed.contains(&asked.caller.connection));
             self.namespaces.unlink(&closed);
             self.mounts.unlink(&closed);
             self.reads.withdraw(&closed);
@@ -257,7 +264,7 @@ impl Primary {
         }
         self.admit_reports(turn);
         self.settle_copies(turn);
-        if !is_busy || self.evictions.puts_wait {
+        if has_policy && !is_busy {
             self.make_room(turn);
         }
         self.advance_sweeps(turn);

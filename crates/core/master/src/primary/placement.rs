@@ -98,7 +98,6 @@ impl Primary {
         }
         probe::reached("master: a put waited for an eviction");
         serving.waiting_bytes += need.bytes;
-        self.evictions.puts_wait = true;
         Err(Unplaced::Later)
     }
 

@@ -1,16 +1,16 @@
 //! Keeps the eviction policy in step with the catalog, on every master, with one queue for each tenant on each disk.
 //!
 //! The policy is a third of a put's cost, and nothing in it bears on safety. So what happens is written down as notes,
-//! and a large batch of them goes with the policy to another thread while the master carries on. The master takes it
-//! back when it has a question. Those points depend only on the events, so the outcome does not depend on the threads.
+//! and a large batch of them goes with the policy to another thread while the master carries on. New puts and
+//! evictions wait for it to come back, and nothing else does.
 
 mod gossip;
 mod growing;
 mod keeper;
 mod notes;
+mod pace;
 
 use std::{
-    hint::spin_loop,
     mem,
     sync::mpsc::{Receiver, sync_channel},
 };
@@ -27,15 +27,16 @@ pub(crate) use self::notes::{Use, Uses};
 use self::{
     keeper::Keeper,
     notes::{Note, Notes, Queues},
+    pace::Pace,
 };
 use crate::Aside;
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
 /// With this many batches' worth of notes waiting, the master waits for the other thread.
-const BATCHES_BEHIND: usize = 8;
-/// Some 300 microseconds. A thread that sleeps may wake on another core, with nothing in its cache.
-const TRIES_BEFORE_SLEEP: usize = 10_000;
+const BATCHES_BEHIND: usize = 32;
+/// While notes come fast the other thread stays awake, so a batch this many times smaller is worth passing on.
+const SMALLER_WHEN_FAST: usize = 8;
 
 /// Whose space is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +50,7 @@ pub(crate) struct Retention {
     keeper: Option<Box<Keeper>>,
     returning: Option<Receiver<Box<Keeper>>>,
     aside: Aside,
+    pace: Pace,
     notes: Notes,
     /// Slots whose removal is among the notes, and which the policy may still take for live.
     unnoticed: FxHashSet<Slot>,
@@ -73,6 +75,7 @@ impl Retention {
             keeper: Some(Box::new(Keeper::new(seed))),
             returning: None,
             aside,
+            pace: Pace::default(),
             notes: Notes::default(),
             unnoticed: FxHashSet::default(),
             news: Vec::new(),
@@ -83,23 +86,34 @@ impl Retention {
         }
     }
 
-    /// Whether there are enough notes to be worth another thread.
+    /// Whether there are enough notes, or they come fast enough, to be worth another thread.
     pub fn is_busy(&self) -> bool {
-        self.notes.weight() >= self.aside.least_notes
+        self.pace.is_fast || self.notes.weight() >= self.aside.least_notes
+    }
+
+    /// Whether the policy can be asked without waiting for it.
+    pub fn is_at_hand(&mut self) -> bool {
+        if self.keeper.is_none() && (self.aside.is_done)() {
+            self.recall();
+        }
+        self.keeper.is_some()
     }
 
     /// Gets the notes seen to, here if they are few. While earlier ones are being seen to, it lets some gather.
     pub fn pass_on(&mut self, now: Time) {
-        if self.keeper.is_some() || self.notes.weight() >= BATCHES_BEHIND * self.aside.least_notes {
-            self.pass_on_now(now);
+        let Aside { least_notes, .. } = self.aside;
+        self.pace.review(now, least_notes);
+        if !self.is_at_hand() && self.notes.weight() < BATCHES_BEHIND * least_notes {
+            return;
+        }
+        if !self.is_busy() {
+            self.settled(now);
+        } else if self.notes.weight() >= least_notes.div_ceil(SMALLER_WHEN_FAST) {
+            self.send_aside(now);
         }
     }
 
-    pub fn pass_on_now(&mut self, now: Time) {
-        if !self.is_busy() {
-            self.settled(now);
-            return;
-        }
+    fn send_aside(&mut self, now: Time) {
         self.give_notes();
         let (mut keeper, (back, returning)) = (self.keeper.take().expect("it was just recalled"), sync_channel(1));
         self.returning = Some(returning);
@@ -113,9 +127,7 @@ impl Retention {
     fn recall(&mut self) -> &mut Keeper {
         let returning = &mut self.returning;
         let keeper = self.keeper.get_or_insert_with(|| {
-            let returning = returning.take().expect("it is on its way back");
-            let soon = (0..TRIES_BEFORE_SLEEP).find_map(|_| returning.try_recv().inspect_err(|_| spin_loop()).ok());
-            soon.or_else(|| returning.recv().ok()).expect("the policy's thread has failed")
+            returning.take().and_then(|returning| returning.recv().ok()).expect("the policy's thread has failed")
         });
         keeper.gossip.take_news(&mut self.news);
         keeper
@@ -124,6 +136,7 @@ impl Retention {
     fn give_notes(&mut self) {
         self.recall();
         self.unnoticed.clear();
+        self.pace.count(self.notes.weight());
         mem::swap(&mut self.notes, &mut self.keeper.as_mut().expect("it was just recalled").notes);
     }
 
