@@ -1,7 +1,12 @@
 //! How many copies an object's reads call for. Reads are sampled, so the work is bounded however many there are.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem,
+    time::Duration,
+};
 
+use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{Time, limits::MAX_COPIES};
 use rand::Rng;
@@ -14,7 +19,9 @@ const HEAT_WINDOW: Duration = Duration::from_secs(1);
 const SAMPLE_BYTES: u64 = 16 << 20;
 /// And at most one read in this many is.
 const SAMPLE_READS: u64 = 2;
-const SAMPLES_PER_WINDOW: u32 = 4096;
+const SAMPLES_PER_WINDOW: u32 = 16_384;
+/// In a large fleet one sample stands for more than a hot object's reads, and any object may draw one or two.
+const LEAST_THINNED_SAMPLES: u32 = 4;
 /// Windows below a quarter of the threshold before a hot object gives a copy back.
 const COOLING_WINDOWS: u8 = 10;
 /// An object that has only strained copies is hot at this fraction of the usual rate.
@@ -30,8 +37,14 @@ struct Heat {
     cool_windows: u8,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Sampled {
+    bytes: u64,
+    samples: u32,
+}
+
 pub(super) struct HeatMeter {
-    read_bytes: BTreeMap<Name, u64>,
+    read: HashMap<Name, Sampled, FixedState>,
     samples: u32,
     /// Raised when the samples run out early, so that they span the whole window.
     thinning: u64,
@@ -54,8 +67,9 @@ impl Sampler {
 }
 
 impl HeatMeter {
-    pub fn new(now: Time) -> Self {
-        Self { read_bytes: BTreeMap::new(), samples: 0, thinning: 1, window_start: now, hot: BTreeMap::new() }
+    pub fn new(now: Time, hash_seed: u64) -> Self {
+        let read = HashMap::with_hasher(FixedState::with_seed(hash_seed));
+        Self { read, samples: 0, thinning: 1, window_start: now, hot: BTreeMap::new() }
     }
 
     /// Zero unless the object is hot.
@@ -70,7 +84,8 @@ impl HeatMeter {
     pub fn saw(&mut self, name: Name, bytes: u64) {
         self.samples += 1;
         if self.samples <= SAMPLES_PER_WINDOW {
-            *self.read_bytes.entry(name).or_default() += bytes;
+            let read = self.read.entry(name).or_default();
+            *read = Sampled { bytes: read.bytes + bytes, samples: read.samples + 1 };
         }
     }
 }
@@ -84,7 +99,10 @@ impl Primary {
         let window = turn.now - mem::replace(&mut meter.window_start, turn.now);
         let per_second = |bytes: u64| (bytes as f64 / window.as_secs_f64()) as u64;
         let threshold = turn.config.hot_bytes_per_s;
-        let read = mem::take(&mut meter.read_bytes);
+        let least = if meter.thinning > 1 { LEAST_THINNED_SAMPLES } else { 1 };
+        let is_evidence = |(name, read): &(Name, Sampled)| read.samples >= least || meter.hot.contains_key(name);
+        let read: BTreeMap<_, _> =
+            meter.read.drain().filter(is_evidence).map(|(name, read)| (name, read.bytes)).collect();
         meter.thinning =
             (meter.thinning * u64::from(mem::take(&mut meter.samples)) * 2).div_ceil(SAMPLES_PER_WINDOW.into()).max(1);
         let readable = self.namespaces.iter().filter(|(_, home)| matches!(home.visibility(), Visibility::Visible(_)));

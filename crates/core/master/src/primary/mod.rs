@@ -126,7 +126,7 @@ impl Primary {
             evictions: Evictions::default(),
             strain: Default::default(),
             copies: Copies::new(now),
-            heat: HeatMeter::new(now),
+            heat: HeatMeter::new(now, hash_seed),
             sweeps: Sweeps::new(now, catalog),
             handover: Handover::default(),
             waiters: BTreeMap::new(),
