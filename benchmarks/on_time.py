@@ -44,6 +44,11 @@ def show(name: str, report: Report, *more: str) -> None:
         f"{name}: {share['overall']:.1%}/{share['worst_second']:.0%} of LRU",
         f"p50/99 {report['load_p50_ms']:.0f}/{report['load_p99_ms']:.0f}ms",
         f"{report['load_gb_per_s']:.2f}+{report['save_gb_per_s']:.2f}GB/s",
+        *(
+            f"{cause} {lost / report['lru_hit_bytes']:.2%}"
+            for cause, lost in report.get("lost_bytes", {}).items()
+            if lost
+        ),
         *more,
         flush=True,
     )

@@ -1,16 +1,16 @@
-//! How long each node has kept this client's reads waiting, when the fault was plainly its own.
+//! The longest that each node has lately kept one read waiting, when the fault was plainly its own.
 //!
-//! Time counts against a node only while the client itself is running on time, and the node sends nothing or is far
-//! slower than another. So a busy client, a slow link and a cluster that is slow all over leave every lag at zero.
+//! Time counts against a read only while the client itself is running on time, and the node sends nothing or is far
+//! slower than another. Short waits never add up, and a read that is given up early renews nothing. So a node that is
+//! only far away is never shut out, and one that lagged must soon be found to lag again.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{Address, Time};
 
-use crate::timing::WATCH_PERIOD;
-
-/// A lag that has not grown for this long is over. Reads go on being tried, so a node that is still slow renews it.
-const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// Prompt reads in a row that end a lag. One proves little: a slow node is quick with a small read when it is idle.
+const READS_TO_CLEAR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Lags(BTreeMap<Address, Lag>);
@@ -18,27 +18,31 @@ pub(crate) struct Lags(BTreeMap<Address, Lag>);
 #[derive(Default)]
 struct Lag {
     length: Duration,
-    grew_at: Time,
+    until: Time,
+    prompt_reads: u32,
 }
 
 impl Lags {
-    /// Counts one watch against a node, however many of its reads are to blame.
-    pub fn blame(&mut self, now: Time, node: Address) {
-        self.0.retain(|_, lag| now - lag.grew_at < REMEMBERED_FOR);
+    /// One read has now waited this long.
+    pub fn blame(&mut self, now: Time, node: Address, waited: Duration) {
+        self.0.retain(|_, lag| lag.until > now);
         let lag = self.0.entry(node).or_default();
-        if std::mem::replace(&mut lag.grew_at, now) < now {
-            lag.length += WATCH_PERIOD;
+        lag.prompt_reads = 0;
+        if waited >= lag.length {
+            (lag.length, lag.until) = (waited, now + REMEMBERED_FOR);
         }
     }
 
-    /// A read ended in good time. One proves little, since a slow node is quick with a small read when it is idle.
+    /// A read ended in good time.
     pub fn credit(&mut self, node: &Address) {
-        if let Some(lag) = self.0.get_mut(node) {
-            lag.length -= lag.length / 8;
+        let Some(lag) = self.0.get_mut(node) else { return };
+        lag.prompt_reads += 1;
+        if lag.prompt_reads == READS_TO_CLEAR {
+            self.0.remove(node);
         }
     }
 
     pub fn of(&self, now: Time, node: &Address) -> Duration {
-        self.0.get(node).filter(|lag| now - lag.grew_at < REMEMBERED_FOR).map_or(Duration::ZERO, |lag| lag.length)
+        self.0.get(node).filter(|lag| lag.until > now).map_or(Duration::ZERO, |lag| lag.length)
     }
 }

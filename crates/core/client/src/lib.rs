@@ -14,6 +14,7 @@ mod masters;
 mod peek;
 mod remove;
 mod save;
+mod slot;
 mod streams;
 mod timing;
 mod window;

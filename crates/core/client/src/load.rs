@@ -3,19 +3,20 @@
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_protocol::{
-    KeyDigest, NamespaceId, RequestId, Time, chunk_count,
-    data::{DataRequest, Read, Refusal},
-    limits::{CHUNK_BYTES, MAX_BATCH},
-    objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
+    KeyDigest, NamespaceId, RequestId, Time,
+    data::Refusal,
+    limits::MAX_BATCH,
+    objects::{Found, Lookup, Reply, Request, Stored},
     probe,
 };
 
 use crate::{
     Answer, CallError, Cause, Failure, JobId, Location, Outcome, Status,
     context::{Context, Step, Task, Terms, unexpected_reply},
+    slot::{Piece, Slot, split},
     timing::{Backoff, WATCH_PERIOD, earliest},
 };
 
@@ -32,11 +33,13 @@ const SLOTS_PER_WATCH_PERIOD: usize = 1024;
 /// A prefix is worth 100 ms more than it is due, and then recomputing is quicker. It stops waiting for a lagging node
 /// at the first watch after this, which leaves the caller some of that time.
 const LAGGING_WAIT: Duration = Duration::from_millis(60);
+/// A new connection and a read take up to four round trips, and a busy machine makes each as slow as the lookup was.
+const LAGGING_ROUND_TRIPS: u32 = 8;
 /// A node is lagging when its lag is this part of the call's timeout, since a patient caller wants every block.
 const LAG_PER_TIMEOUT: u32 = 16;
 const MIN_LAG: Duration = Duration::from_millis(60);
 /// How long past due a prefix waits for a block that another worker is about to save, and how often it asks.
-const SAVE_WAIT: Duration = Duration::from_millis(50);
+const SAVE_WAIT: Duration = Duration::from_millis(75);
 /// However long the head is, a put that has not ended by then has stalled.
 const MAX_SAVE_WAIT: Duration = Duration::from_millis(200);
 const SAVE_POLL: Duration = Duration::from_millis(8);
@@ -72,6 +75,8 @@ pub(crate) struct Load {
     postponed_from: usize,
     /// The slot at which a prefix missed, while a put of its key was expected.
     awaited: Option<Awaited>,
+    /// How long the first lookup took.
+    round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,34 +84,6 @@ struct Awaited {
     index: usize,
     ask_at: Time,
     until: Time,
-}
-
-#[derive(Default)]
-struct Slot {
-    key: KeyDigest,
-    capacity: u64,
-    answer: Option<Answer>,
-    asked: bool,
-    wants_lookup: bool,
-    /// Set once. Only its copies change.
-    location: Option<Location>,
-    /// The chunks that are still to come. `None` until the read begins.
-    pieces: Option<Vec<Piece>>,
-    /// The copies that have failed, and how.
-    failed: Vec<(CopyAt, Failure)>,
-    breaks: u32,
-    recheck_at: Time,
-    /// The primary has been told that it is slow to come.
-    reported: bool,
-    /// What held the slot up last.
-    obstacle: Option<Cause>,
-}
-
-struct Piece {
-    chunks: Range<u32>,
-    due: Time,
-    job: Option<(JobId, CopyAt)>,
-    moves: u32,
 }
 
 impl Load {
@@ -132,6 +109,7 @@ impl Load {
             backoff: Backoff::default(),
             watch_at: None,
             awaited: None,
+            round_trip: None,
         }
     }
 
@@ -232,7 +210,8 @@ impl Load {
         let slot = &self.slots[index];
         let lag = slot.usable_copies().map(|copy| cx.streams.lag(cx.now, &copy.address)).min();
         let too_long = MIN_LAG.max(self.terms.timeout() / LAG_PER_TIMEOUT);
-        if lag.is_none_or(|lag| lag < too_long) || cx.now < self.due(index) + LAGGING_WAIT {
+        let wait = LAGGING_WAIT.max(self.round_trip.unwrap_or_default() * LAGGING_ROUND_TRIPS);
+        if lag.is_none_or(|lag| lag < too_long) || cx.now < self.due(index) + wait {
             return;
         }
         probe::reached("client: a prefix left a lagging node");
@@ -339,79 +318,6 @@ impl Load {
     }
 }
 
-/// Cuts an object into pieces of about equal length.
-fn split(size: u64, piece_chunks: u32, due: Time) -> Vec<Piece> {
-    let chunks = chunk_count(size);
-    let step = chunks.div_ceil(chunks.div_ceil(piece_chunks).max(1)).max(1);
-    let piece = |first: u32| Piece {
-        chunks: first..chunks.min(first + step),
-        due: due + Duration::from_nanos(u64::from(first) * CHUNK_BYTES as u64),
-        job: None,
-        moves: 0,
-    };
-    (0..chunks).step_by(step as usize).map(piece).collect()
-}
-
-impl Slot {
-    fn usable_copies(&self) -> impl Iterator<Item = &CopyAt> {
-        let copies = self.location.iter().flat_map(|location| &location.copies);
-        copies.filter(|copy| self.failed.iter().all(|(failed, _)| failed != *copy))
-    }
-
-    /// A healthy copy before a suspect one, the client's own disk before others, then the shortest backlog. Ties go
-    /// differently in each call and client, which spreads the readers of a hot object.
-    fn best_copy(&self, cx: &Context, terms: &Terms, except: Option<&CopyAt>) -> Option<CopyAt> {
-        let rank = |copy: &&CopyAt| {
-            let name = u128::from_le_bytes(copy.namespace.0);
-            let shuffled = ((name >> 64) as u64 ^ name as u64 ^ terms.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let is_remote = Some(copy.namespace) != cx.own_disk;
-            (cx.streams.is_suspect(cx.now, &copy.address), is_remote, cx.streams.backlog(&copy.address), shuffled)
-        };
-        self.usable_copies().filter(|copy| Some(*copy) != except).min_by_key(rank).cloned()
-    }
-
-    fn queue_pieces(&mut self, cx: &mut Context, terms: &Terms, index: usize) {
-        let Some(mut pieces) = self.pieces.take() else { return };
-        for piece in pieces.iter_mut().filter(|piece| piece.job.is_none()) {
-            match self.best_copy(cx, terms, None) {
-                Some(copy) => self.start(cx, terms, index, piece, copy),
-                None => self.wants_lookup = true,
-            }
-        }
-        self.pieces = Some(pieces);
-    }
-
-    fn start(&self, cx: &mut Context, terms: &Terms, index: usize, piece: &mut Piece, copy: CopyAt) {
-        let read = Read {
-            namespace: copy.namespace,
-            identity: self.location.as_ref().expect("a copy comes from a location").identity(),
-            generation: copy.generation,
-            first_chunk: piece.chunks.start,
-            chunks: piece.chunks.end - piece.chunks.start,
-        };
-        let job = cx.streams.queue(terms.id, index, copy.address.clone(), DataRequest::Read(read), piece.due);
-        piece.job = Some((job, copy));
-    }
-
-    /// A miss if every node said that the object is gone, and otherwise unavailable.
-    fn without_copies(&self) -> Answer {
-        let is_gone = |failure: &Failure| matches!(failure, Failure::Refused(Refusal::Absent | Refusal::Corrupt));
-        let doubt = self.failed.iter().map(|(_, failure)| *failure).find(|failure| !is_gone(failure));
-        // A copy that could not be reached may be sound, even if the last lookup no longer listed it.
-        let doubt = doubt.or((self.breaks > 0).then_some(Failure::Broken));
-        doubt.map_or(Status::Miss.into(), |failure| Cause::from(failure).into())
-    }
-
-    fn at_deadline(&self) -> Answer {
-        match (self.obstacle, &self.location) {
-            (Some(cause), _) => cause.into(),
-            (None, None) => Cause::NoPrimary.into(),
-            (None, Some(_)) if self.usable_copies().next().is_none() => self.without_copies(),
-            (None, Some(_)) => Cause::Slow.into(),
-        }
-    }
-}
-
 impl Task for Load {
     fn advance(&mut self, cx: &mut Context) -> Step {
         if let Some(Awaited { index, .. }) = self.awaited.take_if(|awaited| awaited.until <= cx.now) {
@@ -448,6 +354,7 @@ impl Task for Load {
             return Err(unexpected_reply());
         };
         let is_expected = self.prefix && found.ends_with(&Found::EXPECTED) && found.pop().is_some();
+        self.round_trip.get_or_insert(cx.now - self.terms.began);
         self.to_read = true;
         for (index, found) in indexes.into_iter().zip(found) {
             self.mark_asked(index);

@@ -3,7 +3,10 @@
 //! Reads and writes have separate streams, so a load never waits for a save's. Each node may hold only some of them,
 //! and a transfer that is overdue stops counting, so frozen nodes delay only the calls that need them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_protocol::{Address, NamespaceId, Time, data::DataRequest, limits::CHUNK_BYTES};
 
@@ -65,6 +68,8 @@ struct Transfer {
     /// Its place in the queue: when it is due, unless it was postponed.
     turn: Time,
     bytes: u64,
+    /// Its node's `blamed` when it was queued.
+    blamed_before: Duration,
     /// `None` while it is queued.
     stream: Option<JobId>,
 }
@@ -91,6 +96,8 @@ struct Node {
     last_written: Time,
     /// When it last sent part of a read.
     last_heard: Time,
+    /// For how long it has had a read overdue through its own fault.
+    blamed: Duration,
 }
 
 impl Node {
@@ -132,7 +139,11 @@ impl Streams {
         let node = self.nodes.entry(address.clone()).or_default();
         node.queued[kind].insert((due, id), request);
         node.bytes += bytes;
-        self.jobs.insert(id, Transfer { call, buffer, address, namespace, kind, due, turn: due, bytes, stream: None });
+        let blamed_before = node.blamed;
+        self.jobs.insert(
+            id,
+            Transfer { call, buffer, address, namespace, kind, due, turn: due, bytes, blamed_before, stream: None },
+        );
         id
     }
 
@@ -170,6 +181,7 @@ impl Streams {
             began: now,
             since: now,
             overdue: false,
+
             bytes: 0,
             rival_pace: None,
         };
@@ -296,6 +308,7 @@ impl Streams {
         let Some(due) = self.watch_at.filter(|at| *at <= now) else { return };
         self.watch_at = (!self.running.is_empty()).then(|| now + WATCH_PERIOD);
         let overdue = self.running.iter().filter(|(_, stream)| self.has_outlasted(now, stream, 0));
+        let mut blamed = BTreeSet::new();
         for first in overdue.map(|(first, _)| *first).collect::<Vec<_>>() {
             let stream = self.running.get_mut(&first).expect("just listed");
             if !std::mem::replace(&mut stream.overdue, true) {
@@ -304,7 +317,13 @@ impl Streams {
             }
             let address = stream.address.clone();
             if now - due < LATE_WATCH && stream.kind == READ && self.is_to_blame(now, &self.running[&first]) {
-                self.lags.blame(now, address.clone());
+                let node = self.nodes.get_mut(&address).expect("every stream has its node");
+                if blamed.insert(address.clone()) {
+                    node.blamed += WATCH_PERIOD;
+                }
+                // A read also waits in the queue, behind others that are overdue.
+                let waited = |job: &Transfer| (node.blamed - job.blamed_before).min(now - job.due);
+                self.lags.blame(now, address.clone(), self.jobs.get(&first).map(waited).unwrap_or_default());
             }
             self.suspect(now, address);
         }

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice, Read as _, Write as _},
+    num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -64,6 +65,21 @@ pub(crate) struct Assignment {
 }
 
 pub(crate) type Results = Vec<Result<(), Failure>>;
+
+struct Progress<'a> {
+    job: JobId,
+    report: &'a dyn Fn(JobId),
+    reported: Instant,
+}
+
+impl Progress<'_> {
+    fn moved(&mut self) {
+        if self.reported.elapsed() > PROGRESS_PERIOD {
+            (self.report)(self.job);
+            self.reported = Instant::now();
+        }
+    }
+}
 
 pub(crate) struct Transfer<'a> {
     pub pool: &'a Pool,
@@ -131,7 +147,7 @@ impl Transfer<'_> {
     ) -> Result<Result<(), Refusal>, Stopped> {
         let indexes = read.first_chunk..read.first_chunk + read.chunks;
         stream.expect(indexes.clone().map(|index| ChunkHeader::BYTES + chunk_length(read.identity.size, index)).sum());
-        let mut reported = Instant::now();
+        let mut progress = Progress { job, report: self.progressed, reported: Instant::now() };
         for index in indexes {
             let staged = self.staging.for_chunk(&read.identity, index);
             stream.read_exact(&mut staged[..ChunkHeader::BYTES])?;
@@ -144,19 +160,16 @@ impl Transfer<'_> {
                 }
             };
             let chunk = &mut staged[ChunkHeader::BYTES..];
-            stream.read_exact(chunk)?;
+            // On a slow link a whole chunk takes long enough for its node to seem silent.
+            let mut filled = 0;
+            while filled < chunk.len() {
+                filled += NonZero::new(stream.read(&mut chunk[filled..])?).ok_or(Stopped::BROKEN)?.get();
+                progress.moved();
+            }
             let copy = |offset, chunk: &[u8]| gate.write(offset, chunk);
             chunks::deliver(&read.identity, index, checksum, chunk, copy).map_err(Stopped)??;
-            self.report_progress(job, &mut reported);
         }
         Ok(Ok(()))
-    }
-
-    fn report_progress(&self, job: JobId, last: &mut Instant) {
-        if last.elapsed() > PROGRESS_PERIOD {
-            (self.progressed)(job);
-            *last = Instant::now();
-        }
     }
 
     fn write(
@@ -167,7 +180,7 @@ impl Transfer<'_> {
         mut request: &[u8],
         identity: &Identity,
     ) -> Result<(), Stopped> {
-        let mut reported = Instant::now();
+        let mut progress = Progress { job, report: self.progressed, reported: Instant::now() };
         for index in 0..chunk_count(identity.size) {
             let staged = self.staging.for_chunk(identity, index);
             let (header, chunk) = staged.split_at_mut(ChunkHeader::BYTES);
@@ -180,7 +193,7 @@ impl Transfer<'_> {
                 return Err(Stopped(refusal.map_or(Failure::Broken, Failure::Refused)));
             }
             request = &[];
-            self.report_progress(job, &mut reported);
+            progress.moved();
         }
         stream.read_frame::<WriteReply>()?.map_err(|refusal| Stopped(Failure::Refused(refusal)))
     }

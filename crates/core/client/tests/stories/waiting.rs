@@ -30,7 +30,7 @@ fn a_prefix_loads_its_head_while_it_waits_for_a_put() {
 
 #[test]
 fn a_put_that_never_ends_is_a_miss_in_good_time() {
-    for (timeout_ms, answered, within_ms) in [(5000, true, 51), (5000, false, 51), (20, true, 11)] {
+    for (timeout_ms, answered, within_ms) in [(5000, true, 76), (5000, false, 76), (20, true, 11)] {
         let mut stage = Stage::new();
         let get = Call::Get { keys: keys(2), capacities: vec![SIZE; 2], prefix: true };
         let call = stage.machine.start(stage.now, get, Duration::from_millis(timeout_ms)).unwrap();
@@ -113,7 +113,7 @@ fn once_a_node_lags_prefixes_leave_it_on_time_and_report_it() {
 #[test]
 fn a_lagging_node_is_still_tried_and_is_soon_forgiven() {
     let mut stage = lagging();
-    for _ in 0..3 {
+    for _ in 0..8 {
         let call = load(&mut stage, true, 1, &[1]);
         stage.finish_all();
         assert_eq!(stage.statuses(call), [Hit, Hit]);
@@ -121,6 +121,32 @@ fn a_lagging_node_is_still_tried_and_is_soon_forgiven() {
     let call = load(&mut stage, true, 1, &[1]);
     stage.wait_ms(100);
     assert_eq!(stage.result(call), None);
+}
+
+#[test]
+fn short_waits_never_add_up_to_a_lag_and_do_not_renew_one() {
+    let mut stage = lagging();
+    let is_hit = |_| {
+        let call = load(&mut stage, true, 1, &[1]);
+        stage.wait_ms(200);
+        stage.finish_all();
+        stage.statuses(call) == [Hit, Hit]
+    };
+    let hits: Vec<_> = (0..100).map(is_hit).collect();
+    assert!(!hits[0] && hits[25..].iter().all(|hit| *hit), "{hits:?}");
+}
+
+#[test]
+fn a_distant_cluster_is_given_time_to_connect() {
+    let mut stage = lagging();
+    stage.sent.clear();
+    let call = stage.get(&[SIZE], true);
+    let lookup = stage.next();
+    stage.wait_ms(80);
+    stage.reply(&lookup, Reply::Found(vec![hit(1, SIZE, &[1])]));
+    stage.wait_ms(4 * 80);
+    stage.finish_all();
+    assert_eq!(stage.statuses(call), [Hit]);
 }
 
 #[test]
