@@ -1,7 +1,7 @@
 //! The state machine. It checks each command again, and trusts nothing that the primary checked.
 
 use kvkeep_protocol::{
-    Epoch, Extent, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId, footprint,
+    Epoch, Extent, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId, footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{Disk, Mark},
     probe::{self, Guard},
@@ -38,11 +38,6 @@ pub enum Change {
         accepted: bool,
     },
     Barrier(u64),
-    Used {
-        tenant: TenantId,
-        chain: Vec<KeyDigest>,
-        pin: bool,
-    },
 }
 
 /// A record that was removed.
@@ -76,9 +71,9 @@ pub(crate) fn well_formed(size: u64, extents: &[Extent]) -> bool {
 
 impl Catalog {
     /// Applies one command of the log entry at `position`.
-    pub fn apply(&mut self, position: u64, command: Command, changes: &mut Vec<Change>) {
+    pub fn apply(&mut self, position: u64, command: &Command, changes: &mut Vec<Change>) {
         let previous = std::mem::replace(&mut self.position, position);
-        match command {
+        match *command {
             Command::Promote { reign, at_least } => {
                 self.history.begin(Mark {
                     epoch: at_least.max(Epoch(self.epoch().0.saturating_add(1))),
@@ -87,8 +82,8 @@ impl Catalog {
                 });
                 changes.push(Change::Promoted { reign });
             }
-            Command::Mount { namespace, instance, replaces, disk, owner } => {
-                changes.extend(self.mount(namespace, instance, replaces, disk, owner).map(Change::Mounted));
+            Command::Mount { namespace, instance, replaces, ref disk, owner } => {
+                changes.extend(self.mount(namespace, instance, replaces, disk.clone(), owner).map(Change::Mounted));
             }
             Command::Reported { namespace, mount } => {
                 if let Some((number, mounted)) = self.mounted_mut(namespace, Some(mount)) {
@@ -121,20 +116,20 @@ impl Catalog {
                     mounted.draining = on;
                 }
             }
-            Command::Save(save) => {
+            Command::Save(ref save) => {
                 let name = Name { tenant: save.tenant, key: save.identity.key };
-                let accepted = self.save(name, &save, changes).is_some();
+                let accepted = self.save(name, save, changes).is_some();
                 changes.push(Change::Stored { name, object: save.identity.object, accepted });
             }
-            Command::AddCopy { name, object, place } => {
-                let accepted = self.add_copy(name, object, &place, changes).is_some();
+            Command::AddCopy { name, object, ref place } => {
+                let accepted = self.add_copy(name, object, place, changes).is_some();
                 changes.push(Change::Stored { name, object, accepted });
             }
             Command::Remove { name, object } => self.remove_object(name, object, changes),
-            Command::Drop { namespace, cause, copies } => {
+            Command::Drop { namespace, cause, ref copies } => {
                 let mount = if let Cause::Lost(mount) = cause { Some(mount) } else { None };
                 if let Some((number, _)) = self.mounted_mut(namespace, mount) {
-                    for doomed in copies {
+                    for &doomed in copies {
                         self.drop_copy(number, doomed, cause, changes);
                     }
                 }
@@ -144,7 +139,7 @@ impl Catalog {
                     self.tenants[usize::from(number.0)].quota = bytes;
                 }
             }
-            Command::Used { tenant, chain, pin } => changes.push(Change::Used { tenant, chain, pin }),
+            Command::Used { .. } => {}
             Command::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }
@@ -218,7 +213,10 @@ impl Catalog {
     }
 
     pub(crate) fn enrol(&mut self, id: TenantId) -> Option<TenantNumber> {
-        if !self.tenant_numbers.contains_key(&id) && self.tenants.len() < MAX_TENANTS {
+        if let Some(number) = self.tenant_number(id) {
+            return Some(number);
+        }
+        if self.tenants.len() < MAX_TENANTS {
             self.tenant_numbers.insert(id, TenantNumber(self.tenants.len() as u16));
             self.tenants.push(Tenant { id, quota: None, used: 0 });
         }
@@ -247,9 +245,9 @@ impl Catalog {
         if save.places.is_empty() || held.is_some() && held != save.replaces {
             return None;
         }
-        let mut homes = Few::new();
-        for place in &save.places {
-            homes.push(self.admit(save.tenant, save.identity, place).filter(|home| !homes.contains(home))?);
+        for (at, place) in save.places.iter().enumerate() {
+            let is_second = save.places[..at].iter().any(|earlier| earlier.namespace == place.namespace);
+            self.admit(save.tenant, save.identity, place).filter(|_| !is_second)?;
         }
         let tenant = self.enrol(save.tenant)?;
         if let Some(replaced) = held {
@@ -257,7 +255,8 @@ impl Catalog {
             self.remove_object(name, replaced, changes);
         }
         self.objects += 1;
-        for (home, place) in homes.into_iter().zip(&save.places) {
+        for place in &save.places {
+            let home = self.namespace_number(place.namespace).expect("it was admitted");
             let slot = self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), place);
             changes.push(Change::Inserted { slot, standing: Some(save.standing) });
         }

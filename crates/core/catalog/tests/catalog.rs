@@ -46,7 +46,7 @@ fn opening() -> Vec<Command> {
 fn after(commands: impl IntoIterator<Item = Command>) -> Catalog {
     let mut catalog = Catalog::new(1);
     for (position, command) in (1..).zip(opening().into_iter().chain(commands)) {
-        catalog.apply(position, command, &mut Vec::new());
+        catalog.apply(position, &command, &mut Vec::new());
     }
     catalog
 }
@@ -116,13 +116,13 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
     let (image, before) = (catalog.image(), dump(&catalog));
     assert_eq!(catalog.objects(), 749 + 500);
     assert!(before.iter().all(|&(block, object)| object == u128::from(block / 3 + 1000).into()));
-    catalog.apply(9999, Command::Remove { name: name(2), object: 1002.into() }, &mut Vec::new());
+    catalog.apply(9999, &Command::Remove { name: name(2), object: 1002.into() }, &mut Vec::new());
 
     let mut bytes = Vec::new();
     image.write(&mut bytes, |_| 5).unwrap();
     let mut loaded = Catalog::read(&mut &bytes[..], 2, run_in_turn, |_, _, rank| assert_eq!(rank, 5)).unwrap();
     assert_eq!((dump(&loaded), loaded.holder(name(2)).unwrap().object), (before, 1002.into()));
-    loaded.apply(9999, Command::Save(save(5000, &[6])), &mut Vec::new());
+    loaded.apply(9999, &Command::Save(save(5000, &[6])), &mut Vec::new());
     assert!(loaded.holder(name(5000)).is_none(), "a loaded catalog still refuses overlaps");
 }
 
@@ -178,7 +178,7 @@ fn a_namespace_that_shrinks_gives_its_pages_back() {
         Command::Reported { namespace, mount },
     ];
     for command in opening.into_iter().chain((KEYS..KEYS + 7000).map(elsewhere)) {
-        catalog.apply(100_000, command, &mut Vec::new());
+        catalog.apply(100_000, &command, &mut Vec::new());
     }
     assert_eq!((catalog.records(), catalog.slot_limit()), (1999 + 7000, limit));
 }

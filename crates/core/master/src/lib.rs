@@ -22,8 +22,8 @@ mod turn;
 
 use std::{collections::BTreeMap, io, mem, vec};
 
-use kvkeep_catalog::{Ahead, Catalog, Change, Command};
-use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
+use kvkeep_catalog::{Ahead, Catalog, Change, Command, Image};
+use kvkeep_consensus::{Consensus, PeerMessage, Restored, SnapshotMeta, Stored, TransferDone};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
@@ -35,7 +35,7 @@ pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{office::Office, peek::Peek, primary::Primary, secrets::derive, turn::Outbox};
+use crate::{office::Office, peek::Peek, primary::Primary, retention::Ranks, secrets::derive, turn::Outbox};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const WARMED_KEYS: usize = 64;
@@ -52,8 +52,8 @@ pub struct Master {
     news: bool,
     peeks: Vec<Peek>,
     /// A snapshot whose ranks are still being gathered.
-    snapshot: Option<SnapshotJob>,
-    spare_ranks: snapshot::Ranks,
+    snapshot: Option<(SnapshotMeta, Image)>,
+    spare_ranks: Ranks,
     /// Room for applying an entry.
     commands: Vec<Command>,
     ahead: Ahead,
@@ -78,7 +78,7 @@ impl Master {
             connections: BTreeMap::new(),
             peeks: Vec::new(),
             snapshot: None,
-            spare_ranks: Vec::new(),
+            spare_ranks: Ranks::default(),
             commands: Vec::new(),
             ahead: Ahead::default(),
             changes: Vec::new(),
@@ -139,7 +139,7 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
-        self.gather_ranks(now, snapshot::LOTS_PER_TICK);
+        self.advance_snapshot(snapshot::LOTS_PER_TICK);
     }
 
     /// Acts on the events since the last call, and returns what to do.
@@ -157,7 +157,7 @@ impl Master {
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
         self.drain_consensus(now, watch)?;
-        self.gather_ranks(now, snapshot::LOTS_PER_FLUSH);
+        self.advance_snapshot(snapshot::LOTS_PER_FLUSH);
         self.as_primary(now, |primary, turn| primary.flush(turn));
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;

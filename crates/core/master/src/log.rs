@@ -6,7 +6,7 @@ use kvkeep_catalog::{Change, Command, Name};
 use kvkeep_consensus::Output;
 use kvkeep_protocol::{Epoch, Time};
 
-use crate::{Effect, LoadJob, Master, SnapshotJob, WARMED_KEYS, office::Office, primary::Primary, secrets::derive};
+use crate::{Effect, LoadJob, Master, WARMED_KEYS, office::Office, primary::Primary, secrets::derive};
 
 impl Master {
     /// Returns whether the log was given anything.
@@ -36,9 +36,7 @@ impl Master {
                 Output::ReadsConfirmed { up_to } => {
                     self.as_primary(now, |primary, turn| primary.confirmed(turn, up_to));
                 }
-                Output::TakeSnapshot(meta) => {
-                    self.snapshot = Some(SnapshotJob::new(meta, &self.state.catalog, mem::take(&mut self.spare_ranks)));
-                }
+                Output::TakeSnapshot(meta) => self.begin_snapshot(meta),
                 Output::LoadSnapshot(meta) => self.out.effects.push(Effect::LoadSnapshot(LoadJob {
                     meta,
                     seed: self.seed,
@@ -85,20 +83,26 @@ impl Master {
             });
             primary.warm_for(saved, &self.ahead);
         }
-        commands.drain(..).for_each(|command| self.apply(now, position, command));
+        commands.iter().for_each(|command| self.apply(now, position, command));
+        commands.clear();
     }
 
-    fn apply(&mut self, now: Time, position: u64, command: Command) {
+    fn apply(&mut self, now: Time, position: u64, command: &Command) {
+        // The primary noted each use when it happened.
+        if let (&Command::Used { tenant, ref chain, pin }, Office::Standby | Office::Promoting { .. }) =
+            (command, &self.office)
+        {
+            self.state.retention.told(&self.state.catalog, tenant, chain, pin);
+        }
         let mut changes = mem::take(&mut self.changes);
         self.state.catalog.apply(position, command, &mut changes);
-        for change in changes.drain(..) {
-            if let Change::Removed(gone) = &change {
+        for change in &changes {
+            if let Change::Removed(gone) = change {
                 self.out.count_drop(gone.cause);
             }
-            let leading = matches!(self.office, Office::Primary(_));
-            self.state.retention.observe(now, &self.state.catalog, &change, leading);
+            self.state.retention.observe(now, &self.state.catalog, change);
             match (change, &self.office) {
-                (Change::Promoted { reign }, &Office::Promoting { reign: ours }) if reign == ours => {
+                (&Change::Promoted { reign }, &Office::Promoting { reign: ours }) if reign == ours => {
                     tracing::info!(epoch = %self.state.catalog.epoch(), "promoted to primary");
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
                     let secret = derive(&self.seed, &format!("reign {reign}"));
@@ -109,6 +113,7 @@ impl Master {
                 (change, _) => _ = self.as_primary(now, |primary, turn| primary.observe(turn, change)),
             }
         }
+        changes.clear();
         self.changes = changes;
     }
 }

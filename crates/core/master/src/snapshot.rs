@@ -5,26 +5,20 @@ use std::{
     mem,
 };
 
-use kvkeep_catalog::{Catalog, Image, RunAll, Slot};
+use kvkeep_catalog::{Catalog, Image, RunAll};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
-use kvkeep_eviction::Policy;
 use kvkeep_protocol::Time;
 
 use crate::{
     Aside, Effect, Master,
-    retention::{Retention, ranked},
+    retention::{Ranks, Retention},
     secrets::derive_word,
 };
 
-/// Some 50 microseconds of work, so that requests hardly wait for it.
-const LOT_SLOTS: usize = 1 << 13;
+/// Of ranks.
 pub(crate) const LOTS_PER_FLUSH: usize = 1;
 /// So that an idle master gets on too.
 pub(crate) const LOTS_PER_TICK: usize = 16;
-
-/// A rank for each slot, in lots. The room is kept from one snapshot to the next, since the first touch of new memory
-/// can stop a thread for milliseconds.
-pub(crate) type Ranks = Vec<Vec<u32>>;
 
 /// What the log builds on every master.
 pub struct State {
@@ -44,10 +38,7 @@ impl State {
 pub struct SnapshotJob {
     meta: SnapshotMeta,
     image: Image,
-    /// By slot. Gathered just after the image was frozen, so a few belong to later records, which costs only hits.
     ranks: Ranks,
-    gathered_lots: usize,
-    slots: u32,
 }
 
 pub struct SnapshotWritten {
@@ -57,26 +48,9 @@ pub struct SnapshotWritten {
 }
 
 impl SnapshotJob {
-    pub(crate) fn new(meta: SnapshotMeta, catalog: &Catalog, mut ranks: Ranks) -> Self {
-        ranks.resize_with((catalog.slot_limit() as usize).div_ceil(LOT_SLOTS), Vec::new);
-        Self { meta, image: catalog.image(), ranks, gathered_lots: 0, slots: catalog.slot_limit() }
-    }
-
-    /// Gathers some more, and returns whether that was all.
-    fn gather_ranks(&mut self, now: Time, policy: &Policy, lots: usize) -> bool {
-        for lot in self.ranks.iter_mut().skip(self.gathered_lots).take(lots) {
-            let slots = ((self.gathered_lots * LOT_SLOTS) as u32..self.slots).take(LOT_SLOTS);
-            lot.clear();
-            lot.extend(slots.map(|slot| policy.rank(now, ranked(Slot(slot))).0));
-            self.gathered_lots += 1;
-        }
-        self.gathered_lots == self.ranks.len()
-    }
-
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
-            self.image
-                .write(&mut writer, |slot| self.ranks[slot.0 as usize / LOT_SLOTS][slot.0 as usize % LOT_SLOTS])?;
+            self.image.write(&mut writer, |slot| self.ranks.of(slot))?;
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes, ranks: self.ranks }
@@ -123,16 +97,26 @@ impl Master {
     /// Returns the state that it replaces, which is slow to drop if it is large.
     pub fn snapshot_loaded(&mut self, state: State) -> State {
         self.consensus.snapshot_loaded();
+        // Its ranks were being gathered in the old state.
+        if self.snapshot.take().is_some() {
+            self.consensus.snapshot_failed();
+        }
         mem::replace(&mut self.state, state)
     }
 
-    pub(crate) fn gather_ranks(&mut self, now: Time, lots: usize) {
+    pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
+        let mut ranks = mem::take(&mut self.spare_ranks);
+        ranks.begin(self.state.catalog.slot_limit());
+        self.state.retention.begin_ranks(ranks);
+        self.snapshot = Some((meta, self.state.catalog.image()));
+    }
+
+    pub(crate) fn advance_snapshot(&mut self, lots: usize) {
         if self.snapshot.is_some()
-            && self.state.retention.is_at_hand()
-            && let Some(job) =
-                self.snapshot.take_if(|job| job.gather_ranks(now, self.state.retention.policy(now), lots))
+            && let Some(ranks) = self.state.retention.gather_ranks(lots)
+            && let Some((meta, image)) = self.snapshot.take()
         {
-            self.out.effects.push(Effect::WriteSnapshot(job));
+            self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks }));
         }
     }
 }

@@ -21,5 +21,5 @@ pub use extent::*;
 pub use ids::*;
 pub use list_frame::{ListFrame, Listed, Site, Unsealed};
 pub use peer::Principal;
-pub use prefetch::{prefetch, prefetch_whole};
+pub use prefetch::{prefetch, prefetch_room, prefetch_whole};
 pub use time::Time;

@@ -12,6 +12,7 @@ use crate::{
     data::GrantKey,
     frame::{self, PREFIX_BYTES},
     objects::{Found, Reply, Reserved},
+    prefetch_room,
 };
 
 /// Where [`Found::Hit`] and [`Reserved::Granted`] stand among their variants.
@@ -130,6 +131,7 @@ impl<'a> ListFrame<'a, Reserved> {
     /// Follow it with this many calls of [`Self::push_grant`].
     #[inline]
     pub fn begin_granted(&mut self, copies: usize) {
+        prefetch_room(self.bytes);
         self.listed.answers += 1;
         self.write((FIRST_VARIANT, copies as u32));
     }

@@ -18,7 +18,7 @@ pub const ENTRIES: Target = Target {
     run: |entry| {
         let Ok(commands) = Command::decode_entry(entry) else { return false };
         let mut catalog = Catalog::new(1);
-        (1..).zip(commands).for_each(|(position, command)| catalog.apply(position, command, &mut Vec::new()));
+        (1..).zip(commands).for_each(|(position, command)| catalog.apply(position, &command, &mut Vec::new()));
         for pair in round_trip(&catalog).windows(2).filter(|pair| pair[0].namespace == pair[1].namespace) {
             assert!(pair[0].offset + pair[0].length <= pair[1].offset, "{pair:?} overlap");
         }

@@ -218,9 +218,9 @@ impl Oracle {
         self.log.insert(index, digest);
         for command in Command::decode_entry(entry).expect("a master has read it") {
             tracing::debug!(index, ?command);
-            let (mut changes, original) = (Vec::new(), command.clone());
-            self.catalog.apply(index, command, &mut changes);
-            changes.into_iter().for_each(|change| self.observe(&original, change));
+            let mut changes = Vec::new();
+            self.catalog.apply(index, &command, &mut changes);
+            changes.into_iter().for_each(|change| self.observe(&command, change));
         }
     }
 

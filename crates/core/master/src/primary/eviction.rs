@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     hint::black_box,
     mem,
+    num::NonZeroU32,
 };
 
 use kvkeep_catalog::{Cause, Command, Doomed, Gone, Move, NamespaceNumber, Record, Slot, TenantNumber, Usage};
@@ -40,6 +41,16 @@ const LEAST_STOCK: usize = 8;
 /// A flush's worth.
 const STOCKED_BURSTS: usize = 16;
 
+/// Enough of a mount's generation to tell it from its namespace's last few, so that the victims fit the CPU's cache.
+#[derive(Clone, Copy, PartialEq)]
+struct MountTag(NonZeroU32);
+
+impl MountTag {
+    fn of(mount: MountGeneration) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(mount.0 as u32))
+    }
+}
+
 #[derive(Default)]
 struct Account {
     reserved: u64,
@@ -51,7 +62,7 @@ struct Account {
 #[derive(Default)]
 pub(super) struct Evictions {
     /// Each with the mount whose `freeing` counts it, if its namespace was serving.
-    victims: FxHashMap<Slot, Option<MountGeneration>>,
+    victims: FxHashMap<Slot, Option<MountTag>>,
     accounts: FxHashMap<TenantNumber, Account>,
     to_review: BTreeSet<Scope>,
     /// Victims chosen in this flush.
@@ -99,7 +110,8 @@ impl Evictions {
     pub fn finish(&mut self, namespaces: &mut Namespaces, gone: &Gone) -> bool {
         let Some(counted_by) = self.victims.remove(&gone.slot) else { return false };
         self.accounts.entry(gone.record.tenant).or_default().freeing -= gone.record.footprint();
-        let Some(serving) = namespaces.serving(gone.namespace).filter(|serving| Some(serving.mount()) == counted_by)
+        let Some(serving) =
+            namespaces.serving(gone.namespace).filter(|serving| Some(MountTag::of(serving.mount())) == counted_by)
         else {
             return false;
         };
@@ -314,7 +326,7 @@ impl Primary {
             if probe::broken(Guard::FreeAfterCommit) {
                 serving.release(turn.catalog.extents(slot));
             }
-            serving.mount()
+            MountTag::of(serving.mount())
         });
         self.evictions.victims.insert(slot, counted_by);
         self.evictions.accounts.entry(record.tenant).or_default().freeing += record.footprint();

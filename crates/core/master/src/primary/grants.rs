@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed, footprint,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
     objects::{Found, Reply, Reserve, Reserved, Wanted},
+    prefetch_room,
 };
 use kvkeep_space::outgrows;
 use smallvec::SmallVec;
@@ -266,7 +267,8 @@ impl Primary {
             return Err(decline(turn, identity.key, rank));
         }
         let charged = self.evictions.quota_room(turn, tenant, bytes * u64::from(request.copies))?;
-        let homes = self.choose_homes(turn, granting, bytes)?;
+        let mut homes = Few::new();
+        self.choose_homes(turn, granting, bytes, &mut homes)?;
         let within_budget = |&home: &NamespaceNumber| {
             self.namespaces.budget(home).is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
         };
@@ -275,6 +277,7 @@ impl Primary {
             return Err(decline(turn, identity.key, rank));
         }
         granting.stripe.push(homes[0]);
+        prefetch_room(granting.unsealed);
         granting.frame.begin_granted(homes.len());
         let mut places = Few::new();
         for &home in &homes {
@@ -307,20 +310,20 @@ impl Primary {
         turn: &mut Turn,
         granting: &Granting,
         bytes: u64,
-    ) -> Result<Few<NamespaceNumber>, Unplaced> {
+        homes: &mut Few<NamespaceNumber>,
+    ) -> Result<(), Unplaced> {
         let (&Reserving { tenant, ref request, .. }, spread) = (granting.asked, turn.config.spread.max(1));
         // Few disks need no stripe, and repeating a lopsided one would fill a disk while the chain goes on elsewhere.
         let is_striped = turn.catalog.namespaces().len() > spread;
         let striped = granting.stripe.len().checked_sub(spread).filter(|_| is_striped).map(|at| granting.stripe[at]);
         let preferred = striped.or_else(|| *granting.plan.get(granting.at)?);
-        let mut homes = Few::new();
         for copy in 0..request.copies {
             let (own_disk, preferred) = if copy == 0 { (request.own_disk, preferred) } else { (None, None) };
-            homes.push(
-                self.choose(turn, &Need { tenant, bytes, beside: &homes, avoid: &request.avoid, own_disk, preferred })?,
-            );
+            let home =
+                self.choose(turn, &Need { tenant, bytes, beside: homes, avoid: &request.avoid, own_disk, preferred })?;
+            homes.push(home);
         }
-        Ok(homes)
+        Ok(())
     }
 }
 

@@ -284,16 +284,16 @@ impl Primary {
         self.namespaces.warm_releases(&ahead.leaving);
     }
 
-    pub fn observe(&mut self, turn: &mut Turn, change: Change) {
-        match change {
+    pub fn observe(&mut self, turn: &mut Turn, change: &Change) {
+        match *change {
             Change::Mounted(number) => self.mounted(turn, number),
             Change::Reported(number) => self.reported(turn, number),
             Change::Hidden(number) => self.hidden(turn, number),
             Change::Forgotten(number, _) => self.namespaces.forget(number),
-            Change::Removed(gone) => self.removed(turn, &gone),
+            Change::Removed(ref gone) => self.removed(turn, gone),
             Change::Stored { name, object, accepted } => self.stored(turn, name, object, accepted),
             Change::Barrier(token) => self.passed(turn, token),
-            Change::Promoted { .. } | Change::Inserted { .. } | Change::Used { .. } => {}
+            Change::Promoted { .. } | Change::Inserted { .. } => {}
         }
     }
 

@@ -10,6 +10,7 @@ use super::{
     growing::Growing,
     notes::{Note, Notes, Use, Uses},
     ranked,
+    ranks::Ranks,
 };
 use crate::WARMED_KEYS;
 
@@ -19,6 +20,8 @@ pub(super) struct Keeper {
     pub gossip: Gossip,
     /// Empty, except on the way to [`Self::work`].
     pub notes: Notes,
+    /// While a snapshot waits for them.
+    pub ranks: Option<Ranks>,
     ahead: Ahead,
 }
 
@@ -38,6 +41,7 @@ impl Keeper {
             growing: Growing::new(seed),
             gossip: Gossip::default(),
             notes: Notes::default(),
+            ranks: None,
             ahead: Ahead::default(),
         }
     }
@@ -133,6 +137,7 @@ impl Keeper {
                 growing.rename(moves);
             }
             Note::Used(ref uses) => self.see_to_uses(now, uses),
+            Note::Ranks(lots) => self.ranks.iter_mut().for_each(|ranks| ranks.gather(now, policy, lots)),
             Note::Declined(ref hint) => policy.decline(now, hint),
             Note::Growing { slot, deadline } => growing.expect_after_slot(slot, deadline),
             Note::Awaited { key, deadline } => growing.expect_after_key(key, deadline),

@@ -9,6 +9,7 @@ mod growing;
 mod keeper;
 mod notes;
 mod pace;
+mod ranks;
 
 use std::{
     mem,
@@ -19,15 +20,18 @@ use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Gone, MAX_NAMESPACES, Move, Name, NamespaceNumber, Slot, Standing, TenantNumber,
 };
 use kvkeep_eviction::{self as eviction, Hint, Policy, Queue, Rank};
-use kvkeep_protocol::{KeyDigest, Time};
+use kvkeep_protocol::{KeyDigest, TenantId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-pub(crate) use self::notes::{Use, Uses};
 use self::{
     keeper::Keeper,
     notes::{Note, Notes, Queues},
     pace::Pace,
+};
+pub(crate) use self::{
+    notes::{Use, Uses},
+    ranks::Ranks,
 };
 use crate::Aside;
 
@@ -154,6 +158,19 @@ impl Retention {
         if self.is_busy() && !self.notes.has_moves { &mut self.recall().policy } else { self.settled(now) }
     }
 
+    pub fn begin_ranks(&mut self, ranks: Ranks) {
+        self.recall().ranks = Some(ranks);
+    }
+
+    /// Gives the ranks if they are whole, and otherwise has more gathered.
+    pub fn gather_ranks(&mut self, lots: usize) -> Option<Ranks> {
+        let whole = if self.is_at_hand() { self.recall().ranks.take_if(|ranks| ranks.is_whole()) } else { None };
+        if whole.is_none() {
+            self.notes.push(Note::Ranks(lots));
+        }
+        whole
+    }
+
     pub fn take_news(&mut self) -> impl Iterator<Item = Command> {
         self.news.drain(..)
     }
@@ -180,16 +197,10 @@ impl Retention {
         keeper.policy.load(now, ranked(slot), queue, catalog.record(slot).footprint(), Rank(rank));
     }
 
-    /// The master that is `leading` noted each use when it happened.
-    pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change, leading: bool) {
+    pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change) {
         match *change {
             Change::Inserted { slot, standing } => self.inserted(catalog, slot, standing),
             Change::Removed(ref gone) => self.removed(gone),
-            Change::Used { tenant, ref chain, pin } if !leading => {
-                let slots: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
-                let list = vec![Use { tenant: None, keys: 0..0, slots: 0..slots.len(), pin }];
-                self.used(Uses { list, keys: Vec::new(), slots });
-            }
             // The last primary's victims were not this policy's.
             Change::Promoted { .. } => _ = self.settled(now),
             _ => {}
@@ -234,6 +245,13 @@ impl Retention {
     pub fn moved(&mut self, moves: &[Move]) {
         (self.notes.has_moves, self.newest) = (true, None);
         self.notes.push(Note::Moved(moves.iter().map(|it| (ranked(it.from), ranked(it.to))).collect()));
+    }
+
+    /// The primary has seen a use of this chain.
+    pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
+        let slots: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
+        let list = vec![Use { tenant: None, keys: 0..0, slots: 0..slots.len(), pin }];
+        self.used(Uses { list, keys: Vec::new(), slots });
     }
 
     pub fn used(&mut self, uses: Uses) {

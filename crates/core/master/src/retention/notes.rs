@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kvkeep_eviction::{Hint, Queue, Slot};
-use kvkeep_protocol::{KeyDigest, TenantId, Time};
+use kvkeep_protocol::{KeyDigest, TenantId, Time, prefetch_room};
 use smallvec::SmallVec;
 
 /// A key that is read costs the policy about this fraction of what a save or a removal does.
@@ -30,15 +30,42 @@ pub(crate) struct Use {
 }
 
 pub(super) enum Note {
-    Saved { slot: Slot, queue: Queue, bytes: u64, hint: Hint, follows: Option<KeyDigest> },
-    Copied { slot: Slot, queue: Queue, bytes: u64, key: KeyDigest, original: Option<Slot> },
-    Adopted { parent: Slot, child: Slot },
-    Removed { slot: Slot, heir: Option<Slot>, evicted: Option<KeyDigest> },
+    Saved {
+        slot: Slot,
+        queue: Queue,
+        bytes: u64,
+        hint: Hint,
+        follows: Option<KeyDigest>,
+    },
+    Copied {
+        slot: Slot,
+        queue: Queue,
+        bytes: u64,
+        key: KeyDigest,
+        original: Option<Slot>,
+    },
+    Adopted {
+        parent: Slot,
+        child: Slot,
+    },
+    Removed {
+        slot: Slot,
+        heir: Option<Slot>,
+        evicted: Option<KeyDigest>,
+    },
     Moved(Vec<(Slot, Slot)>),
     Used(Uses),
+    /// Gather this many more lots of a snapshot's ranks.
+    Ranks(usize),
     Declined(Hint),
-    Growing { slot: Slot, deadline: Time },
-    Awaited { key: KeyDigest, deadline: Time },
+    Growing {
+        slot: Slot,
+        deadline: Time,
+    },
+    Awaited {
+        key: KeyDigest,
+        deadline: Time,
+    },
 }
 
 #[derive(Default)]
@@ -60,6 +87,7 @@ impl Notes {
     #[inline]
     pub fn push(&mut self, note: Note) {
         self.weight += if let Note::Used(uses) = &note { 1 + uses.slots.len() / READS_PER_NOTE } else { 1 };
+        prefetch_room(&self.list);
         self.list.push(note);
     }
 
