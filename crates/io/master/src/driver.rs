@@ -94,6 +94,7 @@ impl Driver {
     /// Returns how many events there were.
     fn handle_all(&mut self, now: Time, batches: &mut Vec<Batch<Event>>) -> usize {
         let mut count = 0;
+        batches.iter().take(32).for_each(Batch::warm);
         for batch in batches.drain(..) {
             count += batch.events.len();
             let mut bytes = &batch.bytes[..];

@@ -9,6 +9,7 @@ use std::{
     time::Instant,
 };
 
+use kvkeep_protocol::{prefetch, prefetch_whole};
 use parking_lot::{Condvar, Mutex};
 
 /// Work is counted in keys looked up. This much takes about a millisecond.
@@ -57,6 +58,12 @@ impl<E> Default for Batch<E> {
 impl<E> Batch<E> {
     pub fn is_empty(&self) -> bool {
         self.events.is_empty()
+    }
+
+    /// Starts to fetch its beginning from the cache of the core that filled it.
+    pub fn warm(&self) {
+        self.events.iter().take(16).for_each(prefetch_whole);
+        self.bytes.iter().step_by(64).take(16).for_each(prefetch);
     }
 
     /// Returns the work that it now holds.
