@@ -7,7 +7,23 @@ use std::{env, process::ExitCode};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+#[allow(unsafe_code)]
+fn let_a_master_steer_the_allocator() {
+    /// `mi_option_purge_delay`, which the bindings leave out.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // If it were told never to purge, a forced purge would do nothing either.
+    const DAY_MS: std::ffi::c_long = 86_400_000;
+    let allocator = kvkeep_master_server::Allocator {
+        // SAFETY: it stores one word, which other threads only read as a hint.
+        keep_free_memory: || unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, DAY_MS) },
+        // SAFETY: any thread may call it at any time.
+        purge: || unsafe { libmimalloc_sys::mi_collect(true) },
+    };
+    allocator.register();
+}
+
 fn main() -> ExitCode {
+    let_a_master_steer_the_allocator();
     let mut argv: Vec<_> = env::args_os().collect();
     if let (Some(program), Ok(path)) = (argv.first_mut(), env::current_exe()) {
         *program = path.into();

@@ -15,6 +15,7 @@ mod event;
 mod folder;
 mod inbox;
 mod listener;
+mod memory;
 mod peers;
 mod reader;
 mod sealer;
@@ -35,6 +36,7 @@ pub use args::Args;
 use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
+pub use memory::Allocator;
 use rustix::{
     io::fcntl_dupfd_cloexec,
     process::{Resource, getrlimit},
@@ -113,6 +115,7 @@ async fn serve(
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
     let rush = Rush::default();
+    memory::start(&threads, rush.clone())?;
     let shards = Shards::start((cores * 3 / 8).clamp(1, MAX_SHARDS), &threads, &events, &rush)?;
     let peers = Peers::start(endpoint.clone(), &threads, rush.clone())?;
     let peer_runtime = peers.runtime.clone();
