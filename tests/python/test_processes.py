@@ -78,7 +78,6 @@ def test_closed_clients_leave_no_threads_or_descriptors(stack, cluster):
         import os, sys, time, kvkeep
         held = lambda: [len(os.listdir(f"/proc/self/{kind}")) for kind in ("task", "fd")]
         before = held()
-        before[1] += 2  # Tokio keeps one socket pair for the life of the process.
         for i in range(20):
             cache = kvkeep.Client(sys.argv[1], "leaks", 60)
             cache.put("key", bytes(4 << 20))
