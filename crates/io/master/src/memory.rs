@@ -1,12 +1,10 @@
-//! A thread that gives free memory back, and touches new memory first, so that no request waits for either.
+//! A thread that gives free memory back, so that no request waits for that, and seldom while requests come fast.
 //!
-//! In a virtual machine the first touch of a huge page takes up to 10 ms, and so does the next one after it was given
-//! back. An allocator left to itself does both on whichever thread happens to allocate.
+//! In a virtual machine, touching a huge page that was given back takes up to 10 ms. An allocator left to itself gives
+//! them back every second, on whichever thread happens to allocate.
 
 use std::{
-    fs,
-    hint::black_box,
-    io,
+    fs, io,
     sync::OnceLock,
     thread,
     time::{Duration, Instant},
@@ -14,14 +12,10 @@ use std::{
 
 use crate::{station::Rush, threads::Threads};
 
-const PERIOD: Duration = Duration::from_millis(50);
-const PURGE_EVERY: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_secs(1);
 /// In a rush, free memory is kept this long, unless the process has grown by both [`SLACK_BYTES`] and a 64th.
-const PURGE_IN_RUSH_EVERY: Duration = Duration::from_secs(30);
+const PERIOD_IN_RUSH: Duration = Duration::from_secs(30);
 const SLACK_BYTES: usize = 64 << 20;
-/// The allocator keeps separate stretches of memory for blocks of about these sizes.
-const BLOCK_BYTES: [usize; 4] = [8 << 10, 64 << 10, 256 << 10, 1 << 20];
-const SPARE_BYTES_EACH: usize = 8 << 20;
 
 /// How to steer the program's global allocator.
 pub struct Allocator {
@@ -48,28 +42,12 @@ pub fn start(threads: &Threads, rush: Rush) -> io::Result<()> {
         loop {
             thread::sleep(PERIOD);
             let has_grown = || resident_bytes() > resident_then + SLACK_BYTES.max(resident_then / 64);
-            let since = purged.elapsed();
-            if since >= PURGE_EVERY && (!rush.is_on() || since >= PURGE_IN_RUSH_EVERY || has_grown()) {
-                // Held, so that it stays.
-                let spare = rush.is_on().then(|| BLOCK_BYTES.map(touch_spare));
+            if !rush.is_on() || purged.elapsed() >= PERIOD_IN_RUSH || has_grown() {
                 (allocator.purge)();
-                drop(spare);
                 (purged, resident_then) = (Instant::now(), resident_bytes());
-            } else if rush.is_on() {
-                BLOCK_BYTES.into_iter().map(touch_spare).for_each(drop);
             }
         }
     })
-}
-
-/// Takes the blocks that the allocator would hand out next, and touches every page of them.
-fn touch_spare(block_bytes: usize) -> Vec<Vec<u8>> {
-    let touched = |_| {
-        let mut block = Vec::with_capacity(block_bytes);
-        block.spare_capacity_mut().iter_mut().step_by(4096).for_each(|byte| _ = byte.write(0));
-        black_box(block)
-    };
-    (0..SPARE_BYTES_EACH / block_bytes).map(touched).collect()
 }
 
 /// Zero if the kernel does not say.
