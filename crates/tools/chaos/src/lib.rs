@@ -3,6 +3,7 @@
 mod body;
 mod caller;
 mod check;
+mod crowd;
 mod faults;
 mod history;
 mod load;
@@ -36,6 +37,8 @@ pub struct Args {
 enum Part {
     /// Record load on a cluster that is already running, while you inject the faults
     Load(Box<load::Args>),
+    /// Keep a running cluster's masters busy with small requests, and check each answer
+    Crowd(crowd::Args),
     /// Judge recorded histories
     Check(check::Args),
     /// Race readers that hold old lookups against puts that reuse their slots, across a failover
@@ -47,6 +50,11 @@ pub fn run(args: Args) -> Result<()> {
         None => local::run(&args.local)?,
         Some(Part::Check(check)) => check::run(&check)?,
         Some(Part::Load(load)) => return load::run(&load),
+        Some(Part::Crowd(crowd)) => {
+            let report = crowd::run(&crowd)?;
+            print(&report, args.json)?;
+            return report.check();
+        }
         Some(Part::Race(race)) => {
             let report = race::run(&race)?;
             print(&report, args.json)?;
