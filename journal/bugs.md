@@ -266,3 +266,27 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** very likely the 240 MB table of ghosts, which was allocated whole and first touched within one batch.
 - **Fix:** each eviction readies 256 bytes of it.
 - **Guarded by** `the_memory_of_evicted_blocks_grows_in_small_steps_and_then_works`.
+
+## Lookups could keep puts and snapshots waiting
+
+- **Symptom:** while lookups kept the policy's thread busy, a put had no answer until 4,096 were waiting, and no snapshot began.
+- **Found by** reading the code, and shown by a story whose policy is never back in time.
+- **Cause:** puts and snapshots looked for the policy at the start of a flush. It came back at the end, and left again at once.
+- **Fix:** it stays for the next flush if a put missed it. A snapshot's ranks are taken whenever it comes back.
+- **Guarded by** the two stories named `…although_lookups_keep_the_policy_busy`.
+
+## A cluster of few disks outgrew its record limit
+
+- **Symptom:** one disk with a limit of 530,000 records kept a quarter of all further puts, at 256 puts a flush.
+- **Found by** reading the code, and shown by a story.
+- **Cause:** the 16 bursts chosen ahead were all of one disk and shared one stock, yet each used up a burst of the flush's allowance.
+- **Fix:** a burst that was chosen ahead costs only the victims that it gave.
+- **Guarded by** `one_disk_keeps_to_a_large_record_limit_under_ceaseless_puts`.
+
+## One put could empty most of a disk
+
+- **Symptom:** a full disk of 20,000 small objects and one broken chain of 8 MiB blocks fell to 24% after a put of 8 MiB.
+- **Found by** reading the code, and shown by a story.
+- **Cause:** victims chosen ahead were counted at the disk's mean size, and all were evicted whatever their own.
+- **Fix:** eviction stops when it has enough, and the rest go back into the stock.
+- **Guarded by** `large_victims_among_small_objects_do_not_empty_a_disk`.

@@ -96,6 +96,13 @@ impl Policy {
         self.table.pop_doomed(queues, count, out);
     }
 
+    /// Takes back a victim that is not needed yet. It is the next of its queue to go.
+    pub fn push_doomed(&mut self, slot: Slot) {
+        if self.table.get(slot).place() == Place::Victim {
+            self.table.move_to(slot, Place::Doomed);
+        }
+    }
+
     fn count(&self, queues: &[Queue], place: Place) -> usize {
         queues.iter().map(|&queue| self.table.list(queue, place).len()).sum()
     }

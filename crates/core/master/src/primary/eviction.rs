@@ -76,6 +76,10 @@ impl Evictions {
         self.to_review.insert(Scope::Namespace(number));
     }
 
+    pub fn is_due(&self) -> bool {
+        !self.to_review.is_empty()
+    }
+
     /// Reads ahead for these slots' being chosen, or removed.
     pub fn warm(&self, slots: &[Slot]) {
         black_box(slots.iter().filter(|slot| self.victims.contains_key(slot)).count());
@@ -199,10 +203,14 @@ impl Primary {
     fn take_stocked(&mut self, turn: &mut Turn, number: NamespaceNumber, short: &mut Shortfall, allowance: &mut usize) {
         let victims = turn.retention.pop_stocked(turn.now, &[number], short.stocked.min(*allowance));
         turn.retention.stock(&[number], short.stocked.min(2 * MAX_BURST as usize));
-        *allowance -= victims.len();
         turn.catalog.warm_slots(&victims);
         self.evictions.warm(&victims);
-        for &slot in &victims {
+        for (at, &slot) in victims.iter().enumerate() {
+            // They were counted at the usual size, and may be a thousand times that.
+            if !short.remains() {
+                return turn.retention.restock(&victims[at..]);
+            }
+            *allowance -= 1;
             short.count(turn.catalog.record(slot));
             self.evict(turn, slot);
         }
@@ -248,25 +256,30 @@ impl Primary {
     fn keep_to_record_limit(&mut self, turn: &mut Turn) {
         let catalog = turn.catalog;
         let burst = (catalog.records() / RECORDS_PER_BURST_VICTIM).clamp(1, 2 * MAX_BURST) as usize;
-        let mut bursts = 0;
-        while bursts < VICTIMS_PER_FLUSH / burst {
+        let mut spent = 0;
+        while spent < VICTIMS_PER_FLUSH {
             let staying = catalog.records() - self.evictions.victims.len() as u64;
             if staying == 0 || staying + self.reservations.len() as u64 <= turn.config.max_records {
                 break;
             }
-            bursts += 1;
-            let victims = match self.evictions.stocked.pop_front() {
-                Some(rivals) => turn.retention.pop_stocked(turn.now, &rivals, burst),
+            let (victims, cost) = match self.evictions.stocked.pop_front() {
+                // On few disks the rivals overlap and share one stock, so most of these come up short.
+                Some(rivals) => {
+                    let victims = turn.retention.pop_stocked(turn.now, &rivals, burst);
+                    let cost = victims.len().max(1);
+                    (victims, cost)
+                }
                 None => {
                     let rivals = draw_rivals(turn);
-                    turn.retention.pop_victims_among(turn.now, &rivals, burst)
+                    (turn.retention.pop_victims_among(turn.now, &rivals, burst), burst)
                 }
             };
+            spent += cost;
             catalog.warm_slots(&victims);
             self.evictions.warm(&victims);
             victims.into_iter().for_each(|slot| self.evict(turn, slot));
         }
-        while bursts > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {
+        while spent > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {
             let rivals = draw_rivals(turn);
             turn.retention.stock(&rivals, burst);
             self.evictions.stocked.push_back(rivals);

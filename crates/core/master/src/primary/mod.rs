@@ -253,6 +253,8 @@ impl Primary {
                 turn.retention.pass_on(turn.now);
             }
             self.grant_unreserved(turn);
+        } else if !self.unreserved.is_empty() || self.evictions.is_due() {
+            turn.retention.await_policy();
         }
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);

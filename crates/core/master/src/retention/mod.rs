@@ -53,6 +53,8 @@ pub(crate) struct Retention {
     /// `None` while it is on the other thread.
     keeper: Option<Box<Keeper>>,
     returning: Option<Receiver<Box<Keeper>>>,
+    /// A put found the policy away in this flush.
+    is_awaited: bool,
     aside: Aside,
     pace: Pace,
     notes: Notes,
@@ -60,6 +62,7 @@ pub(crate) struct Retention {
     unnoticed: FxHashSet<Slot>,
     /// Uses that should go into the log.
     news: Vec<Command>,
+    whole_ranks: Option<Ranks>,
     queues: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
     queues_of: FxHashMap<Scope, Queues>,
     /// Blocks that committed before their parent, by the parent's key.
@@ -78,11 +81,13 @@ impl Retention {
         Self {
             keeper: Some(Box::new(Keeper::new(seed))),
             returning: None,
+            is_awaited: false,
             aside,
             pace: Pace::default(),
             notes: Notes::default(),
             unnoticed: FxHashSet::default(),
             news: Vec::new(),
+            whole_ranks: None,
             queues: FxHashMap::default(),
             queues_of: FxHashMap::default(),
             early: FxHashMap::default(),
@@ -103,14 +108,23 @@ impl Retention {
         self.keeper.is_some()
     }
 
+    /// Keeps the policy here for the next flush, if it comes back in this one. Otherwise a stream of lookups could have
+    /// it away at every look.
+    pub fn await_policy(&mut self) {
+        self.is_awaited = true;
+    }
+
     /// Gets the notes seen to, here if they are few. While earlier ones are being seen to, it lets some gather.
     pub fn pass_on(&mut self, now: Time) {
         let Aside { least_notes, .. } = self.aside;
         self.pace.review(now, least_notes);
+        let is_awaited = mem::take(&mut self.is_awaited);
         if !self.is_at_hand() && self.notes.weight() < BATCHES_BEHIND * least_notes {
             return;
         }
-        if !self.is_busy() {
+        if is_awaited {
+            self.recall();
+        } else if !self.is_busy() {
             self.settled(now);
         } else if self.notes.weight() >= least_notes.div_ceil(SMALLER_WHEN_FAST) {
             self.send_aside(now);
@@ -134,6 +148,9 @@ impl Retention {
             returning.take().and_then(|returning| returning.recv().ok()).expect("the policy's thread has failed")
         });
         keeper.gossip.take_news(&mut self.news);
+        if keeper.ranks.as_ref().is_some_and(Ranks::is_whole) {
+            self.whole_ranks = keeper.ranks.take();
+        }
         keeper
     }
 
@@ -164,11 +181,13 @@ impl Retention {
 
     /// Gives the ranks if they are whole, and otherwise has more gathered.
     pub fn gather_ranks(&mut self, lots: usize) -> Option<Ranks> {
-        let whole = if self.is_at_hand() { self.recall().ranks.take_if(|ranks| ranks.is_whole()) } else { None };
-        if whole.is_none() {
+        if self.is_at_hand() {
+            self.recall();
+        }
+        if self.whole_ranks.is_none() {
             self.notes.push(Note::Ranks(lots));
         }
-        whole
+        self.whole_ranks.take()
     }
 
     pub fn take_news(&mut self) -> impl Iterator<Item = Command> {
@@ -290,6 +309,12 @@ impl Retention {
         let (queues, mut popped) = (self.queues_among(namespaces), Vec::with_capacity(count));
         self.policy(now).pop_doomed(&queues, count, &mut popped);
         popped.into_iter().map(|victim| Slot(victim.0)).filter(|slot| !self.unnoticed.contains(slot)).collect()
+    }
+
+    /// Takes back the last few that [`Self::pop_stocked`] has just given.
+    pub fn restock(&mut self, unused: &[Slot]) {
+        let policy = &mut self.recall().policy;
+        unused.iter().rev().for_each(|&slot| policy.push_doomed(ranked(slot)));
     }
 
     /// Up to `count`, from these namespaces as if they were one.

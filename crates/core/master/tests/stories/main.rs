@@ -1,7 +1,9 @@
 //! Known failures, each told as a story against the real master.
 
+mod crowd;
 mod eviction;
 mod mounts;
 mod puts;
+mod scale;
 mod stage;
 mod upkeep;

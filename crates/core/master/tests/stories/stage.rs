@@ -1,6 +1,10 @@
 //! One real master on a folder in memory, with scripted nodes and clients.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
 use kvkeep_master::{Config, Effect, Frames, Job, Master, SnapshotJob};
@@ -106,7 +110,11 @@ impl Stage {
     }
 
     pub fn add_node(&mut self, id: NamespaceId) {
-        let geometry = Geometry { data: Extent { offset: 4096, length: BLOCKS * 4096 }, max_extents: 1000 };
+        self.add_disk(id, BLOCKS * 4096, 1000);
+    }
+
+    pub fn add_disk(&mut self, id: NamespaceId, bytes: u64, max_extents: u64) {
+        let geometry = Geometry { data: Extent { offset: 4096, length: bytes }, max_extents };
         let disk = Disk { address: "node:1".into(), host: id.to_string(), geometry, write_budget: None };
         let mount = Mount { instance: InstanceId::default(), replaces: None, disk, seen: None };
         let link = ConnectionId(0);
@@ -168,40 +176,42 @@ impl Stage {
     }
 
     pub fn settle(&mut self) {
+        while self.turn() {}
+    }
+
+    /// One flush. Returns whether anything happened.
+    pub fn turn(&mut self) -> bool {
         let now = Time(self.now);
-        loop {
-            let storing = !self.hold_log && !self.unstored.is_empty();
-            if storing {
-                self.master.stored(now, self.log.write(&std::mem::take(&mut self.unstored)).unwrap());
-            }
-            let effects: Vec<_> = self.master.flush(now).unwrap().collect();
-            if effects.is_empty() && !storing {
-                return;
-            }
-            let sends = |frames: Frames| frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect();
-            let decode = |effect| match effect {
-                Effect::SendFrames(frames) => sends(frames),
-                Effect::SendGrants(grants) => sends(grants.seal()),
-                effect => vec![effect],
-            };
-            for effect in effects.into_iter().flat_map(decode) {
-                match effect {
-                    Effect::Store(batch) => self.unstored.push(batch),
-                    Effect::Run(job) if self.hold_jobs => self.held.push(job),
-                    Effect::Run(job) => self.master.finished(now, job.run()),
-                    Effect::WriteSnapshot(job) => match &mut self.slow_snapshots {
-                        Some(waiting) => waiting.push(job),
-                        None => self.write_snapshot(job),
-                    },
-                    Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
-                    Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
-                    Effect::Send(_, reply @ (FromMaster::Reply(id, _) | FromMaster::Admin(id, _))) => {
-                        _ = self.replies.insert(id, reply)
-                    }
-                    _ => {}
+        let storing = !self.hold_log && !self.unstored.is_empty();
+        if storing {
+            self.master.stored(now, self.log.write(&std::mem::take(&mut self.unstored)).unwrap());
+        }
+        let effects: Vec<_> = self.master.flush(now).unwrap().collect();
+        let is_busy = storing || !effects.is_empty();
+        let sends = |frames: Frames| frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect();
+        let decode = |effect| match effect {
+            Effect::SendFrames(frames) => sends(frames),
+            Effect::SendGrants(grants) => sends(grants.seal()),
+            effect => vec![effect],
+        };
+        for effect in effects.into_iter().flat_map(decode) {
+            match effect {
+                Effect::Store(batch) => self.unstored.push(batch),
+                Effect::Run(job) if self.hold_jobs => self.held.push(job),
+                Effect::Run(job) => self.master.finished(now, job.run()),
+                Effect::WriteSnapshot(job) => match &mut self.slow_snapshots {
+                    Some(waiting) => waiting.push(job),
+                    None => self.write_snapshot(job),
+                },
+                Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
+                Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
+                Effect::Send(_, reply @ (FromMaster::Reply(id, _) | FromMaster::Admin(id, _))) => {
+                    _ = self.replies.insert(id, reply)
                 }
+                _ => {}
             }
         }
+        is_busy
     }
 
     fn obey(&mut self, link: ConnectionId, id: NamespaceId, order: NodeOrder) {
@@ -223,7 +233,10 @@ impl Stage {
             }
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
             NodeOrder::Alive { mark, .. } => return node.mount.seen = Some(mark),
-            NodeOrder::Release(released) => return node.copies.retain(|copy| !released.contains(copy)),
+            NodeOrder::Release(released) => {
+                let released: BTreeSet<_> = released.iter().map(|copy| (copy.generation, copy.object)).collect();
+                return node.copies.retain(|copy| !released.contains(&(copy.generation, copy.object)));
+            }
             NodeOrder::Refused(refusal) => return node.refusal = Some(refusal),
             _ => return,
         };
@@ -232,8 +245,19 @@ impl Stage {
 
     /// `None` if there is no answer yet.
     pub fn try_ask(&mut self, connection: ConnectionId, request: Request) -> Option<Reply> {
+        let id = self.post(connection, request);
+        self.settle();
+        self.reply(id)
+    }
+
+    /// The master has the request, but has not been flushed.
+    pub fn post(&mut self, connection: ConnectionId, request: Request) -> RequestId {
         let id = RequestId(self.fresh());
-        self.send(connection, ToMaster::Request(id, request));
+        self.master.receive(Time(self.now), connection, ToMaster::Request(id, request));
+        id
+    }
+
+    pub fn reply(&mut self, id: RequestId) -> Option<Reply> {
         let FromMaster::Reply(_, reply) = self.replies.remove(&id)? else { panic!() };
         Some(reply)
     }

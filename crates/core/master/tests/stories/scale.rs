@@ -1,0 +1,187 @@
+//! What only a large cache or a busy master does: choose victims ahead, plan homes, share out lookups, write disks in
+//! sequence, and leave the eviction policy behind.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use kvkeep_master::{Aside, Config};
+use kvkeep_protocol::{admin::*, objects::*, *};
+use rand::Rng;
+
+use crate::{crowd::*, stage::*};
+
+const MIB: u64 = 1 << 20;
+
+/// The policy is away at two looks in three, and shares of lookups run in the reverse of their order.
+fn as_under_load(config: &mut Config) {
+    let looks = AtomicUsize::new(0);
+    let is_done = Arc::new(move || looks.fetch_add(1, Relaxed).is_multiple_of(3));
+    config.aside = Aside { least_notes: 16, is_done, ..Aside::default() };
+    config.run_all = |tasks| tasks.iter_mut().rev().for_each(|task| task());
+}
+
+fn crowd(seed: u64, disks: u128, disk_bytes: u64, configure: fn(&mut Config)) -> Crowd {
+    let mut stage = Stage::new(0, configure);
+    (0..disks).for_each(|disk| stage.add_disk(disk.into(), disk_bytes, 1 << 22));
+    stage.pass_ms(100);
+    Crowd::new(stage, seed)
+}
+
+fn set_quota(crowd: &mut Crowd, tenant: TenantId, bytes: u64) {
+    assert_eq!(crowd.stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(bytes) }), AdminReply::Done);
+}
+
+/// Saves, reads and removes recent chains, `width` of each at a time. Now and then a node or the master starts again.
+fn churn(crowd: &mut Crowd, steps: u64, width: u64, largest: u64, check: impl Fn(&mut Crowd)) {
+    let length_of = |chain: u64| 1 + (chain / 2 % 9) as usize;
+    let mut calm_since = 0;
+    for step in 1..=steps {
+        let gone = crowd.gone;
+        crowd.commit();
+        for newest in step * width..(step + 1) * width {
+            let mut recent = || newest.saturating_sub(crowd.rng.random_range(0..200 * width));
+            let (old, read, removed) = (recent(), recent(), recent());
+            let chain = if crowd.rng.random_ratio(1, 8) { old } else { newest };
+            let size = crowd.rng.random_range(1..=largest);
+            let (copies, pin) = (1 + u8::from(chain.is_multiple_of(7)), chain.is_multiple_of(11));
+            let reserve = Reserve { copies, pin, ..crowd.chain(chain, length_of(chain), size) };
+            crowd.reserve(chain, reserve);
+            (0..3).for_each(|more| crowd.look_up(read + more, length_of(read + more)));
+            crowd.remove(removed, step as usize % 4);
+        }
+        crowd.finish();
+        assert!(crowd.gone == gone || step == calm_since + 1, "a grant was refused with no fault at step {step}");
+        crowd.stage.pass_ms(10);
+        let disk = crowd.rng.random_range(0..crowd.stage.nodes.len() as u128).into();
+        match crowd.rng.random_range(0..100) {
+            0 => crowd.restart_master(),
+            1 | 2 => crowd.stage.restart_node(disk),
+            3 | 4 => crowd.stage.master.snapshot_now(),
+            _ if !step.is_multiple_of(100) => continue,
+            _ => {
+                crowd.check_records();
+                check(crowd);
+                continue;
+            }
+        }
+        calm_since = step;
+    }
+    assert!(crowd.hits > steps * width);
+}
+
+/// A record that the policy has lost track of would stay.
+fn evict_everything(crowd: &mut Crowd) {
+    crowd.commit();
+    crowd.finish();
+    [tenant(), other_tenant()].into_iter().for_each(|tenant| set_quota(crowd, tenant, 1));
+    crowd.stage.pass_ms(3000);
+    assert_eq!(crowd.stage.master.catalog().records(), 0);
+}
+
+#[test]
+fn full_disks_stay_full_and_right_while_victims_are_chosen_ahead() {
+    const DISK_BYTES: u64 = 160 * MIB;
+    for (seed, configure) in (0..).zip([as_under_load, |_: &mut Config| {}]) {
+        let mut crowd = crowd(seed, 3, DISK_BYTES, configure);
+        set_quota(&mut crowd, other_tenant(), DISK_BYTES);
+        churn(&mut crowd, 600, 40, 32_000, |crowd| {
+            let catalog = crowd.stage.master.catalog();
+            assert!(catalog.tenant(catalog.tenant_number(other_tenant()).unwrap()).used <= DISK_BYTES);
+        });
+        for disk in (0..3).map(|disk| crowd.stage.namespace(disk)) {
+            assert!(disk.objects > 4096 && disk.used > DISK_BYTES / 100 * 90, "{disk:?}");
+        }
+        evict_everything(&mut crowd);
+    }
+}
+
+#[test]
+fn many_large_disks_keep_to_the_record_limit() {
+    const LIMIT: u64 = 70_000;
+    let mut crowd = crowd(0, 70, 200 << 30, |config| {
+        as_under_load(config);
+        config.max_records = LIMIT;
+    });
+    churn(&mut crowd, 400, 100, 20 * MIB, |crowd| assert!(crowd.stage.master.catalog().records() <= LIMIT + 500));
+    assert!(crowd.stage.master.catalog().records() > LIMIT - 2000);
+    evict_everything(&mut crowd);
+}
+
+/// Each flush has as many puts as a driver gives it, and there is none without.
+#[test]
+fn one_disk_keeps_to_a_large_record_limit_under_ceaseless_puts() {
+    const LIMIT: u64 = 530_000;
+    const PUTS: usize = 256;
+    let mut crowd = crowd(0, 1, 8 << 30, |config| config.max_records = LIMIT);
+    for chain in 0..(LIMIT + 30_000) / PUTS as u64 {
+        crowd.commit();
+        let mut reserve = crowd.chain(chain, PUTS, SMALL);
+        reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
+        crowd.reserve(chain, reserve);
+        crowd.stage.turn();
+        crowd.take_answers();
+    }
+    let records = crowd.stage.master.catalog().records();
+    assert!(records.abs_diff(LIMIT) < 2000, "{records}");
+}
+
+/// One flush with so many reads that the policy is sent aside. They wait for nothing.
+fn flood(stage: &mut Stage) {
+    let lookup = || Request::Lookup(Lookup { keys: vec![0.into(); 1000], prefix: false, probe: false });
+    let asked = [(); 4].map(|()| stage.post(CLIENT, lookup()));
+    stage.turn();
+    assert!(asked.into_iter().all(|id| stage.reply(id).is_some()));
+}
+
+/// From here on, the policy's thread never ends its work before the master next looks.
+fn behind_on_lookups() -> Stage {
+    let mut stage = Stage::new(1, |config| config.aside.is_done = Arc::new(|| false));
+    stage.put(0);
+    flood(&mut stage);
+    stage
+}
+
+#[test]
+fn a_put_is_granted_although_lookups_keep_the_policy_busy() {
+    let mut stage = behind_on_lookups();
+    let reserve = stage.wanted(1, SMALL);
+    let id = stage.post(CLIENT, Request::Reserve(reserve));
+    (0..100).for_each(|_| flood(&mut stage));
+    assert!(matches!(stage.reply(id), Some(Reply::Reserved(_))));
+}
+
+#[test]
+fn a_snapshot_begins_although_lookups_keep_the_policy_busy() {
+    let mut stage = behind_on_lookups();
+    stage.slow_snapshots = Some(Vec::new());
+    stage.master.snapshot_now();
+    stage.master.tick(Time(stage.now), 1);
+    (0..100).for_each(|_| flood(&mut stage));
+    assert_eq!(stage.slow_snapshots.unwrap().len(), 1);
+}
+
+/// Victims chosen ahead are counted at the disk's mean size, and these are some two hundred times that.
+#[test]
+fn large_victims_among_small_objects_do_not_empty_a_disk() {
+    const DISK_BYTES: u64 = 1 << 30;
+    let mut crowd = crowd(0, 1, DISK_BYTES, |_| {});
+    let save = |crowd: &mut Crowd, chain, length, size| {
+        let reserve = crowd.chain(chain, length, size);
+        crowd.reserve(chain, reserve);
+        crowd.finish();
+        crowd.commit();
+        crowd.finish();
+    };
+    (0..20).for_each(|chain| save(&mut crowd, chain, 1000, SMALL));
+    save(&mut crowd, 20, 100, 8 * MIB);
+    // The rest of that chain is now the first to go.
+    crowd.remove(20, 0);
+    let mut least = DISK_BYTES;
+    for chain in 21..60 {
+        save(&mut crowd, chain, 1, 8 * MIB);
+        least = if chain > 40 { least.min(crowd.stage.namespace(0).used) } else { least };
+    }
+    assert!(least > DISK_BYTES / 100 * 93, "{}% full", least * 100 / DISK_BYTES);
+}
