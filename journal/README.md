@@ -26,6 +26,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Clients | [Client](client.md) | How is a deadline kept, with no buffer touched afterwards? |
 | | [Wake-ups](wake-ups.md) | Where does a transfer's time go? |
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |
+| | [On time](on-time.md) | Where did the late and missed bytes go? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |

@@ -22,8 +22,18 @@ oldest load always got the next turn, just before its deadline. Loads that a nod
 back, and the same run delivers 0.27 GB/s of a possible 0.40. They are still late: a load waits for its whole prefix until
 its deadline.
 
-## Not done: giving up sooner on a frozen node
+## Giving up on a node
 
-A load with no other copy waits for the primary's verdict, 0.9 s, and the blocks that it already has are late by then. A
-client could return them after 100 ms of silence. But a busy machine pauses a healthy node for that long, and the caller
-has stated how long it will wait. Callers who prefer the short prefix set a shorter deadline, or save two copies.
+A load with no other copy waited 0.9 s for the primary's verdict on a frozen node, and until its deadline for a slow one. The
+blocks that it already had were late by then, and so was the save of what it went on to compute.
+
+| Option | Verdict |
+|---|---|
+| Give up after 100 ms of silence | Not built. A busy machine pauses a healthy node for that long |
+| A lag that adds up every wait that is the node's fault (d201ac4) | The best figures: p99 0.3 to 0.5 s for loads that needed a slow node, on 8 cores. But a read that is given up never clears its node, so one that is always 100 ms away would be shut out for good |
+| The longest wait of one running read | Safe from that, but 0.9 to 1.6 s: most of the wait is in the queue |
+| The longest wait of one read, queue included (abfc083) | Chosen. 0.3 to 1.4 s on 8 cores, and 0.2 to 0.3 s on 32 |
+
+The lag that counts is a part of the call's timeout, because that is how a caller says what recomputing costs. The first loads
+to meet a fault are still late. Giving up has a price too: the blocks behind the slow one are lost even if they would have come
+soon, so on 8 cores the share rose little, and it is the load times that fell.
