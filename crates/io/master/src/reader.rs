@@ -58,6 +58,9 @@ impl Reader {
                 if sender.queued_bytes() > MAX_UNREAD_BYTES {
                     timeout(UNREAD_LIMIT, sender.flushed()).await?;
                 }
+            } else if work >= BATCH_WORK / 4 {
+                // A page of a report takes a millisecond or more, and the shard's replies must not wait for many.
+                tokio::task::yield_now().await;
             }
         }
     }
