@@ -39,14 +39,47 @@ On an idle 32-core machine, with 4 million records, medians of three:
 | `bd33a66` | 244,000 | 41,000 | 1.2 million |
 | `1e93735` | 284,000 | 79,000 | 2.3 million |
 
-The other steps were chosen from profiles on a busy machine, and not timed one by one. `docs/figures.md` has the end result.
+The other steps were chosen from profiles on a busy machine, and not timed one by one. That left 86,000 puts and 2.4 million
+lookups a second at 60 million records (`e05078d`), and the belief that only fewer records or more groups could do better.
+
+## From one thread to a pipeline
+
+A profile by caller, not by function, showed otherwise. Of 16.6 µs for each put and its share of the lookups, choosing a victim
+took 5.2, lookups 2.8, and the free map and occupied ranges about 3. Only checking and recording the put has to be in one order.
+
+One run each at 6 million records, on a machine where others were compiling. Repeats differed by about 15%.
+
+| Step | Commit | Puts/s beside lookups | Lookups/s |
+|---|---|---|---|
+| Before | `e05078d` | 60,000 | 3.1 million |
+| The policy gets notes, on another thread, and stocks victims (`policy-speed.md`). Prefetch instructions. Lookups on one thread | `8f1c951` | 117,000 | 2.9 million |
+| New space maps (`space-speed.md`) and sockets (`master-io.md`). Whole huge pages. No copy on write. Lookups in shares | `9c6a33a` | 138,000 | 4.2 million |
+| Shares run beside the grants. Seals move to another thread. Prefetches in tight loops | `1d3df5c` | 223,000 | 6.6 million |
+| Only puts wait for the policy's thread | `5ad73dc` | 246,000, with every core busy | |
+| Commands applied in place, and 256 prefixes in flight where 128 left the primary idle | `5932cf9` | 345,000 and 368,000 | |
+
+`docs/figures.md` has the end result, and both ends timed with nothing else running.
+
+| Choice | Options | Why |
+|---|---|---|
+| When the policy comes back | At fixed points, so that threads can't change the outcome (`1d3df5c`); whenever it is done | Turns are uneven, and with fixed points the master's thread spent 22% of its time waiting. The simulator instead says "not yet" at two looks in three |
+| Lookups | One thread (`8f1c951`); shares while the master waits (`9c6a33a`); shares beside the grants; a lock round the catalog | The third. The catalog does not change during grants, so the borrow checker shows it safe. A lock would put a second order of events outside the simulator, and was not built |
+| Frozen views | Copy a page on write (`8f1c951`); write only rows that no view reads | By arithmetic, a snapshot at peak copied 110 MB a second into new memory. The second needs four lines of `unsafe`, and copies only if views never end |
+| Link-time optimisation | Thin; whole-program | 345,000 and 368,000 against 402,000 and 375,000, in turn. Too near the noise for a build of three minutes in place of one |
+| Applying a batch on one thread while the last is booked on another | Not built | At most a quarter, less what moving the catalog between cores costs, and it splits the one step that every promise rests on |
 
 ## Wrong guesses
 
-- That finding keys on several threads would lift lookups toward 6 million. On an idle machine they went from 2.3 million
-  (4 million records) to 2.5 (6 million), which is within the noise. The steps after `1e93735` did as little for puts.
-  What bounds lookups now has not been found.
-- That the slowness was the shared machine's load. An idle one was hardly faster.
+- That the flat profile meant that nothing was left. It was flat by function. By caller, a third was one job that needs no order.
+- That a prefetch never waits. One for a page with no cached translation holds up what follows it. Two in a loop that also did
+  hash lookups cost 160 ns a key, and about 40 in a loop of their own.
+- That mimalloc kept its huge pages. It returned free memory in small pieces, which split them: 40% of a master was on small pages.
+- That the 370 ms stall after the fill was in the log or the network. It was the first touch of the policy's 240 MB table of
+  ghosts. This kind of virtual machine gives free pages back to its host, and takes 3 to 4 ms a megabyte to get them again.
+- That finding keys on several threads was useless, as it first gained nothing. Waking the threads cost what they saved.
+- That a seal is cheap. Two rounds of BLAKE3 took 450 ns, a fifth of a put's budget.
+- That sampling reads scales. At a fleet's peak one sample stood for more than a hot object's rate, so every sampled key was
+  hot, and checking them took 5 ms each second.
 - That a faster allocator would settle allocation. mimalloc reuses a freed block only after the rest of its page, so each
   allocation is itself a miss. jemalloc and glibc, tried once each on a busy machine, were no clear gain. Not allocating was.
 - That a client may retry every 10 ms. The benchmark's first clients did, and their retries alone kept the primary
@@ -56,9 +89,8 @@ The other steps were chosen from profiles on a busy machine, and not timed one b
 
 ## What is left
 
-A put with its eviction still takes some forty misses that wait for each other: the walk down a victim's chain, the
-allocator's best fit, and each disk's own state. No single one is over an eighth of the time. Reaching 400,000 a second needs
-fewer records for each prefix, or more groups (`one-master-group.md`), not more tuning.
+A put takes the master's thread about 2.6 µs: 55% to apply it and its eviction, 16% to grant it, 9% to propose a victim and
+6% to decode its requests. No line is over 2.5%. The next step is fewer records for each prefix (`one-master-group.md`).
 
 ## Memory that follows the records
 
@@ -84,24 +116,14 @@ ticks, 10 ms apart, which holds replay to about 100 MB a second. The driver now 
 next run took 12.1 s, but its folder held 0.7 GB less log, so **it does not show what that change gained**. Snapshots at an
 eighth of their size would halve the replay, and double what they write; that was not tried.
 
-## Pauses: not solved
+## Pauses
 
-The slowest lookup while 500 lenders re-report fell from 594 ms to 332, with two changes that were not timed apart. The
-primary's thread stopped copying reports. And the benchmark stopped sorting them on the threads that time its lookups, which
-corrects the measurement and is no gain in the product.
+With the slow turns of a run matched against a profile, every turn over 2 ms had one of these causes. `master-io.md` has the
+waits outside the master's thread.
 
-A master logs each turn over 50 ms. In two runs at 60 million, none fell within a re-report, a dump, a catch-up, an expiry or
-a forgetting. So those slow lookups waited somewhere else, or behind many shorter turns. The suspects, none confirmed:
-
-- The reader threads, which decode 1.5 GB of reports, and whose reactor also wakes the peers' sockets.
-- The 6,400 connections that close and redial when a standby is killed. A catch-up's pause is no shorter at 6 million records.
-- The benchmark, which shares the masters' cores.
-
-The turns that did pass 50 ms:
-
-| When | Where | ms | Cause |
-|---|---|---|---|
-| Now and then while filling | Any master | 51 to 67 | Not found |
-| At the first evictions, and the first traffic after them | Every master | 50 to 126 | Probably the first touches of the policy's 240 MB table of ghosts |
-| Within a second of the first traffic after the fill | The primary | 369 and 374 | Not found. It is longer than the election timeout, and once caused a false failover |
-| As a snapshot was finished, once | Two masters | 65 and 125 | Not found |
+| Cause | ms | Outcome |
+|---|---|---|
+| The first touch of a huge page, in any allocation | 6 to 10 | Snapshots no longer copy pages, and keep their table of ranks. Growth still pays it |
+| Freezing every page, for a snapshot or a dump | 10 at 30 million records | Stands. It grows with the records |
+| Drawing each disk's occupancy, for a status | 5 | Stands |
+| Checking objects that seemed hot | 5, each second | Fixed |

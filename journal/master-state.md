@@ -14,7 +14,8 @@ map of structs, at about 200 bytes a record and with one rehash of everything, f
 | Records in offset order | a B-tree for each namespace, about 14 bytes an extent; a sort at each rebuild | The sort, on another thread: 9.5 ms for 150,000 extents. |
 | Refusing an overlap at apply | that B-tree; merged runs of used ranges | Merged runs. A full disk is a few of them. They can't allocate, so the free map still has only one source. |
 
-The first three were settled by arithmetic, not by building both sides.
+The first three were settled by arithmetic, not by building both sides. Copying on write was later replaced
+(`master-speed.md`).
 
 ## Holes closed in the protocol
 
