@@ -10,6 +10,8 @@ save. `bench replay` now puts every lost byte down to one cause, by the block at
 |---|---|---|---|---|
 | 0 to 0.12 | 0 | 0.5 to 1.4 | 0.3 to 0.9 | 0 to 0.05 |
 
+One earlier run scored 94.5%, with 2.3% late and 2.4% not yet offered.
+
 So the guess was a little over half right. The rest was lost before the save had begun, while the earlier request was still
 loading or computing. In one run with 1.8% lost, all but 0.14% was saved within 40 ms of when the prefix's head was due, and a
 load has 100 ms to spare.
@@ -22,7 +24,7 @@ load has 100 ms to spare.
 | The primary holds the lookup until the commit | Not built. It delays the head's reads, and looks like a silent primary |
 | Every load looks again once its head is in | Not built. Nearly every prefix ends in a miss, so it doubles the lookups |
 | The primary says that the key has a reservation, and the client asks again (d201ac4) | 98.0% became 98.3% in one pair of runs. Waiting moves the loss on to the next turn |
-| It also says so of a key that another prefix has just missed (c2966a6) | 99.3 to 100.0%, with a worst second of 92 in most runs: one 50 ms wait for a long save ran out |
+| It also says so of a key that another prefix has just missed (c2966a6) | 99.3 to 100.0%, with a worst second of 92 in most runs, probably because one 50 ms wait for a long save ran out |
 | The same, waiting 75 ms (abfc083) | Kept. 99.4 to 100.0%, and the worst second is over 96 in seven runs of nine |
 
 The hint is one more answer after the miss. Earlier clients never read that far, so the wire version stays.
@@ -66,5 +68,5 @@ or corrupt. The benchmark now prints those counts when it fails.
 It took 627 ms to open where a restart inside the lease took 271, through the same steps. The difference is the wait before it.
 These virtual machines give free memory back to their host after two seconds, and touching 128 MiB of huge pages then took 410 to
 540 ms, against 130 to 250 straight after. Clearing new pages was the top entry in a profile of the restart, in the node and the
-primary alike. The node now reads its index without two lists of every entry beside its table. Any gain in time is within the
-noise: medians of six series were 128 to 553 ms before, and 161 to 365 after.
+primary alike. The node now reads its index without two lists of every entry beside its table, and peaks at 75 MB where it
+took 116. Any gain in time is within the noise: the medians of series were 128 to 553 ms before, and 161 to 463 after.
