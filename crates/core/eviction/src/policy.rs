@@ -11,7 +11,7 @@ use stock::Stocking;
 use victims::Worth;
 
 use crate::{
-    Hint, Queue, Rank, Save, Slot, WriteBudget,
+    Hint, Queue, Rank, Save, Slot,
     age::MAX_AGE,
     ghosts::{Ghost, Ghosts},
     history::{History, growth},
@@ -75,14 +75,14 @@ impl Policy {
     }
 
     /// One rank for each key of a save. Primary only, when the save is reserved.
-    pub fn assess(&mut self, now: Time, save: &Save) -> Vec<Rank> {
+    pub fn assess(&self, save: &Save) -> Vec<Rank> {
         let mut ranks = Vec::new();
-        self.assess_into(now, save, &mut ranks);
+        self.assess_into(save, &mut ranks);
         ranks
     }
 
     /// Like [`Self::assess`], but appends the ranks to `out`.
-    pub fn assess_into(&mut self, _now: Time, save: &Save, out: &mut Vec<Rank>) {
+    pub fn assess_into(&self, save: &Save, out: &mut Vec<Rank>) {
         let parent = save.parent.and_then(|parent| self.table.stored(parent));
         self.ghosts.warm(save.keys);
         let deepest =
@@ -118,22 +118,13 @@ impl Policy {
         }
     }
 
-    /// What to pass to [`WriteBudget::spend`]: from 0 for the saves likeliest to be read, to 1 for the least likely.
+    /// What to pass to [`WriteBudget::spend`](crate::WriteBudget::spend): from 0 for the saves likeliest to be read, to 1 for the least likely.
     pub fn standing(&self, rank: Rank) -> f64 {
         if rank.history().pinned { 0.0 } else { self.model.standing(rank.history()) }
     }
 
-    /// Whether a block is worth `bytes` of this disk's budget, which is then charged. Ask head first. Once one block of
-    /// a save is refused, nobody could reach the rest: pass them to [`Self::decline`].
-    pub fn admit(&mut self, now: Time, budget: &mut WriteBudget, hint: &Hint, bytes: u64) -> bool {
-        let admitted = budget.spend(now, self.standing(hint.rank), bytes);
-        if !admitted {
-            self.decline(now, hint);
-        }
-        admitted
-    }
-
-    /// Remembers a block that is not saved, so that it stands better if it is offered again.
+    /// Remembers a block that is not saved, so that it stands better if it is offered again. Nobody could reach the
+    /// blocks after it, so decline those too.
     pub fn decline(&mut self, now: Time, hint: &Hint) {
         self.offer(now, hint);
         self.remember(&hint.key, Ghost { history: hint.rank.history(), used: self.tick });
@@ -141,7 +132,7 @@ impl Policy {
 
     pub fn insert(&mut self, now: Time, slot: Slot, queue: Queue, bytes: u64, hint: &Hint) {
         self.offer(now, hint);
-        self.load(now, slot, queue, bytes, hint.rank);
+        self.load(slot, queue, bytes, hint.rank);
         if let Some(parent) = hint.parent.filter(|&parent| parent != slot && self.table.stored(parent).is_some()) {
             self.spread_growth(parent, hint.rank.history());
             self.table.link(parent, slot);
@@ -183,12 +174,12 @@ impl Policy {
     }
 
     /// What to store for this slot in a snapshot.
-    pub fn rank(&self, _now: Time, slot: Slot) -> Rank {
+    pub fn rank(&self, slot: Slot) -> Rank {
         self.table.stored(slot).map_or(Rank::default(), |entry| Rank::new(entry.history(), self.age(entry.used)))
     }
 
     /// Inserts a record of a snapshot. Any order will do.
-    pub fn load(&mut self, _now: Time, slot: Slot, queue: Queue, bytes: u64, rank: Rank) {
+    pub fn load(&mut self, slot: Slot, queue: Queue, bytes: u64, rank: Rank) {
         self.table.insert(slot, queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
     }
 

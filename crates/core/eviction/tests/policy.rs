@@ -44,7 +44,7 @@ impl Cache {
         let keys: Vec<_> = missing.clone().map(key).collect();
         let save =
             Save { keys: &keys, parent: hits.last().copied(), depth: hits.len() as u32, ends_chain: true, pinned };
-        let ranks = self.policy.assess(self.now, &save);
+        let ranks = self.policy.assess(&save);
         while self.stored.len() + keys.len() > self.slots.len() {
             self.evict();
         }
@@ -151,7 +151,7 @@ fn a_chain_survives_the_loss_of_a_spare_copy() {
     cache.scan(100..110);
     (0..3).for_each(|_| cache.request(0..3, false));
     let (first, spare) = (cache.stored[&1], Slot(19));
-    cache.policy.load(cache.now, spare, Queue(1), BYTES, cache.policy.rank(cache.now, first));
+    cache.policy.load(spare, Queue(1), BYTES, cache.policy.rank(first));
     cache.policy.hand_over(first, spare);
     cache.policy.remove(first);
     assert_eq!(cache.evict(), 100);
@@ -199,7 +199,7 @@ fn the_hot_set_survives_a_promotion_and_a_snapshot() {
         if from_snapshot {
             cache.standby = Policy::new(3);
             for &slot in cache.stored.values().rev() {
-                cache.standby.load(cache.now, slot, QUEUE, BYTES, cache.policy.rank(cache.now, slot));
+                cache.standby.load(slot, QUEUE, BYTES, cache.policy.rank(slot));
             }
         }
         std::mem::swap(&mut cache.policy, &mut cache.standby);
@@ -245,7 +245,7 @@ fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
             used -= stored.remove(&victim.0).unwrap();
         }
         let save = Save { keys: &[key(block)], parent: None, depth: 0, ends_chain: true, pinned };
-        let rank = policy.assess(now, &save)[0];
+        let rank = policy.assess(&save)[0];
         policy.insert(now, Slot(block), QUEUE, bytes, &Hint { key: key(block), rank, parent: None });
         stored.insert(block, bytes);
         used += bytes;
@@ -259,7 +259,7 @@ fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
 #[test]
 fn a_budget_holds_and_favours_what_comes_back() {
     let mut cache = Cache::with_hot_set();
-    let proven = cache.policy.rank(cache.now, cache.stored[&0]);
+    let proven = cache.policy.rank(cache.stored[&0]);
     let mut budget = WriteBudget::new(cache.now, 86_400, 10.0);
     let mut admitted = [0, 0];
     for second in 0..1000 {
@@ -269,7 +269,11 @@ fn a_budget_holds_and_favours_what_comes_back() {
         cache.scan(hot..hot + 10);
         for (kind, rank) in iter::repeat_n((0, Rank::default()), 30).chain([(1, proven)]) {
             let hint = Hint { key: key(u32::MAX - second as u32), rank, parent: None };
-            admitted[kind] += u32::from(cache.policy.admit(now, &mut budget, &hint, 1));
+            if budget.spend(now, cache.policy.standing(rank), 1) {
+                admitted[kind] += 1;
+            } else {
+                cache.policy.decline(now, &hint);
+            }
         }
     }
     assert!((9_900..=11_201).contains(&(admitted[0] + admitted[1])) && admitted[1] > 950, "{admitted:?}");

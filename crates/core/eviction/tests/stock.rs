@@ -13,7 +13,7 @@ fn key(block: u32) -> KeyDigest {
 }
 
 fn assess(policy: &mut Policy, keys: &[KeyDigest], pinned: bool) -> Vec<Rank> {
-    policy.assess(NOW, &Save { keys, parent: None, depth: 0, ends_chain: true, pinned })
+    policy.assess(&Save { keys, parent: None, depth: 0, ends_chain: true, pinned })
 }
 
 /// Chains of one length, oldest first, striped over all queues. A block's slot is its number.

@@ -40,7 +40,6 @@ impl Master {
                 Output::LoadSnapshot(meta) => self.out.effects.push(Effect::LoadSnapshot(LoadJob {
                     meta,
                     seed: self.seed,
-                    now,
                     run_all: self.config.run_all,
                     aside: self.config.aside.clone(),
                 })),

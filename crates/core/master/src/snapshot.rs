@@ -7,7 +7,6 @@ use std::{
 
 use kvkeep_catalog::{Catalog, Image, RunAll};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
-use kvkeep_protocol::Time;
 
 use crate::{
     Aside, Effect, Master,
@@ -60,7 +59,6 @@ impl SnapshotJob {
 pub struct LoadJob {
     pub(crate) meta: SnapshotMeta,
     pub(crate) seed: [u8; 32],
-    pub(crate) now: Time,
     pub(crate) run_all: RunAll,
     pub(crate) aside: Aside,
 }
@@ -71,7 +69,7 @@ impl LoadJob {
         let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
             Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |catalog, slot, rank| {
-                retention.load(self.now, catalog, slot, rank);
+                retention.load(catalog, slot, rank);
             })?;
         Ok(State { catalog, retention })
     }

@@ -47,16 +47,10 @@ impl Occupied {
         self.0.last_before(range.end).is_some_and(|run| run.end > range.start)
     }
 
-    /// [`overlaps`](Self::overlaps) and [`add`](Self::add) in one search: adds the extent only if it is vacant.
-    #[must_use]
-    pub fn try_add(&mut self, extent: Extent) -> bool {
-        extent.length == 0 || self.0.add(Run::of(extent)).is_some()
-    }
-
     /// # Panics
     /// If the extent overlaps anything.
     pub fn add(&mut self, extent: Extent) {
-        assert!(self.try_add(extent), "{extent:?} is occupied");
+        assert!(extent.length == 0 || self.0.add(Run::of(extent)).is_some(), "{extent:?} is occupied");
     }
 
     /// Part of the extent may be vacant already, when corrupt records that overlap are dropped one by one.

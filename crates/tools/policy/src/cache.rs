@@ -144,7 +144,7 @@ impl Cache {
         let keys: Vec<_> = chain[hits.len()..].iter().map(|&block| digest(block)).collect();
         let depth = hits.len() as u32;
         let save = Save { keys: &keys, parent: hits.last().copied(), depth, ends_chain: true, pinned: false };
-        let ranks = self.policy.assess(now, &save);
+        let ranks = self.policy.assess(&save);
         let mut granted = Vec::new();
         let mut declining = false;
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
@@ -156,12 +156,11 @@ impl Cache {
             let disk = self.placement.draw(&mut self.rng).expect("there is a disk");
             declining |= self.settings.evict_ahead
                 && outgrows(depth as u32, bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
-            if declining {
-                self.policy.decline(now, &hint);
-            } else if let Some(budget) = &mut self.disks[disk].budget {
-                declining = !self.policy.admit(now, budget, &hint, bytes);
+            if let Some(budget) = self.disks[disk].budget.as_mut().filter(|_| !declining) {
+                declining = !budget.spend(now, self.policy.standing(rank), bytes);
             }
             if declining {
+                self.policy.decline(now, &hint);
                 self.counts.declined += 1;
             } else if let Some(extents) = self.reserve(now, disk, bytes) {
                 let parent = depth.checked_sub(1).map(|depth| chain[depth]);

@@ -138,7 +138,7 @@ impl Fleet {
                 policy.warm(&[], keys);
                 for keys in keys.chunks(chain) {
                     let save = Save { keys, parent: None, depth: 0, ends_chain: true, pinned: false };
-                    policy.assess_into(NOW, &save, &mut ranks);
+                    policy.assess_into(&save, &mut ranks);
                 }
             }
         });

@@ -51,7 +51,7 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
     let queue_of = |slot: Slot| Queue(slot.0 % queues);
     let save = |policy: &mut Policy, rng: &mut SmallRng, slots: &[Slot]| {
         let keys: [_; CHAIN] = std::array::from_fn(|_| KeyDigest(rng.random()));
-        let ranks = policy.assess(now, &Save { keys: &keys, parent: None, depth: 0, ends_chain: true, pinned: false });
+        let ranks = policy.assess(&Save { keys: &keys, parent: None, depth: 0, ends_chain: true, pinned: false });
         let mut parent = None;
         for ((&slot, key), rank) in slots.iter().zip(keys).zip(ranks) {
             policy.insert(now, slot, queue_of(slot), MEAN_BYTES, &Hint { key, rank, parent: parent.replace(slot) });
@@ -62,7 +62,7 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
     slots.shuffle(rng);
     let chains: Vec<_> = slots.chunks_exact(CHAIN).collect();
     let mut policy = Policy::new(rng.random());
-    (0..records).for_each(|slot| policy.load(now, Slot(slot), queue_of(Slot(slot)), MEAN_BYTES, Default::default()));
+    (0..records).for_each(|slot| policy.load(Slot(slot), queue_of(Slot(slot)), MEAN_BYTES, Default::default()));
 
     let insert = time("assess and insert a block", chains.len(), CHAIN, |index| save(&mut policy, rng, chains[index]));
     let touch = time("touch a block", CHAINS_TIMED, CHAIN, |_| {

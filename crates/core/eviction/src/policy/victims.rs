@@ -117,13 +117,6 @@ impl Policy {
         true
     }
 
-    /// Reads ahead for this many calls of [`Self::pop_victim`].
-    pub fn warm_victims(&self, queues: &[Queue], count: usize) {
-        let lists = queues.iter().map(|&queue| self.table.list(queue, Place::Doomed));
-        let doomed = lists.flat_map(|list| (0..).map_while(|after| list.before_end(after)));
-        doomed.take(count).for_each(|&slot| self.table.warm_entry(slot));
-    }
-
     /// Takes back a victim whose eviction never committed. Does nothing to any other slot.
     pub fn restore(&mut self, slot: Slot) {
         if self.table.get(slot).place() == Place::Victim {

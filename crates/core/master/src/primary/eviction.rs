@@ -2,27 +2,16 @@
 //!
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    hint::black_box,
-    mem,
-    num::NonZeroU32,
-};
+mod ledger;
+mod record_limit;
 
-use kvkeep_catalog::{Cause, Command, Doomed, Gone, Move, NamespaceNumber, Record, Slot, TenantNumber, Usage};
-use kvkeep_protocol::{
-    MountGeneration, TenantId,
-    objects::NoRoom,
-    probe::{self, Guard},
-};
-use rand::Rng;
-use rustc_hash::FxHashMap;
+use std::mem;
 
-use super::{Primary, namespace::Namespaces, placement::Unplaced};
-use crate::{
-    retention::{Scope, ranked},
-    turn::Turn,
-};
+use kvkeep_catalog::{Cause, Command, NamespaceNumber, Record, TenantNumber, Usage};
+
+pub(super) use self::ledger::Evictions;
+use super::Primary;
+use crate::{retention::Scope, turn::Turn};
 
 /// A few milliseconds of work. The rest waits for the next flush.
 const VICTIMS_PER_FLUSH: usize = 1024;
@@ -32,105 +21,8 @@ const SLACK: u64 = 32;
 /// as all that is known of the namespace has left the CPU's cache since the last.
 const BURSTS: u64 = 512;
 const MAX_BURST: u64 = 32;
-/// Likewise at the record limit.
-const RECORDS_PER_BURST_VICTIM: u64 = 8192;
-/// Namespaces, drawn by their size, whose records compete for one burst at the record limit.
-const RIVALS: usize = 6;
 /// Bursts of this many victims or more are chosen ahead of need, off this thread. A small cache chooses at the last moment.
 const LEAST_STOCK: usize = 8;
-/// A flush's worth.
-const STOCKED_BURSTS: usize = 16;
-
-/// Enough of a mount's generation to tell it from its namespace's last few, so that the victims fit the CPU's cache.
-#[derive(Clone, Copy, PartialEq)]
-struct MountTag(NonZeroU32);
-
-impl MountTag {
-    fn of(mount: MountGeneration) -> Self {
-        Self(NonZeroU32::MIN.saturating_add(mount.0 as u32))
-    }
-}
-
-#[derive(Default)]
-struct Account {
-    reserved: u64,
-    freeing: u64,
-    /// Of puts turned away since eviction last ran.
-    waiting: u64,
-}
-
-#[derive(Default)]
-pub(super) struct Evictions {
-    /// Each with the mount whose `freeing` counts it, if its namespace was serving.
-    victims: FxHashMap<Slot, Option<MountTag>>,
-    accounts: FxHashMap<TenantNumber, Account>,
-    to_review: BTreeSet<Scope>,
-    /// Victims chosen in this flush.
-    unproposed: Vec<(NamespaceNumber, Doomed)>,
-    /// Rivals that have had a burst chosen ahead, for the record limit.
-    stocked: VecDeque<[NamespaceNumber; RIVALS]>,
-}
-
-impl Evictions {
-    pub fn review(&mut self, number: NamespaceNumber) {
-        self.to_review.insert(Scope::Namespace(number));
-    }
-
-    pub fn is_due(&self) -> bool {
-        !self.to_review.is_empty()
-    }
-
-    /// Reads ahead for these slots' being chosen, or removed.
-    pub fn warm(&self, slots: &[Slot]) {
-        black_box(slots.iter().filter(|slot| self.victims.contains_key(slot)).count());
-    }
-
-    /// The tenant to charge, if it has a quota.
-    pub fn quota_room(&mut self, turn: &Turn, tenant: TenantId, bytes: u64) -> Result<Option<TenantNumber>, Unplaced> {
-        let Some(number) = turn.catalog.tenant_number(tenant) else { return Ok(None) };
-        let tenant = turn.catalog.tenant(number);
-        let Some(quota) = tenant.quota else { return Ok(None) };
-        if bytes > quota {
-            return Err(Unplaced::Never(NoRoom::LargerThanQuota));
-        }
-        self.to_review.insert(Scope::Tenant(number));
-        let account = self.accounts.entry(number).or_default();
-        if tenant.used + account.reserved + bytes <= quota {
-            return Ok(Some(number));
-        }
-        account.waiting += bytes;
-        Err(Unplaced::Later)
-    }
-
-    pub fn charge(&mut self, tenant: TenantNumber, bytes: u64) {
-        self.accounts.entry(tenant).or_default().reserved += bytes;
-    }
-
-    pub fn refund(&mut self, tenant: TenantNumber, bytes: u64) {
-        self.accounts.entry(tenant).or_default().reserved -= bytes;
-    }
-
-    /// Notes that a record has gone. Returns whether its range is free already, which only a broken guard causes.
-    pub fn finish(&mut self, namespaces: &mut Namespaces, gone: &Gone) -> bool {
-        let Some(counted_by) = self.victims.remove(&gone.slot) else { return false };
-        self.accounts.entry(gone.record.tenant).or_default().freeing -= gone.record.footprint();
-        let Some(serving) =
-            namespaces.serving(gone.namespace).filter(|serving| Some(MountTag::of(serving.mount())) == counted_by)
-        else {
-            return false;
-        };
-        serving.freeing.bytes -= gone.record.footprint();
-        serving.freeing.extents -= gone.record.extent_count();
-        probe::broken(Guard::FreeAfterCommit)
-    }
-
-    pub fn restore_victims(&mut self, turn: &mut Turn) {
-        let mut slots: Vec<_> = self.victims.drain().map(|(slot, _)| slot).collect();
-        slots.sort_unstable();
-        let policy = turn.retention.settled(turn.now);
-        slots.into_iter().for_each(|slot| policy.restore(ranked(slot)));
-    }
-}
 
 /// How much more must go.
 #[derive(Default)]
@@ -155,15 +47,6 @@ impl Shortfall {
 }
 
 impl Primary {
-    pub fn moved(&mut self, moves: &[Move]) {
-        let victims = &mut self.evictions.victims;
-        for Move { from, to } in moves {
-            if let Some(counted_by) = victims.remove(from) {
-                victims.insert(*to, counted_by);
-            }
-        }
-    }
-
     pub(super) fn review_quotas(&mut self, turn: &Turn) {
         let tenants = (0..=u16::MAX).map(TenantNumber).zip(turn.catalog.tenants());
         let over = tenants.filter(|(_, tenant)| tenant.quota.is_some_and(|quota| tenant.used > quota));
@@ -252,40 +135,6 @@ impl Primary {
         unmet
     }
 
-    /// The victims come from any disk. If each disk paid for its own puts, a new one could never fill.
-    fn keep_to_record_limit(&mut self, turn: &mut Turn) {
-        let catalog = turn.catalog;
-        let burst = (catalog.records() / RECORDS_PER_BURST_VICTIM).clamp(1, 2 * MAX_BURST) as usize;
-        let mut spent = 0;
-        while spent < VICTIMS_PER_FLUSH {
-            let staying = catalog.records() - self.evictions.victims.len() as u64;
-            if staying == 0 || staying + self.reservations.len() as u64 <= turn.config.max_records {
-                break;
-            }
-            let (victims, cost) = match self.evictions.stocked.pop_front() {
-                // On few disks the rivals overlap and share one stock, so most of these come up short.
-                Some(rivals) => {
-                    let victims = turn.retention.pop_stocked(turn.now, &rivals, burst);
-                    let cost = victims.len().max(1);
-                    (victims, cost)
-                }
-                None => {
-                    let rivals = draw_rivals(turn);
-                    (turn.retention.pop_victims_among(turn.now, &rivals, burst), burst)
-                }
-            };
-            spent += cost;
-            catalog.warm_slots(&victims);
-            self.evictions.warm(&victims);
-            victims.into_iter().for_each(|slot| self.evict(turn, slot));
-        }
-        while spent > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {
-            let rivals = draw_rivals(turn);
-            turn.retention.stock(&rivals, burst);
-            self.evictions.stocked.push_back(rivals);
-        }
-    }
-
     fn shortfall(&mut self, turn: &Turn, scope: Scope) -> Shortfall {
         match scope {
             Scope::Namespace(number) => {
@@ -316,38 +165,4 @@ impl Primary {
             }
         }
     }
-
-    /// An object that would be left with fewer copies than were asked for goes whole, or it would only be copied back.
-    fn evict(&mut self, turn: &Turn, slot: Slot) {
-        let (catalog, record) = (turn.catalog, turn.catalog.record(slot));
-        let copies = || catalog.copies_in(record.tenant, record.key);
-        if record.terms().copies > 1 && copies().count() <= record.terms().copies.into() {
-            copies().for_each(|copy| self.doom(turn, copy));
-        } else {
-            self.doom(turn, slot);
-        }
-    }
-
-    fn doom(&mut self, turn: &Turn, slot: Slot) {
-        if self.evictions.victims.contains_key(&slot) {
-            return;
-        }
-        let (record, home) = (turn.catalog.record(slot), turn.catalog.namespace_of(slot));
-        let counted_by = self.namespaces.serving(home).map(|serving| {
-            serving.freeing.bytes += record.footprint();
-            serving.freeing.extents += record.extent_count();
-            if probe::broken(Guard::FreeAfterCommit) {
-                serving.release(turn.catalog.extents(slot));
-            }
-            MountTag::of(serving.mount())
-        });
-        self.evictions.victims.insert(slot, counted_by);
-        self.evictions.accounts.entry(record.tenant).or_default().freeing += record.footprint();
-        self.evictions.unproposed.push((home, Doomed { name: turn.catalog.name_of(slot), copy: record.copy_id() }));
-    }
-}
-
-fn draw_rivals(turn: &mut Turn) -> [NamespaceNumber; RIVALS] {
-    let slots = [(); RIVALS].map(|()| Slot(turn.out.rng.random_range(0..turn.catalog.slot_limit())));
-    slots.map(|slot| turn.catalog.namespace_of(slot))
 }

@@ -1,13 +1,13 @@
-//! Reserve: deciding which keys of a request may be put, and granting each its ranges.
+//! Deciding which keys of a reserve may be put, and granting each its ranges.
 
 use std::{mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Save, Slot, Standing, Terms};
+use kvkeep_catalog::{Catalog, Few, Held, Name, NamespaceNumber, Save, Slot, Standing, Terms};
 use kvkeep_eviction::Rank;
 use kvkeep_protocol::{
     KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed, footprint,
-    limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
-    objects::{Found, Reply, Reserve, Reserved, Wanted},
+    limits::MAX_RESERVATION,
+    objects::{Found, Reply, Reserved, Wanted},
     prefetch_room,
 };
 use kvkeep_space::outgrows;
@@ -18,48 +18,21 @@ use super::{
     placement::{Need, Unplaced},
     reads::Read,
     reservations::Reservation,
+    reserves::{Prospect, Reserving, depth},
     sights::Sights,
 };
 use crate::{
-    Effect, Frames, Grants, WARMED_KEYS,
-    retention::{Use, Uses, ranked},
-    turn::{Caller, Turn},
+    Effect, Frames, Grants,
+    retention::{Use, Uses},
+    turn::Turn,
 };
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
-const MAX_AVOIDED: usize = 64;
 /// Enough for a grant of one extent with a short address, in a reply of its own.
 const USUAL_GRANT_BYTES: usize = 128;
-
-pub(super) struct Reserving {
-    pub caller: Caller,
-    pub tenant: TenantId,
-    pub request: Reserve,
-    /// What the eviction policy makes of each object, once it has been asked.
-    prospects: Few<Prospect>,
-}
-
-#[derive(Clone, Copy)]
-struct Prospect {
-    rank: Rank,
-    /// Against a write budget.
-    standing: f32,
-}
-
-impl Reserving {
-    fn keys(&self) -> impl Iterator<Item = KeyDigest> {
-        self.request.objects.iter().map(|wanted| wanted.identity.key)
-    }
-
-    pub fn chains(&self) -> impl Iterator<Item = &[Wanted]> {
-        self.request.objects.chunk_by(|before, after| {
-            before.link.is_some() && after.link.is_some_and(|link| link.parent == Some(before.identity.key))
-        })
-    }
-}
 
 /// One request, part way through being granted.
 struct Granting<'a> {
@@ -81,70 +54,7 @@ struct Granting<'a> {
     smallest: Option<u64>,
 }
 
-fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Option<String> {
-    if !(1..=MAX_COPIES).contains(&request.copies.into()) {
-        Some(format!("a put takes 1 to {MAX_COPIES} copies"))
-    } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
-        Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
-    } else if turn.catalog.tenants().len() >= MAX_TENANTS && turn.catalog.tenant_number(tenant).is_none() {
-        Some(format!("the cluster already has {MAX_TENANTS} tenants"))
-    } else {
-        None
-    }
-}
-
-fn depth(wanted: &Wanted) -> u32 {
-    wanted.link.map_or(0, |link| link.depth.into())
-}
-
 impl Primary {
-    /// It waits for the flush, so that a batch of requests can be read ahead for together.
-    pub(super) fn reserve(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, mut request: Reserve) {
-        if let Some(mistake) = mistake(turn, tenant, &request) {
-            return turn.out.reply(caller, Reply::Invalid(mistake));
-        }
-        request.avoid.truncate(MAX_AVOIDED);
-        self.unreserved.push(Reserving { caller, tenant, request, prospects: Few::new() });
-    }
-
-    /// The one step of a put that needs the eviction policy at hand.
-    pub(super) fn assess_unreserved(&mut self, turn: &mut Turn) {
-        if self.unreserved.is_empty() {
-            return;
-        }
-        let (policy, mut ranks) = (turn.retention.policy(turn.now), Vec::new());
-        let keys: Vec<_> = self.unreserved.iter().flat_map(Reserving::keys).collect();
-        let (mut done, mut warmed) = (0, 0);
-        for asked in &mut self.unreserved {
-            ranks.clear();
-            for chain in asked.chains() {
-                if warmed < done + chain.len() {
-                    let from = mem::replace(&mut warmed, keys.len().min(done + chain.len() + WARMED_KEYS));
-                    policy.warm(&[], &keys[from..warmed]);
-                }
-                let (head, tail, tenant) = (&chain[0], &chain[chain.len() - 1], asked.tenant);
-                let parent = head.link.and_then(|link| turn.catalog.copies(Name { tenant, key: link.parent? }).next());
-                let save = kvkeep_eviction::Save {
-                    keys: &keys[done..][..chain.len()],
-                    parent: parent.map(ranked),
-                    depth: depth(head),
-                    ends_chain: tail.link.is_none_or(|link| link.is_last),
-                    pinned: asked.request.pin,
-                };
-                policy.assess_into(turn.now, &save, &mut ranks);
-                done += chain.len();
-            }
-            asked.prospects =
-                ranks.iter().map(|&rank| Prospect { rank, standing: policy.standing(rank) as f32 }).collect();
-        }
-    }
-
-    pub(super) fn grant_unreserved(&mut self, turn: &mut Turn) {
-        let mut unreserved = mem::take(&mut self.unreserved);
-        self.grant_all(turn, &mut unreserved, false);
-        self.unreserved = unreserved;
-    }
-
     /// Empties `requests`. They are `confirmed` if this master is known to have led since they came.
     pub(super) fn grant_all(&mut self, turn: &mut Turn, requests: &mut Vec<Reserving>, confirmed: bool) {
         if requests.is_empty() {
@@ -324,15 +234,6 @@ impl Primary {
             homes.push(home);
         }
         Ok(())
-    }
-}
-
-impl From<Unplaced> for Reserved {
-    fn from(unplaced: Unplaced) -> Self {
-        match unplaced {
-            Unplaced::Later => Self::Later,
-            Unplaced::Never(why) => Self::Refused(why),
-        }
     }
 }
 

@@ -19,6 +19,7 @@ mod plan;
 mod puts;
 mod reads;
 mod reservations;
+mod reserves;
 mod sights;
 mod strain;
 mod sweeps;
@@ -42,7 +43,6 @@ use self::{
     copies::Copies,
     eviction::Evictions,
     finder::Finder,
-    grants::Reserving,
     handover::Handover,
     heat::HeatMeter,
     lookups::Lookups,
@@ -52,6 +52,7 @@ use self::{
     plan::Runs,
     reads::{Read, Reads},
     reservations::Reservations,
+    reserves::Reserving,
     sweeps::Sweeps,
 };
 use crate::{

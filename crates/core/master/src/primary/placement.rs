@@ -4,7 +4,13 @@
 use std::{collections::BTreeMap, mem};
 
 use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber, Place};
-use kvkeep_protocol::{NamespaceId, TenantId, data::GrantKey, mount::Health, objects::NoRoom, probe};
+use kvkeep_protocol::{
+    NamespaceId, TenantId,
+    data::GrantKey,
+    mount::Health,
+    objects::{NoRoom, Reserved},
+    probe,
+};
 use kvkeep_space::{Candidate, Placement};
 
 use super::{
@@ -57,6 +63,15 @@ pub(super) struct Need<'a> {
 pub(super) enum Unplaced {
     Later,
     Never(NoRoom),
+}
+
+impl From<Unplaced> for Reserved {
+    fn from(unplaced: Unplaced) -> Self {
+        match unplaced {
+            Unplaced::Later => Self::Later,
+            Unplaced::Never(why) => Self::Refused(why),
+        }
+    }
 }
 
 impl Need<'_> {

@@ -7,7 +7,7 @@ use kvkeep_protocol::footprint;
 use kvkeep_space::FreeMap;
 use smallvec::SmallVec;
 
-use super::{Primary, grants::Reserving, placement::Need};
+use super::{Primary, placement::Need, reserves::Reserving};
 use crate::{WARMED_KEYS, turn::Turn};
 
 /// A run is one put longer for every so many namespaces. A small cluster's never leave the CPU's cache.

@@ -14,7 +14,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use super::{Primary, grants::Reserving, lookups::Lookups, mounts::MountRequest};
+use super::{Primary, lookups::Lookups, mounts::MountRequest, reserves::Reserving};
 use crate::turn::{Caller, Turn};
 
 /// Keys of waiting lookups and puts. A third of a second at the fleet's peak, and 64 MB or so.

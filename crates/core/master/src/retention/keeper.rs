@@ -118,7 +118,7 @@ impl Keeper {
                 growing.stored(slot, hint, follows);
             }
             Note::Copied { slot, queue, bytes, key, original } => {
-                let rank = original.map(|original| policy.rank(now, original)).unwrap_or_default();
+                let rank = original.map(|original| policy.rank(original)).unwrap_or_default();
                 policy.insert(now, slot, queue, bytes, &Hint { key, rank, parent: None });
             }
             Note::Adopted { parent, child } => policy.adopt(parent, child),
@@ -137,7 +137,7 @@ impl Keeper {
                 growing.rename(moves);
             }
             Note::Used(ref uses) => self.see_to_uses(now, uses),
-            Note::Ranks(lots) => self.ranks.iter_mut().for_each(|ranks| ranks.gather(now, policy, lots)),
+            Note::Ranks(lots) => self.ranks.iter_mut().for_each(|ranks| ranks.gather(policy, lots)),
             Note::Declined(ref hint) => policy.decline(now, hint),
             Note::Growing { slot, deadline } => growing.expect_after_slot(slot, deadline),
             Note::Awaited { key, deadline } => growing.expect_after_key(key, deadline),

@@ -4,12 +4,11 @@ use std::ops::Range;
 
 use kvkeep_eviction::{Hint, Queue, Slot};
 use kvkeep_protocol::{KeyDigest, TenantId, Time, prefetch_room};
-use smallvec::SmallVec;
+
+use super::queues::Queues;
 
 /// A key that is read costs the policy about this fraction of what a save or a removal does.
 const READS_PER_NOTE: usize = 8;
-
-pub(super) type Queues = SmallVec<[Queue; 8]>;
 
 /// Reads of some chains.
 #[derive(Default)]

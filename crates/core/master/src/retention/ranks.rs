@@ -4,9 +4,8 @@
 
 use kvkeep_catalog::Slot;
 use kvkeep_eviction::Policy;
-use kvkeep_protocol::Time;
 
-use super::ranked;
+use super::{Retention, notes::Note, ranked};
 
 /// Some 50 microseconds of work, so that requests hardly wait for it.
 const LOT_SLOTS: usize = 1 << 13;
@@ -25,11 +24,11 @@ impl Ranks {
         (self.gathered, self.slots) = (0, slots);
     }
 
-    pub fn gather(&mut self, now: Time, policy: &Policy, lots: usize) {
+    pub fn gather(&mut self, policy: &Policy, lots: usize) {
         for lot in self.lots.iter_mut().skip(self.gathered).take(lots) {
             let slots = ((self.gathered * LOT_SLOTS) as u32..self.slots).take(LOT_SLOTS);
             lot.clear();
-            lot.extend(slots.map(|slot| policy.rank(now, ranked(Slot(slot))).0));
+            lot.extend(slots.map(|slot| policy.rank(ranked(Slot(slot))).0));
             self.gathered += 1;
         }
     }
@@ -40,5 +39,22 @@ impl Ranks {
 
     pub fn of(&self, slot: Slot) -> u32 {
         self.lots[slot.0 as usize / LOT_SLOTS][slot.0 as usize % LOT_SLOTS]
+    }
+}
+
+impl Retention {
+    pub fn begin_ranks(&mut self, ranks: Ranks) {
+        self.recall().ranks = Some(ranks);
+    }
+
+    /// Gives the ranks if they are whole, and otherwise has more gathered.
+    pub fn gather_ranks(&mut self, lots: usize) -> Option<Ranks> {
+        if self.is_at_hand() {
+            self.recall();
+        }
+        if self.whole_ranks.is_none() {
+            self.notes.push(Note::Ranks(lots));
+        }
+        self.whole_ranks.take()
     }
 }

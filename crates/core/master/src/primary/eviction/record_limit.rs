@@ -1,0 +1,56 @@
+//! Keeping to the record limit. The victims come from any disk: if each paid for its own puts, a new one could never fill.
+
+use kvkeep_catalog::{NamespaceNumber, Slot};
+use rand::Rng;
+
+use super::{LEAST_STOCK, MAX_BURST, VICTIMS_PER_FLUSH};
+use crate::{primary::Primary, turn::Turn};
+
+/// A burst takes this fraction of the records, as one on a disk does of its own.
+const RECORDS_PER_BURST_VICTIM: u64 = 8192;
+/// Namespaces, drawn by their size, whose records compete for one burst at the record limit.
+const RIVALS: usize = 6;
+/// A flush's worth.
+const STOCKED_BURSTS: usize = 16;
+
+pub(super) type Rivals = [NamespaceNumber; RIVALS];
+
+impl Primary {
+    pub(super) fn keep_to_record_limit(&mut self, turn: &mut Turn) {
+        let catalog = turn.catalog;
+        let burst = (catalog.records() / RECORDS_PER_BURST_VICTIM).clamp(1, 2 * MAX_BURST) as usize;
+        let mut spent = 0;
+        while spent < VICTIMS_PER_FLUSH {
+            let staying = catalog.records() - self.evictions.victims.len() as u64;
+            if staying == 0 || staying + self.reservations.len() as u64 <= turn.config.max_records {
+                break;
+            }
+            let (victims, cost) = match self.evictions.stocked.pop_front() {
+                // On few disks the rivals overlap and share one stock, so most of these come up short.
+                Some(rivals) => {
+                    let victims = turn.retention.pop_stocked(turn.now, &rivals, burst);
+                    let cost = victims.len().max(1);
+                    (victims, cost)
+                }
+                None => {
+                    let rivals = draw_rivals(turn);
+                    (turn.retention.pop_victims_among(turn.now, &rivals, burst), burst)
+                }
+            };
+            spent += cost;
+            catalog.warm_slots(&victims);
+            self.evictions.warm(&victims);
+            victims.into_iter().for_each(|slot| self.evict(turn, slot));
+        }
+        while spent > 0 && burst >= LEAST_STOCK && self.evictions.stocked.len() < STOCKED_BURSTS {
+            let rivals = draw_rivals(turn);
+            turn.retention.stock(&rivals, burst);
+            self.evictions.stocked.push_back(rivals);
+        }
+    }
+}
+
+fn draw_rivals(turn: &mut Turn) -> Rivals {
+    let slots = [(); RIVALS].map(|()| Slot(turn.out.rng.random_range(0..turn.catalog.slot_limit())));
+    slots.map(|slot| turn.catalog.namespace_of(slot))
+}

@@ -1,0 +1,52 @@
+//! The policy has one queue for each tenant on each disk, so that either can be made to give up space.
+
+use kvkeep_catalog::{Catalog, MAX_NAMESPACES, NamespaceNumber, Slot, TenantNumber};
+use kvkeep_eviction::Queue;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+pub(super) type Queues = SmallVec<[Queue; 8]>;
+
+/// Whose space is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Scope {
+    Namespace(NamespaceNumber),
+    Tenant(TenantNumber),
+}
+
+#[derive(Default)]
+pub(super) struct QueueNumbers {
+    by_pair: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
+    by_scope: FxHashMap<Scope, Queues>,
+}
+
+impl QueueNumbers {
+    pub fn of(&mut self, catalog: &Catalog, slot: Slot) -> Queue {
+        let (namespace, tenant) = (catalog.namespace_of(slot), catalog.record(slot).tenant);
+        if let Some(&queue) = self.by_pair.get(&(namespace, Some(tenant))) {
+            return queue;
+        }
+        let next = Queue(self.by_pair.len() as u32);
+        // Once the policy's queues are nearly used up, new pairs share their disk's overflow queue.
+        let tenant = (next.0 < Queue::LIMIT - MAX_NAMESPACES as u32).then_some(tenant);
+        *self.by_pair.entry((namespace, tenant)).or_insert_with(|| {
+            for scope in tenant.map(Scope::Tenant).into_iter().chain([Scope::Namespace(namespace)]) {
+                self.by_scope.entry(scope).or_default().push(next);
+            }
+            next
+        })
+    }
+
+    pub fn within(&self, scope: Scope) -> Option<&Queues> {
+        self.by_scope.get(&scope)
+    }
+
+    /// Each queue once, however often its namespace is named.
+    pub fn among(&self, namespaces: &[NamespaceNumber]) -> Queues {
+        let queues = namespaces.iter().filter_map(|&number| self.within(Scope::Namespace(number)));
+        let mut queues: Queues = queues.flatten().copied().collect();
+        queues.sort_unstable();
+        queues.dedup();
+        queues
+    }
+}
