@@ -36,9 +36,11 @@ A temporary build kept a histogram for each stage. At peak, with 3 million recor
 | Purge only on a background thread, and seldom under load | Time that the core thread spent clearing or dropping pages in 9 s, at 16 million records: 89 ms to 62 | Yes |
 | That thread also touches 32 MB of spare blocks (`69cd9b0`) | 59 ms against 62. With it and the purging, three runs gave a p99 of 18 to 25 ms, against 16 to 29 with neither | No |
 | Never purge | At 0.7 of peak p99 5.2 to 3.4, and at peak 15.4 to 12.5. Memory would stay at its highest mark | No |
+| Yield after each page of a report | With 100 lenders of 100,000 keys, the slowest lookup went from 201 ms to 84 and 136. With 40 lenders it was 23 | Yes |
+| Take 8 reports at once, not 32 | With 40 lenders: 66 ms against 23, and 0.44 s to open against 0.14 | No |
 | Standbys confirm from their peer thread | Not built. Their median turn is 0.2 ms, and the decision would leave the code that the simulator runs | No |
 
-Fetching a turn's batches ahead, and yielding after each page of a report, were chosen from profiles and not timed alone.
+Fetching a turn's batches ahead was chosen from a profile, and not timed.
 
 ## Changes to the benchmark
 
@@ -60,7 +62,7 @@ request was due are as they were.
 | The slowest lookup, ms | Before: 6 million records, 0.3 of peak | After: 6 million, half of peak | After: 12 million, 100 lenders of 100,000 keys |
 |---|---|---|---|
 | Join | 80 | 20 | 41 |
-| Re-report | 241 | 46 | **201** |
+| Re-report | 241 | 46 | **84 and 136** |
 | Dump | 97 | 7 | 19 |
 | Catch-up | 416 | 25 | 31 |
 | Expiry | 54 | **53** | 23 |
@@ -75,7 +77,10 @@ peak. One run at 60 million, on disk, gave 62. What is left:
 - Cores. The masters and the benchmark take 24 of the 32, of which 15 are socket work. Shards then wait a tenth of the time
   for a core. On a machine that ran nothing else, the p99 went from 16 to 71 ms with the time that its host withheld.
 - First touches. Each huge page costs 3 to 10 ms here, on whichever thread gets it, about once a second on the core thread.
-- A lender's lookups share a connection with its report, and wait behind 3 MB of it while 31 others arrive.
+
+**Nor is a re-report under 50 ms.** A lender's lookups share a connection with its report, and probably wait behind 3 MB of it
+while 31 others arrive. The benchmark's own sending was up to 71 ms late meanwhile. At 60 million records only the join was
+measured, at 41 ms, and the snapshot, at 144.
 
 ## Wrong guesses
 
