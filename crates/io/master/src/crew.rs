@@ -1,7 +1,7 @@
 //! The threads that work beside the core thread: a few for lookups, and one for the eviction policy.
 //!
 //! They are given work only under load, and then every millisecond or so. Waking a thread costs the waker as much as a
-//! hundred lookups, so after each piece of work they look out for the next for a while before they sleep.
+//! hundred lookups, so after each piece of work they look for the next between short naps before they sleep.
 
 use std::{
     io, mem,
@@ -23,7 +23,9 @@ use crate::{
     threads::Threads,
 };
 
-const WATCH: Duration = Duration::from_millis(2);
+const WATCH: Duration = Duration::from_millis(5);
+/// The kernel adds some 50 microseconds. Spinning instead would take four cores.
+const NAP: Duration = Duration::from_micros(30);
 
 /// Those of the crew that are not the core thread. A process runs one master.
 static HELPERS: OnceLock<Vec<Thread>> = OnceLock::new();
@@ -53,7 +55,7 @@ fn help() -> ! {
         if rayon::yield_now() == Some(Yield::Executed) {
             worked = Instant::now();
         } else if worked.elapsed() < WATCH {
-            thread::yield_now();
+            thread::sleep(NAP);
         } else {
             thread::park();
             worked = Instant::now();
@@ -91,7 +93,7 @@ fn watch(errands: &Receiver<Errand>) -> Option<Errand> {
     while began.elapsed() < WATCH {
         match errands.try_recv() {
             Ok(errand) => return Some(errand),
-            Err(_) => thread::yield_now(),
+            Err(_) => thread::sleep(NAP),
         }
     }
     errands.recv().ok()
