@@ -290,3 +290,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** victims chosen ahead were counted at the disk's mean size, and all were evicted whatever their own.
 - **Fix:** eviction stops when it has enough, and the rest go back into the stock.
 - **Guarded by** `large_victims_among_small_objects_do_not_empty_a_disk`.
+
+## A disk with 5 TiB free had no room
+
+- **Symptom:** an 8 TiB disk lost three objects in four, as in a purge. Once its unwritten end was used up, its free map refused 20 MiB, so a put would have evicted.
+- **Found by** reading the code, and shown by a test of the free map.
+- **Cause:** a disk written in sequence listed only holes near a 4,096th of its longest. The sweep that lists the others again is paced by all the free space, and the long hole ran out first.
+- **Fix:** that higher floor is gone. It had saved no time that showed.
+- **Guarded by** `small_holes_are_ready_when_the_long_one_runs_out`.

@@ -63,8 +63,8 @@ So a sudden jump in size costs about 1% more extents.
 |---|---|
 | Compare all 32 keys of a page in a loop that can be vectorised | 542 ns against 552, and slower on full disks. Removed |
 | Descend in a loop, and repair the tree only when needed | 480 and 509 against 422 and 622. Kept, since the repair is compiled once |
-| A higher floor on roomy disks | No time that showed above the noise, and 0.3 bytes a record. Kept |
-| `try_add` for `overlaps` and `add` | About 25 ns less for that step |
+| A higher floor on roomy disks | No time that showed above the noise, and 0.3 bytes a record. Removed: it could [hide most of a disk](bugs.md#a-disk-with-5-tib-free-had-no-room) |
+| `try_add` for `overlaps` and `add` | About 25 ns less for that step. Removed, since a save checks every copy before it adds any |
 
 ## Not built
 

@@ -187,11 +187,7 @@ impl FreeMap {
 
     /// Keeps the floor in step with the holes, of which `taken` blocks have just gone.
     fn follow(&mut self, taken: u32) {
-        let mut floor = sliver_floor(self.hole_blocks, self.hole_count);
-        if self.hole_count > FEW_HOLES && self.is_roomy() {
-            // Only stretches are wanted, and the longest hole gives many.
-            floor = floor.max(self.by_length.longest() / 4096);
-        }
+        let floor = sliver_floor(self.hole_blocks, self.hole_count);
         // Fast enough to cross the disk before a quarter of the free space goes.
         let (holes, blocks) = (u64::from(self.hole_count), u64::from(self.hole_blocks) / 4 + 1);
         let steps = || (holes * u64::from(taken) / blocks).clamp(SWEEP_STEPS.0.into(), SWEEP_STEPS.1.into()) as u32;

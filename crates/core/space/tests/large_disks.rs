@@ -76,6 +76,23 @@ fn a_disk_that_was_written_in_sequence_fills_up_and_empties() {
     assert_eq!(disk.map.take(disk.bounds.length, 1).unwrap()[..], [disk.bounds]);
 }
 
+/// As after a tenant's purge: most of the free space is in small holes, and nothing more is released.
+#[test]
+fn small_holes_are_ready_when_the_long_one_runs_out() {
+    const OBJECT: u64 = 20 * MIB;
+    for unwritten in [100, 300, 1000, 2000, 4000].map(|gib| gib * GIB) {
+        let bounds = Extent { offset: 0, length: 8192 * GIB };
+        let mut map = FreeMap::excluding(bounds, []).unwrap();
+        let written: Vec<_> =
+            (0..(bounds.length - unwritten) / OBJECT).map(|_| map.take(OBJECT, 1).unwrap()[0]).collect();
+        written.chunks(4).flat_map(|four| &four[1..]).for_each(|&extent| map.release(extent));
+        while map.free_bytes() > bounds.length / 25 {
+            let free_gib = map.free_bytes() / GIB;
+            assert!(map.take(OBJECT, MAX_EXTENTS).is_some(), "no room with {free_gib} GiB free");
+        }
+    }
+}
+
 #[test]
 fn slivers_come_back_into_use_when_objects_shrink() {
     let mut disk = Disk::new(8 * GIB);
