@@ -10,8 +10,10 @@ use crate::{primary::Primary, turn::Turn};
 const RECORDS_PER_BURST_VICTIM: u64 = 8192;
 /// Namespaces, drawn by their size, whose records compete for one burst at the record limit.
 const RIVALS: usize = 6;
-/// A flush's worth.
-const STOCKED_BURSTS: usize = 16;
+/// Two flushes' worth, as stocks that overlap come up short.
+const STOCKED_BURSTS: usize = 32;
+/// When the stock runs out, this many bursts may wait for more. Choosing on the spot costs several times as much.
+const BURSTS_OWED: u64 = 32;
 
 pub(super) type Rivals = [NamespaceNumber; RIVALS];
 
@@ -22,7 +24,8 @@ impl Primary {
         let mut spent = 0;
         while spent < VICTIMS_PER_FLUSH {
             let staying = catalog.records() - self.evictions.victims.len() as u64;
-            if staying == 0 || staying + self.reservations.len() as u64 <= turn.config.max_records {
+            let excess = (staying + self.reservations.len() as u64).saturating_sub(turn.config.max_records);
+            if staying == 0 || excess == 0 {
                 break;
             }
             let (victims, cost) = match self.evictions.stocked.pop_front() {
@@ -32,6 +35,7 @@ impl Primary {
                     let cost = victims.len().max(1);
                     (victims, cost)
                 }
+                None if spent > 0 && burst >= LEAST_STOCK && excess < BURSTS_OWED * burst as u64 => break,
                 None => {
                     let rivals = draw_rivals(turn);
                     (turn.retention.pop_victims_among(turn.now, &rivals, burst), burst)
