@@ -25,6 +25,7 @@ on_gpu = pytest.mark.parametrize("site", [GPU], indirect=True)
 in_lanes = pytest.mark.parametrize("site", ["modelled", GPU], indirect=True)
 
 PAGES, OBJECTS = 96, 40
+REAL_BATCH_BYTES = staging._BATCH_BYTES
 #: Two scattered pages each. 16 pages belong to no object.
 SAVED = [[95 - 2 * n, 2 * n] for n in range(OBJECTS)]
 LOADED = [[(7 * n) % 48, 48 + (11 * n) % 48] for n in range(OBJECTS)]
@@ -54,6 +55,18 @@ def token_major(raw):
 
 def odd_sizes(raw):
     return [raw[: PAGES * 3].view(PAGES, 3), raw[1024:][: PAGES * 512].view(torch.bfloat16).view(PAGES, 256)]
+
+
+def large_and_mixed(order):
+    """1.5 MiB pages of three types and shapes. `order` is that of the first tensor's layers and blocks in memory."""
+
+    def tensors(raw):
+        wide, narrow, small = raw.split([PAGES << 20, PAGES << 19, PAGES * 24])
+        wide = wide.view(torch.bfloat16)
+        wide = wide.view(PAGES, 4, 128, 1024) if order == "BL" else wide.view(4, PAGES, 128, 1024).transpose(0, 1)
+        return [wide, narrow.view(torch.float8_e4m3fn).view(PAGES, 512, 1024), small.view(PAGES, 24)]
+
+    return tensors, PAGES * ((3 << 19) + 24)
 
 
 LAYOUTS = {order: paged(order) for order in ("LBHNC", "LBNHC", "LHBNC", "BLHNC", "BLNHC", "BHLNC")} | {
@@ -160,13 +173,39 @@ def assert_loaded_prefix(site, before, count):
     assert ((got == least) | (got == most)).all()
 
 
-def test_a_load_stops_at_a_hole(site):
-    assert site.save() == OBJECTS
+def assert_stops_at_a_hole(site):
+    """The missing object's pages are untouched, and a later page is either untouched or whole."""
     site.client.remove(site.keys[25])
-    before = site.target.raw.clone()
+    target = site.target
+    before, whole = target.raw.clone(), target.after_loading(site.source)
     assert site.load() == 25
-    assert torch.equal(site.target.views()[0][LOADED[25]], site.target.views(before)[0][LOADED[25]])
+
+    def same(page, raw):
+        return all(torch.equal(a[page], b[page]) for a, b in zip(target.views(), target.views(raw), strict=True))
+
+    assert all(same(page, before) for page in LOADED[25])
+    assert all(same(page, before) or same(page, whole) for page in range(PAGES))
     assert_loaded_prefix(site, before, 25)
+
+
+@pytest.mark.parametrize("layout", ["LBNHC", "uneven-layers"])
+def test_a_load_stops_at_a_hole(site, layout):
+    site.source, site.target = Pool(site.device, LAYOUTS[layout]), Pool(site.device, LAYOUTS[layout])
+    assert site.save() == OBJECTS
+    assert_stops_at_a_hole(site)
+
+
+def test_large_pages_cross_layouts_in_batches_of_the_real_size(site, monkeypatch):
+    monkeypatch.setattr(staging, "_BATCH_BYTES", REAL_BATCH_BYTES)
+    site.source, site.target = Pool(site.device, *large_and_mixed("LB")), Pool(site.device, *large_and_mixed("BL"))
+    objects = [[DISCARD, LOADED[0][1]], *LOADED[1:]]
+    before, expected = site.target.raw.clone(), site.target.after_loading(site.source, objects=objects)
+    assert site.save() == OBJECTS
+    assert site.load(objects=objects) == OBJECTS
+    assert torch.equal(site.target.raw, expected)
+    site.target.raw.copy_(before)
+    assert_stops_at_a_hole(site)
+    site.client.remove_many(site.keys)
 
 
 def test_an_object_of_another_size_is_a_miss(site):
