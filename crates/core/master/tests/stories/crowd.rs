@@ -150,7 +150,11 @@ impl Crowd {
             assert!([self.saved.get(&key), committed.get(&key)].contains(&Some(&identity)), "found {identity:?}");
             self.hits += 1;
         }
-        removed.iter().for_each(|identity| _ = self.saved.remove(&identity.key));
+        for identity in removed {
+            if self.saved.get(&identity.key) == Some(&identity) {
+                self.saved.remove(&identity.key);
+            }
+        }
         self.saved.extend(committed);
         self.asked.is_empty()
     }

@@ -33,24 +33,29 @@ fn set_quota(crowd: &mut Crowd, tenant: TenantId, bytes: u64) {
     assert_eq!(crowd.stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(bytes) }), AdminReply::Done);
 }
 
-/// Saves, reads and removes recent chains, `width` of each at a time. Now and then a node or the master starts again.
-fn churn(crowd: &mut Crowd, steps: u64, width: u64, largest: u64, check: impl Fn(&mut Crowd)) {
+/// Commits what was granted, and saves, reads and removes recent chains, `width` of each.
+fn ask_for_more(crowd: &mut Crowd, step: u64, width: u64, largest: u64) {
     let length_of = |chain: u64| 1 + (chain / 2 % 9) as usize;
+    crowd.commit();
+    for newest in step * width..(step + 1) * width {
+        let mut recent = || newest.saturating_sub(crowd.rng.random_range(0..200 * width));
+        let (old, read, removed) = (recent(), recent(), recent());
+        let chain = if crowd.rng.random_ratio(1, 8) { old } else { newest };
+        let size = crowd.rng.random_range(1..=largest);
+        let (copies, pin) = (1 + u8::from(chain.is_multiple_of(7)), chain.is_multiple_of(11));
+        let reserve = Reserve { copies, pin, ..crowd.chain(chain, length_of(chain), size) };
+        crowd.reserve(chain, reserve);
+        (0..3).for_each(|more| crowd.look_up(read + more, length_of(read + more)));
+        crowd.remove(removed, step as usize % 4);
+    }
+}
+
+/// Each step is answered before the next. Now and then a node or the master starts again.
+fn churn(crowd: &mut Crowd, steps: u64, width: u64, largest: u64, check: impl Fn(&mut Crowd)) {
     let mut calm_since = 0;
     for step in 1..=steps {
         let gone = crowd.gone;
-        crowd.commit();
-        for newest in step * width..(step + 1) * width {
-            let mut recent = || newest.saturating_sub(crowd.rng.random_range(0..200 * width));
-            let (old, read, removed) = (recent(), recent(), recent());
-            let chain = if crowd.rng.random_ratio(1, 8) { old } else { newest };
-            let size = crowd.rng.random_range(1..=largest);
-            let (copies, pin) = (1 + u8::from(chain.is_multiple_of(7)), chain.is_multiple_of(11));
-            let reserve = Reserve { copies, pin, ..crowd.chain(chain, length_of(chain), size) };
-            crowd.reserve(chain, reserve);
-            (0..3).for_each(|more| crowd.look_up(read + more, length_of(read + more)));
-            crowd.remove(removed, step as usize % 4);
-        }
+        ask_for_more(crowd, step, width, largest);
         crowd.finish();
         assert!(crowd.gone == gone || step == calm_since + 1, "a grant was refused with no fault at step {step}");
         crowd.stage.pass_ms(10);
@@ -106,6 +111,42 @@ fn many_large_disks_keep_to_the_record_limit() {
     });
     churn(&mut crowd, 400, 100, 20 * MIB, |crowd| assert!(crowd.stage.master.catalog().records() <= LIMIT + 500));
     assert!(crowd.stage.master.catalog().records() > LIMIT - 2000);
+    evict_everything(&mut crowd);
+}
+
+/// Victims wait in the log while records move out of sparse pages, and views of those pages stay open.
+#[test]
+fn records_stay_right_while_quotas_swing_and_the_log_jobs_and_snapshots_lag() {
+    const LARGEST: u64 = 32_000;
+    let mut crowd = crowd(0, 3, 160 * MIB, as_under_load);
+    crowd.stage.slow_snapshots = Some(Vec::new());
+    for step in 1..900 {
+        ask_for_more(&mut crowd, step, 60, LARGEST);
+        crowd.stage.hold_log = crowd.rng.random_ratio(1, 3);
+        crowd.stage.turn();
+        crowd.take_answers();
+        crowd.stage.hold_log = false;
+        let (namespace, tenants) = (crowd.rng.random_range(0..3u128).into(), [tenant(), other_tenant()]);
+        match crowd.rng.random_range(0..200) {
+            0..2 => crowd.stage.restart_node(namespace),
+            2..8 => crowd.stage.master.snapshot_now(),
+            8..14 => {
+                let jobs = crowd.stage.slow_snapshots.replace(Vec::new());
+                jobs.into_iter().flatten().for_each(|job| crowd.stage.write_snapshot(job));
+            }
+            14..16 => set_quota(&mut crowd, tenants[step as usize % 2], step * LARGEST),
+            16..26 => tenants.into_iter().for_each(|tenant| set_quota(&mut crowd, tenant, 1 << 40)),
+            26..28 => crowd.stage.hold_jobs = true,
+            28..50 => crowd.stage.release_jobs(),
+            50..52 => _ = crowd.stage.admin(AdminRequest::Drain { namespace, on: step.is_multiple_of(3) }),
+            52..100 => crowd.stage.pass_ms(50),
+            _ => {}
+        }
+    }
+    crowd.stage.release_jobs();
+    crowd.finish();
+    crowd.check_records();
+    assert!(crowd.hits > 50_000);
     evict_everything(&mut crowd);
 }
 
