@@ -13,7 +13,7 @@ const RIVALS: usize = 6;
 /// Two flushes' worth, as stocks that overlap come up short.
 const STOCKED_BURSTS: usize = 32;
 /// When the stock runs out, this many bursts may wait for more. Choosing on the spot costs several times as much.
-const BURSTS_OWED: u64 = 32;
+const BURSTS_OWED: u64 = 16;
 
 pub(super) type Rivals = [NamespaceNumber; RIVALS];
 
