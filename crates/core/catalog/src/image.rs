@@ -12,7 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Identity, MountGeneration, TenantId, admin::StoredExtent};
 
 use crate::{
-    Catalog, Doomed, FORMAT_VERSION, Few, Mounted, Name, Record, Slot, Terms, history::History, pages::FrozenPage,
+    Catalog, Doomed, FORMAT_VERSION, Few, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
+    history::History, load::SHARES, pages::FrozenPage, run_in_turn,
 };
 
 /// One namespace's records at one moment.
@@ -118,9 +119,19 @@ impl Image {
 
 impl Catalog {
     pub fn image(&self) -> Image {
+        self.image_with(run_in_turn)
+    }
+
+    /// 60 million records take one thread 20 ms to freeze.
+    pub fn image_with(&self, run_all: RunAll) -> Image {
         let tenants: Arc<[TenantId]> = self.tenants.iter().map(|tenant| tenant.id).collect();
-        let namespaces: Vec<_> =
-            self.namespaces().map(|(number, _)| self.freeze_with(number, tenants.clone())).collect();
+        let numbers: Vec<_> = self.namespaces().map(|(number, _)| number).collect();
+        let shares = numbers.chunks(numbers.len().div_ceil(SHARES).max(1));
+        let mut frozen: Vec<_> = shares.map(|share| (share, Vec::new())).collect();
+        let freeze = |&number: &NamespaceNumber| self.freeze_with(number, tenants.clone());
+        let tasks = frozen.iter_mut().map(|(share, out)| Box::new(|| out.extend(share.iter().map(freeze))) as Task);
+        run_all(&mut tasks.collect::<Vec<_>>());
+        let namespaces: Vec<_> = frozen.into_iter().flat_map(|(_, out)| out).collect();
         let header = Header {
             position: self.position,
             history: self.history.clone(),

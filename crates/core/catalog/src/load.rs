@@ -27,7 +27,7 @@ pub fn run_in_turn(tasks: &mut [Task]) {
 }
 
 /// The namespaces are dealt out to this many tasks.
-const SHARES: usize = 16;
+pub(crate) const SHARES: usize = 16;
 /// No sound [`Row`] is longer.
 const LONGEST_ROW_BYTES: usize = size_of::<Row>() + MAX_EXTENTS * size_of::<Extent>();
 
@@ -62,7 +62,9 @@ impl Catalog {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;
         }
-        let ranks: Vec<_> = (0..namespaces).map(|_| catalog.read_namespace(input)).collect::<io::Result<_>>()?;
+        let ranks: Vec<_> =
+            (0..namespaces).map(|_| catalog.read_namespace(input, run_all)).collect::<io::Result<_>>()?;
+        catalog.pages.drop_spare();
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }
@@ -92,14 +94,14 @@ impl Catalog {
     }
 
     /// Gives its records' ranks, in the order of its pages.
-    fn read_namespace(&mut self, input: &mut impl BufRead) -> io::Result<(NamespaceNumber, Vec<u32>)> {
+    fn read_namespace(&mut self, input: &mut impl BufRead, run_all: RunAll) -> io::Result<(NamespaceNumber, Vec<u32>)> {
         let mounted = Mounted::deserialize_reader(input)?;
         if !mounted.disk.geometry.is_valid() || self.namespace_number(mounted.id).is_some() {
             return Err(invalid("an impossible namespace"));
         }
         let (home, mut ranks) = (self.add_namespace(mounted), Vec::new());
         while let rows @ 1.. = u32::deserialize_reader(input)? {
-            for _ in 0..rows {
+            for at in 0..rows {
                 let row = read_row(input)?;
                 let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
                 if usize::from(row.tenant) >= self.tenants.len()
@@ -109,6 +111,10 @@ impl Catalog {
                     return Err(invalid("an impossible record"));
                 }
                 let record = Record::new(TenantNumber(row.tenant), row.identity, row.generation, row.terms);
+                if at == 0 {
+                    // No more than there are already, since the count of objects has not been checked.
+                    self.pages.make_ahead(self.objects.saturating_sub(self.records).min(self.records), record, run_all);
+                }
                 self.shelve(home, record, &row.extents);
                 ranks.push(row.rank);
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
-    NamespaceNumber, Record, Slot,
+    NamespaceNumber, Record, RunAll, Slot, Task,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
 
@@ -117,6 +117,8 @@ pub(crate) struct Pages {
     live: Vec<RowSet>,
     spills: Vec<Spill>,
     unowned: Vec<usize>,
+    /// Made ahead while a snapshot is loaded.
+    spare: Vec<Rows>,
 }
 
 impl Pages {
@@ -226,14 +228,14 @@ impl Pages {
             } else {
                 // It goes in here, so that the round of the others carries on where it left off.
                 shelf.filling = shelf.pages.len().min(shelf.filling + 1);
-                shelf.pages.insert(shelf.filling, self.new_page(namespace));
+                shelf.pages.insert(shelf.filling, self.new_page(namespace, !shelf.pages.is_empty()));
                 shelf.vacancies += PAGE_RECORDS;
             }
         }
     }
 
-    fn new_page(&mut self, namespace: NamespaceNumber) -> usize {
-        let page = Page { namespace, rows: Rows::default() };
+    fn new_page(&mut self, namespace: NamespaceNumber, will_fill: bool) -> usize {
+        let page = Page { namespace, rows: self.spare.pop_if(|_| will_fill).unwrap_or_default() };
         if let Some(number) = self.unowned.pop() {
             self.pages[number] = page;
             return number;
@@ -243,6 +245,23 @@ impl Pages {
         self.live.push(RowSet::default());
         self.spills.push(None);
         self.pages.len() - 1
+    }
+
+    /// Makes pages for up to this many records, on several threads, unless some are left. The first touch of new memory
+    /// costs more than filling it.
+    pub fn make_ahead(&mut self, records: u64, vacant: Record, run_all: RunAll) {
+        const PAGES_PER_TASK: usize = 256;
+        if self.spare.is_empty() {
+            let mut lots: Vec<Vec<Rows>> = Vec::new();
+            lots.resize_with(records as usize / PAGE_RECORDS / PAGES_PER_TASK, Vec::new);
+            let make = |lot: &mut Vec<Rows>| lot.resize_with(PAGES_PER_TASK, || Rows::full_sized(vacant));
+            run_all(&mut lots.iter_mut().map(|lot| Box::new(move || make(lot)) as Task).collect::<Vec<_>>());
+            self.spare = lots.into_iter().flatten().collect();
+        }
+    }
+
+    pub fn drop_spare(&mut self) {
+        self.spare = Vec::new();
     }
 
     pub fn remove(&mut self, shelf: &mut Shelf, slot: Slot) {

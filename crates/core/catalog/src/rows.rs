@@ -65,6 +65,11 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
+    /// With room for a whole page. What a vacant row holds is never read.
+    pub fn full_sized(vacant: Record) -> Self {
+        Self { cells: (0..PAGE_RECORDS).map(|_| Cell(vacant.into())).collect(), viewed: Box::default() }
+    }
+
     #[inline]
     pub fn get(&self, row: usize) -> &Record {
         // SAFETY: a write needs `&mut self`.
@@ -94,7 +99,7 @@ impl Rows {
 
     pub fn set(&mut self, row: usize, record: Record) {
         if row >= self.cells.len() {
-            // Three steps, so that a disk with few records stays small. What a vacant row holds is never read.
+            // Three steps, so that a disk with few records stays small.
             let room = [PAGE_RECORDS / 64, PAGE_RECORDS / 8].into_iter().find(|&room| row < room);
             let vacant = iter::repeat_n(record, room.unwrap_or(PAGE_RECORDS) - self.cells.len());
             let records = (0..self.cells.len()).map(|row| *self.get(row)).chain(vacant);

@@ -35,7 +35,7 @@ pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{office::Office, peek::Peek, primary::Primary, retention::Ranks, secrets::derive, turn::Outbox};
+use crate::{office::Office, peek::Peek, primary::Primary, secrets::derive, turn::Outbox};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const WARMED_KEYS: usize = 64;
@@ -53,7 +53,6 @@ pub struct Master {
     peeks: Vec<Peek>,
     /// A snapshot whose ranks are still being gathered.
     snapshot: Option<(SnapshotMeta, Image)>,
-    spare_ranks: Ranks,
     /// Room for applying an entry.
     commands: Vec<Command>,
     ahead: Ahead,
@@ -78,7 +77,6 @@ impl Master {
             connections: BTreeMap::new(),
             peeks: Vec::new(),
             snapshot: None,
-            spare_ranks: Ranks::default(),
             commands: Vec::new(),
             ahead: Ahead::default(),
             changes: Vec::new(),

@@ -43,7 +43,6 @@ pub struct SnapshotJob {
 pub struct SnapshotWritten {
     pub(crate) meta: SnapshotMeta,
     pub(crate) size_bytes: io::Result<u64>,
-    ranks: Ranks,
 }
 
 impl SnapshotJob {
@@ -52,7 +51,7 @@ impl SnapshotJob {
             self.image.write(&mut writer, |slot| self.ranks.of(slot))?;
             writer.finish()
         });
-        SnapshotWritten { meta: self.meta, size_bytes, ranks: self.ranks }
+        SnapshotWritten { meta: self.meta, size_bytes }
     }
 }
 
@@ -82,7 +81,6 @@ impl Master {
     }
 
     pub fn snapshot_written(&mut self, written: SnapshotWritten) {
-        self.spare_ranks = written.ranks;
         match written.size_bytes {
             Ok(size_bytes) => self.consensus.snapshot_taken(written.meta, size_bytes),
             Err(error) => {
@@ -103,10 +101,8 @@ impl Master {
     }
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
-        let mut ranks = mem::take(&mut self.spare_ranks);
-        ranks.begin(self.state.catalog.slot_limit());
-        self.state.retention.begin_ranks(ranks);
-        self.snapshot = Some((meta, self.state.catalog.image()));
+        self.state.retention.begin_ranks(Ranks::of_slots(self.state.catalog.slot_limit()));
+        self.snapshot = Some((meta, self.state.catalog.image_with(self.config.run_all)));
     }
 
     pub(crate) fn advance_snapshot(&mut self, lots: usize) {

@@ -92,10 +92,10 @@ impl Consensus {
         self.outputs.push_back(Output::LoadSnapshot(meta));
     }
 
-    /// Grows with the state, so that writing snapshots costs at most four times what writing the log does. A longer
+    /// Grows with the state, so that writing snapshots costs at most six times what writing the log does. A longer
     /// log would take longer to replay than the snapshot takes to load.
     fn snapshot_interval(&self) -> u64 {
-        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 4))
+        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 6))
     }
 
     pub(super) fn is_log_full(&self) -> bool {

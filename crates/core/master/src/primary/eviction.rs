@@ -13,7 +13,7 @@ pub(super) use self::ledger::Evictions;
 use super::Primary;
 use crate::{retention::Scope, turn::Turn};
 
-/// A few milliseconds of work. The rest waits for the next flush.
+/// A few milliseconds of work. And one more for each copy just granted. The rest waits for the next flush.
 const VICTIMS_PER_FLUSH: usize = 1024;
 /// Eviction keeps this fraction of a quota or an index free, so that puts seldom wait.
 const SLACK: u64 = 32;
@@ -54,7 +54,8 @@ impl Primary {
     }
 
     pub(super) fn make_room(&mut self, turn: &mut Turn) {
-        let mut allowance = VICTIMS_PER_FLUSH;
+        let most = VICTIMS_PER_FLUSH + mem::take(&mut self.evictions.granted);
+        let mut allowance = most;
         let scopes = mem::take(&mut self.evictions.to_review);
         let mut shortfalls = Vec::new();
         for scope in scopes {
@@ -74,7 +75,7 @@ impl Primary {
             Scope::Tenant(_) => true,
         });
         self.take_victims(turn, unmet, &mut allowance, false);
-        self.keep_to_record_limit(turn);
+        self.keep_to_record_limit(turn, most);
         self.evictions.unproposed.sort_by_key(|&(number, _)| number);
         for run in self.evictions.unproposed.chunk_by(|a, b| a.0 == b.0) {
             let (namespace, copies) = (self.namespaces[run[0].0].id, run.iter().map(|&(_, copy)| copy).collect());

@@ -209,7 +209,11 @@ impl Primary {
             }
             Read::Mount(request) => self.mount(turn, *request),
             Read::Dump(Caller { connection, request }) => {
-                turn.out.effects.push(Effect::Dump { connection, request, image: turn.catalog.image() });
+                turn.out.effects.push(Effect::Dump {
+                    connection,
+                    request,
+                    image: turn.catalog.image_with(turn.config.run_all),
+                });
             }
         }
     }

@@ -170,6 +170,7 @@ impl Primary {
     pub(super) fn hold(&mut self, catalog: &Catalog, home: NamespaceNumber, bytes: u64) -> (Place, GrantKey) {
         let (logged, serving) = (catalog.namespace(home), self.namespaces.serving(home).expect("it was chosen"));
         let place = serving.allocate(logged, bytes).expect("it has room");
+        self.evictions.granted += 1;
         self.last_grant = self.last_grant.max(place.generation);
         (place, serving.key)
     }

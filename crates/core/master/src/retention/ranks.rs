@@ -10,31 +10,25 @@ use super::{Retention, notes::Note, ranked};
 /// Some 50 microseconds of work, so that requests hardly wait for it.
 const LOT_SLOTS: usize = 1 << 13;
 
-/// Use one for every snapshot: the first touch of new memory can stop a thread for milliseconds.
-#[derive(Default)]
 pub(crate) struct Ranks {
     lots: Vec<Vec<u32>>,
-    gathered: usize,
     slots: u32,
 }
 
 impl Ranks {
-    pub fn begin(&mut self, slots: u32) {
-        self.lots.resize_with((slots as usize).div_ceil(LOT_SLOTS), Vec::new);
-        (self.gathered, self.slots) = (0, slots);
+    pub fn of_slots(slots: u32) -> Self {
+        Self { lots: Vec::new(), slots }
     }
 
     pub fn gather(&mut self, policy: &Policy, lots: usize) {
-        for lot in self.lots.iter_mut().skip(self.gathered).take(lots) {
-            let slots = ((self.gathered * LOT_SLOTS) as u32..self.slots).take(LOT_SLOTS);
-            lot.clear();
-            lot.extend(slots.map(|slot| policy.rank(ranked(Slot(slot))).0));
-            self.gathered += 1;
+        for first in (0..self.slots).step_by(LOT_SLOTS).skip(self.lots.len()).take(lots) {
+            let slots = first..self.slots.min(first.saturating_add(LOT_SLOTS as u32));
+            self.lots.push(slots.map(|slot| policy.rank(ranked(Slot(slot))).0).collect());
         }
     }
 
     pub fn is_whole(&self) -> bool {
-        self.gathered == self.lots.len()
+        self.lots.len() * LOT_SLOTS >= self.slots as usize
     }
 
     pub fn of(&self, slot: Slot) -> u32 {

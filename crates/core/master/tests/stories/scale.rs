@@ -168,6 +168,25 @@ fn one_disk_keeps_to_a_large_record_limit_under_ceaseless_puts() {
     assert!(records.abs_diff(LIMIT) < 2000, "{records}");
 }
 
+#[test]
+fn eviction_keeps_up_however_many_puts_share_a_flush() {
+    const LIMIT: u64 = 100_000;
+    const PUTS: usize = 1000;
+    let mut crowd = crowd(0, 4, 8 << 30, |config| config.max_records = LIMIT);
+    for flush in 0..2 * LIMIT / (4 * PUTS as u64) {
+        crowd.commit();
+        for chain in 4 * flush..4 * flush + 4 {
+            let mut reserve = crowd.chain(chain, PUTS, SMALL);
+            reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
+            crowd.reserve(chain, reserve);
+        }
+        crowd.stage.turn();
+        crowd.take_answers();
+    }
+    let records = crowd.stage.master.catalog().records();
+    assert!(records.abs_diff(LIMIT) <= 8 * PUTS as u64, "{records}");
+}
+
 /// One flush with so many reads that the policy is sent aside. They wait for nothing.
 fn flood(stage: &mut Stage) {
     let lookup = || Request::Lookup(Lookup { keys: vec![0.into(); 1000], prefix: false, probe: false });

@@ -51,6 +51,8 @@ pub(in crate::primary) struct Evictions {
     pub(super) unproposed: Vec<(NamespaceNumber, Doomed)>,
     /// Rivals that have had a burst chosen ahead, for the record limit.
     pub(super) stocked: VecDeque<Rivals>,
+    /// Copies granted since eviction last ran, which must be able to keep up with them.
+    pub granted: usize,
 }
 
 impl Evictions {
