@@ -1,7 +1,7 @@
 # How blocks get to and from a GPU
 
-Nothing here has been run on a GPU, since none could be had. The order of streams is tested on a model, and the numbers are
-the host's side alone.
+The design was chosen with no GPU at hand, on a model of CUDA's streams and the host's side of the numbers. It was then
+[checked on an H200](#on-a-gpu).
 
 ## The problem
 
@@ -44,6 +44,16 @@ into host memory reached 37% and 59% in two runs on those cores. Over loopback b
 0.34 to 0.39 CPU seconds a GB where a get costs 0.53 to 0.60, as it also reads the file, is verified at both ends, and is
 copied once verified. That ratio bounds the share at 57 to 74%. [Many machines](many-machines.md) has runs where the network is the limit.
 
+## On a GPU
+
+On one H200 with 16 Xeon cores, all 30 CUDA tests passed at their first run, with no change to the code.
+[Figures](../docs/figures.md#engines) has the times.
+
+Loads reach about a third of raw TCP there, and the GPU is the smaller part of that gap. Plain gets into host memory reached
+39 to 45% of raw TCP in the same three runs, which is the ratio of their CPU costs: 0.19 to 0.21 s a GB for raw TCP, and 0.47 to
+0.53 for a get. A load of 32,000 tokens reached 77 to 90% of those gets. The target is also past PCIe's limit or close to it on that
+host: 80% of raw TCP is 53 to 60 GB/s, and a copy from pinned memory ran at 55.
+
 ## What was wrong
 
 - **Loads waited for the step beside them.** They began in `start_load_kv`, on the guess that it precedes the forward pass.
@@ -56,3 +66,5 @@ copied once verified. That ratio bounds the share at 57 to 74%. [Many machines](
 - **The first tests could not have seen a missing wait,** since their stubs ran every copy at once. In
   `tests/engines/modelled_cuda.py` a stream is a thread. Five mutations each fail on it: no wait for the engine before a load,
   none before a save, no wait for the lane's stream, none after an error, and a wait for the whole GPU.
+- **The rewritten tests had dropped four checks** of the first ones: batches of the real size, large tensors of several types in
+  one page, a load into other strides than were saved from, and that a page past a hole is whole or untouched. They are back.
