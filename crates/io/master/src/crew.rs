@@ -6,7 +6,7 @@
 use std::{
     io, mem,
     sync::{
-        Arc, OnceLock,
+        Arc, Barrier, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{Receiver, channel},
     },
@@ -40,9 +40,14 @@ pub fn spawn_core(
     let crew = rayon::ThreadPoolBuilder::new().num_threads(count).thread_name(name).build()?;
     HELPERS.get_or_init(|| crew.broadcast(|_| thread::current()).split_off(1));
     let (work, failures) = (Mutex::new(Some(work)), threads.clone());
-    crew.spawn_broadcast(move |member| match member.index() {
-        0 => failures.run_here("core", work.lock().take().expect("there is one first member")),
-        _ => help(),
+    // A helper that stole a task first could begin `help` inside that task's join, which would then never end.
+    let all_begun = Barrier::new(count);
+    crew.spawn_broadcast(move |member| {
+        all_begun.wait();
+        match member.index() {
+            0 => failures.run_here("core", work.lock().take().expect("there is one first member")),
+            _ => help(),
+        }
     });
     // Its threads run until the process ends.
     mem::forget(crew);
@@ -97,4 +102,41 @@ fn watch(errands: &Receiver<Errand>) -> Option<Errand> {
         }
     }
     errands.recv().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(60);
+
+    /// The first task ends only when the others have, so only helpers can have run them.
+    fn share_out(others: usize) -> bool {
+        let ((done, finished), core, mut all_ran) = (channel(), thread::current().id(), false);
+        let verdict = &mut all_ran;
+        let first = move || {
+            *verdict = thread::current().id() == core && (0..others).all(|_| finished.recv_timeout(LIMIT).is_ok());
+        };
+        let mut tasks = vec![Box::new(first) as Task];
+        tasks.extend((0..others).map(|_| Box::new(|| _ = done.send(())) as Task));
+        run_all(&mut tasks);
+        drop(tasks);
+        all_ran
+    }
+
+    #[test]
+    fn helpers_take_tasks_from_the_start_and_after_they_have_parked() {
+        let ((threads, _failures), (report, outcome)) = (Threads::new(), channel());
+        let work = move || {
+            let all_shared = (0..200).all(|round| {
+                if round % 20 == 19 {
+                    thread::sleep(2 * WATCH);
+                }
+                share_out(7 - round % 7)
+            });
+            Ok(report.send(all_shared)?)
+        };
+        spawn_core(&threads, 4, work).unwrap();
+        assert_eq!(outcome.recv_timeout(2 * LIMIT), Ok(true));
+    }
 }
