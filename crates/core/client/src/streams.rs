@@ -38,6 +38,8 @@ const WRITES_UNDER_LOAD: usize = 2;
 const MAX_SHARED_READS: usize = 64;
 /// A read is outpaced once it has taken this many times as long, for its size, as one from another node.
 const OUTPACED_BY: f64 = 8.0;
+/// How much longer a read may run before it shows crowding, while most are prompt. It covers a few resent packets.
+const STRAGGLER_FACTOR: u32 = 3;
 /// A watch that comes this late shows that the client's own machine is busy.
 const LATE_WATCH: Duration = Duration::from_millis(5);
 
@@ -337,9 +339,12 @@ impl Streams {
     }
 
     /// Narrows the window of writes if this transfer has run for longer than `limit`, on a node that is no worse than
-    /// the others.
+    /// the others. A full link slows most reads, and lost packets only some, so a read that stands out gets longer.
     pub fn check_crowding(&mut self, now: Time, id: JobId, limit: Duration) {
-        if self.stream_of(id).is_some_and(|stream| now - stream.began > limit && !self.is_to_blame(now, stream)) {
+        let Some(stream) = self.stream_of(id) else { return };
+        let stands_out = stream.kind == READ && self.typical[READ].0 < limit;
+        let limit = if stands_out { limit * STRAGGLER_FACTOR } else { limit };
+        if now - stream.began > limit && !self.is_to_blame(now, stream) {
             self.window.crowded(now);
         }
     }

@@ -89,3 +89,17 @@ fn writes_that_crawl_become_fewer_and_a_new_save_passes_a_stale_one() {
     (0..16).for_each(|_| _ = stage.end(0, Ok(())));
     assert_eq!(stage.running.iter().map(|job| job.call).collect::<Vec<_>>(), [fresh]);
 }
+
+#[test]
+fn a_read_that_lost_a_packet_takes_no_streams_from_saves() {
+    const BLOCK: u64 = 512 << 10;
+    let mut stage = Stage::new();
+    stage.get(&[BLOCK; 2], true);
+    stage.answer(Reply::Found(vec![hit(1, BLOCK, &[1]), hit(2, BLOCK, &[2])]));
+    stage.trickle_ms(15);
+    stage.end(0, Ok(()));
+    stage.trickle_ms(90);
+    stage.finish_all();
+    save(&mut stage, 100);
+    assert_eq!(stage.running.len(), 16);
+}
