@@ -46,13 +46,15 @@ copied once verified. That ratio bounds the share at 57 to 74%. [Many machines](
 
 ## On a GPU
 
-On one H200 with 16 Xeon cores, all 30 CUDA tests passed at their first run, with no change to the code.
+At 676cbfd, on one H200 with 16 Xeon cores, all 30 CUDA tests passed at their first run, with no change to the code.
 [Figures](../docs/figures.md#engines) has the times.
 
 Loads reach about a third of raw TCP there, and the GPU is the smaller part of that gap. Plain gets into host memory reached
 39 to 45% of raw TCP in the same three runs, which is the ratio of their CPU costs: 0.19 to 0.21 s a GB for raw TCP, and 0.47 to
 0.53 for a get. A load of 32,000 tokens reached 77 to 90% of those gets. The target is also past PCIe's limit or close to it on that
 host: 80% of raw TCP is 53 to 60 GB/s, and a copy from pinned memory ran at 55.
+
+Other numbers of lanes and sizes of batch were not tried on the GPU, nor were the five mutations below.
 
 ## What was wrong
 
