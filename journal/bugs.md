@@ -298,3 +298,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** a disk written in sequence listed only holes near a 4,096th of its longest. The sweep that lists the others again is paced by all the free space, and the long hole ran out first.
 - **Fix:** that higher floor is gone. It had saved no time that showed.
 - **Guarded by** `small_holes_are_ready_when_the_long_one_runs_out`.
+
+## Saves ran one at a time on a lossy link
+
+- **Symptom:** at a 5 ms round trip and 3% loss, up to 8% of blocks missed their deadline, on a link with room to spare.
+- **Found by** `benchmarks/far_link.py`, beside an older build.
+- **Cause:** one read over 50 ms was taken for a full link, and halved the client's writes.
+- **Fix:** while reads are prompt on average, one must run three times as long. [The options](many-machines.md#a-lost-packet-looked-like-a-full-link).
+- **Guarded by** `a_read_that_lost_a_packet_takes_no_streams_from_saves`.

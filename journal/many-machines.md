@@ -54,3 +54,38 @@ so they show that the syncs are in place, and not that rare races are absent. Tw
   it reported none. The checker can't tell a missing history from a wrong answer.
 - Two replays scored 100%, with a median of 4 ms. They had run on a cluster of their own: `bench replay` ignores `KVKEEP_MASTERS`
   on purpose. We ran them again with `--masters`.
+
+## Again, after the master and the client were redesigned
+
+The recorded load sends a few thousand requests a second, and the primary's threads work differently above 60,000. So we added
+`chaos crowd`, and ran the faults and an upgrade at 80,000. Neither gave a violation.
+
+### A lost packet looked like a full link
+
+The client had learned to halve its writes whenever one read ran for 50 ms. At a 5 ms round trip, two resent packets take that
+long. Saves then ran one at a time, each waiting out its own losses, and the next turn of a chat missed blocks that were still
+queued. `benchmarks/far_link.py` showed it at 3% loss, with 60 requests a second. At 1% it hardly showed.
+
+| Rule | Busy machine: on time, blocks not saved of 7,500 | Two idle machines: on time | The same: not saved |
+|---|---|---|---|
+| No window (`e05078d`) | 87%, 0 | 93 and 95% | 0 and 0 |
+| Any read over 50 ms | 69%, 635 | 79 and 90% | 201 and 0 |
+| Unless the last read to end on another node was quick | 67%, 689 | | |
+| 150 ms while reads average under 50. Kept | | 91 and 96% | 0 and 0 |
+
+We tried the third row first, and it changed nothing; one rival is presumably too small a sample. The average works because a full link
+slows most reads. It may cost a little where the window is needed: `full_link.sh duplex` gave 38% on time in both runs, against 40
+and 44%, and `shared` gave 4 to 6% either way. Both moved about the same bytes as before.
+
+Giving up on a lagging node did not misfire much: 2 of 11,258 loads with no fault, and 6 of as many across a failover.
+
+### Clocks
+
+One check reported 24 stale values and 6 vanished objects. We had told it that the recorders' clocks were within 20 ms, from
+habit. A UDP exchange between the four machines showed two of them 31.6 ms apart. With each history shifted by its measured offset,
+the check passes at an uncertainty of 1 ms, which is stricter than the one that failed. Measure the clocks.
+
+### Not explained
+
+With 41 nodes and 41 clients at saturation, kvkeep moved 77% of what raw TCP did, where the other sizes gave 85 to 91%, and
+its p99 was the only one above TCP's. It is one run, and we did not find the cause.
