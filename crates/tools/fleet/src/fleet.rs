@@ -34,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// The blocks of a prefix.
 pub const CHAIN: u64 = 32;
 /// Enough to keep the primary busy through each round trip to the standbys.
-pub const BUSY_WRITERS: usize = 256;
+pub const BUSY_WRITERS: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct Shape {
