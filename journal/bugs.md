@@ -306,3 +306,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** one read over 50 ms was taken for a full link, and halved the client's writes.
 - **Fix:** while reads are prompt on average, one must run three times as long. [The options](many-machines.md#a-lost-packet-looked-like-a-full-link).
 - **Guarded by** `a_read_that_lost_a_packet_takes_no_streams_from_saves`.
+
+## A crowd mixed up its two clients' calls
+
+- **Symptom:** `chaos crowd` panicked with "each call completes once", in three of four processes of one audit.
+- **Found by** the audit's busy runs.
+- **Cause:** its reader and writer shared a queue, and each client numbers its own tickets.
+- **Fix:** each has its own queue, and the Rust client's page says why.
+- **Guarded by** `a_crowd_tells_its_two_clients_calls_apart`.

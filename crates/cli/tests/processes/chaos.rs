@@ -28,6 +28,19 @@ fn stale_readers_get_no_foreign_byte_while_slots_are_reused() {
 }
 
 #[test]
+fn a_crowd_tells_its_two_clients_calls_apart() -> Result<()> {
+    let rig = Rig::new(2)?;
+    // At equal rates, both clients have tickets of the same numbers in flight.
+    let rates = ["--lookups", "2000", "--puts", "2000", "--gets", "0"];
+    let crowd = ["chaos", "crowd", "--json", "--duration", "500ms", "--masters", &rig.masters_flag()];
+    let report = kvkeep([&crowd[..], &rates].concat()).json();
+    for tally in [&report["lookups"], &report["puts"]] {
+        assert!(tally["answered"].as_u64() > Some(0) || tally["unavailable"].as_u64() > Some(0), "{report}");
+    }
+    rig.finish()
+}
+
+#[test]
 fn the_checker_notices_a_real_loss_unless_told_of_it() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let (out, masters) = (rig.path("history").to_str().unwrap().to_owned(), rig.masters_flag());

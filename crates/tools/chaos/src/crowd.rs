@@ -137,7 +137,8 @@ pub fn run(args: &Args) -> Result<Report> {
     let refused = careful.run(keys.put(&stored))?.answers?.into_iter().find(|answer| answer.status != Status::Saved);
     ensure!(refused.is_none(), "the keys to look up could not be saved with two copies: {refused:?}");
 
-    let (queue, began) = (Queue::new()?, Instant::now());
+    // Each client numbers its own tickets, so each needs its own queue.
+    let (reads, writes, began) = (Queue::new()?, Queue::new()?, Instant::now());
     let (mut report, mut calls) = (Report::default(), HashMap::new());
     loop {
         let go_on = began.elapsed() < args.duration && !interrupted();
@@ -151,15 +152,18 @@ pub fn run(args: &Args) -> Result<Report> {
             let end = due.min(tally.due + (WINDOW - tally.in_flight) as u64);
             for serial in tally.due..end {
                 let (operation, numbers) = keys.call(kind, serial);
-                let ticket = queue.submit(if kind == Kind::Put { &writer } else { &reader }, operation)?;
-                calls.insert(ticket, (kind, numbers));
+                let is_put = kind == Kind::Put;
+                let ticket = if is_put { writes.submit(&writer, operation) } else { reads.submit(&reader, operation) };
+                calls.insert((is_put, ticket?), (kind, numbers));
                 tally.in_flight += 1;
             }
             (tally.due, tally.skipped) = (due, tally.skipped + due - end);
         }
-        for completion in queue.poll(Duration::from_millis(1)) {
-            let (kind, numbers) = calls.remove(&completion.ticket).expect("each call completes once");
-            report.take(began.elapsed(), kind, &keys, &numbers, completion)?;
+        for (is_put, queue, wait) in [(false, &reads, Duration::from_millis(1)), (true, &writes, Duration::ZERO)] {
+            for completion in queue.poll(wait) {
+                let (kind, numbers) = calls.remove(&(is_put, completion.ticket)).expect("each call completes once");
+                report.take(began.elapsed(), kind, &keys, &numbers, completion)?;
+            }
         }
     }
 }
