@@ -314,3 +314,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** its reader and writer shared a queue, and each client numbers its own tickets.
 - **Fix:** each has its own queue, and the Rust client's page says why.
 - **Guarded by** `a_crowd_tells_its_two_clients_calls_apart`.
+
+## A busy fleet outgrew its record limit
+
+- **Symptom:** after ten seconds of batched puts, a limit of 6 million records held 7 million.
+- **Found by** the count of objects in the fleet benchmark's audit.
+- **Cause:** a flush evicted at most 1,024 records, but could grant any number that had waited for the policy's thread.
+- **Fix:** each grant adds one to what the next flush may evict.
+- **Guarded by** `eviction_keeps_up_however_many_puts_share_a_flush`.

@@ -56,9 +56,15 @@ One run each at 6 million records, on a machine where others were compiling. Rep
 | New space maps (`space-speed.md`) and sockets (`master-io.md`). Whole huge pages. No copy on write. Lookups in shares | `9c6a33a` | 138,000 | 4.2 million |
 | Shares run beside the grants. Seals move to another thread. Prefetches in tight loops | `1d3df5c` | 223,000 | 6.6 million |
 | Only puts wait for the policy's thread | `5ad73dc` | 246,000, with every core busy | |
-| Commands applied in place, and 256 prefixes in flight where 128 left the primary idle | `5932cf9` | 345,000 and 368,000 | |
+| Commands applied in place, and 256 prefixes in flight where 128 left the primary idle | `5932cf9` | 345,000 and 368,000, but see below | |
+| Eviction keeps up with any rate of puts, and 128 in flight again | `e26ec55` | 324,000 and 334,000 | |
 
-`docs/figures.md` has the end result, and both ends timed with nothing else running.
+With 256 in flight a flush could grant more than it might evict, so the records passed their limit by up to 17% and those rates
+were too high. The audit's count of objects showed it.
+
+At 60 million records one run of `5ad73dc` gave 360,000, with eviction keeping up, and runs of the final code 245,000 and
+253,000. Lookups fell by 13% between them too, so the host is part of it. How much the later fixes cost was not separated.
+`docs/figures.md` has the end result.
 
 | Choice | Options | Why |
 |---|---|---|
@@ -89,7 +95,7 @@ One run each at 6 million records, on a machine where others were compiling. Rep
 
 ## What is left
 
-A put takes the master's thread about 2.6 µs: 55% to apply it and its eviction, 16% to grant it, 9% to propose a victim and
+A put takes the master's thread 2.7 to 4 µs: 55% to apply it and its eviction, 16% to grant it, 9% to propose a victim and
 6% to decode its requests. No line is over 2.5%. The next step is fewer records for each prefix (`one-master-group.md`).
 
 ## Memory that follows the records
@@ -113,8 +119,11 @@ and the rest is spread over threads: 7 s for 4.8 GB. That gave 21.4 s, of which 
 
 A master applied 1 MiB of log for each event, so that it kept answering its peers. At a cold start nearly the only events are
 ticks, 10 ms apart, which holds replay to about 100 MB a second. The driver now ticks at once while there is a backlog. The
-next run took 12.1 s, but its folder held 0.7 GB less log, so **it does not show what that change gained**. Snapshots at an
-eighth of their size would halve the replay, and double what they write; that was not tried.
+next run took 12.1 s, but its folder held 0.7 GB less log, so **it does not show what that change gained**.
+
+A later start with a long log took 21.1 s. Snapshots now come after a sixth of their size in log, not a quarter, which writes
+half as much again. And several threads touch the pages' memory before the decoding thread fills them. The two were not timed
+apart: starts then took 11.8 and 16.5 s.
 
 ## Pauses
 
@@ -123,7 +132,7 @@ waits outside the master's thread.
 
 | Cause | ms | Outcome |
 |---|---|---|
-| The first touch of a huge page, in any allocation | 6 to 10 | Snapshots no longer copy pages, and keep their table of ranks. Growth still pays it |
-| Freezing every page, for a snapshot or a dump | 10 at 30 million records | Stands. It grows with the records |
+| The first touch of a huge page, in any allocation | 6 to 10 | Snapshots no longer copy pages, and gather their ranks on the policy's thread. Growth still pays it |
+| Freezing every page, for a snapshot or a dump | 10 at 30 million records | Now shared among four threads. It grows with the records |
 | Drawing each disk's occupancy, for a status | 5 | Stands |
 | Checking objects that seemed hot | 5, each second | Fixed |
