@@ -322,3 +322,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** a flush evicted at most 1,024 records, but could grant any number that had waited for the policy's thread.
 - **Fix:** each grant adds one to what the next flush may evict.
 - **Guarded by** `eviction_keeps_up_however_many_puts_share_a_flush`.
+
+## Blocks whose pins had been lifted outlasted a scan
+
+- **Symptom:** 178 to 228 formerly pinned blocks stayed in a cache of 500, where 126 had.
+- **Found by** `pins_outlast_a_scan_but_cannot_fill_the_disks`, which failed one run in three.
+- **Cause:** the master had stopped telling the policy of chains with nothing stored, which its clock counts.
+- **Fix:** it tells it again, and all of 12 runs keep 126. Why the model is this sensitive to its clock's rate is not understood.
+- **Guarded by** the same test.

@@ -123,7 +123,7 @@ impl View<'_> {
                 uses.push(Use { tenant: Some(tenant), keys, slots: earlier..readable.len(), pin: false });
             }
         }
-        if prefix && hits > 0 {
+        if prefix && !probe {
             let keys = first_key..first_key + hits;
             uses.push(Use { tenant: Some(tenant), keys, slots: first_slot..readable.len(), pin: false });
         }

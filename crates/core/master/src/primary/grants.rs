@@ -150,7 +150,9 @@ impl Primary {
             granting.at += 1;
         }
         let used = Use { tenant: Some(tenant), keys: 0..existing.len(), slots: 0..leading_copies, pin: request.pin };
-        if !existing.is_empty() {
+        if existing.is_empty() {
+            turn.retention.missed();
+        } else {
             turn.retention.used(Uses { list: vec![used], keys: existing, slots: readable });
         }
     }

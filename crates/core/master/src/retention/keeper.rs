@@ -136,6 +136,7 @@ impl Keeper {
                 policy.rename(moves);
                 growing.rename(moves);
             }
+            Note::Missed => policy.touch_chain(now, &[]),
             Note::Used(ref uses) => self.see_to_uses(now, uses),
             Note::Ranks(lots) => self.ranks.iter_mut().for_each(|ranks| ranks.gather(policy, lots)),
             Note::Declined(ref hint) => policy.decline(now, hint),

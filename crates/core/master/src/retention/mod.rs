@@ -154,6 +154,10 @@ impl Retention {
         }
     }
 
+    pub fn missed(&mut self) {
+        self.notes.push(Note::Missed);
+    }
+
     pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
         self.notes.push(Note::Declined(Hint { key, rank, parent: None }));
     }

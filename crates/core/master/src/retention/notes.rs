@@ -54,6 +54,8 @@ pub(super) enum Note {
     },
     Moved(Vec<(Slot, Slot)>),
     Used(Uses),
+    /// A chain of which nothing is stored. The policy's clock counts those too.
+    Missed,
     /// Gather this many more lots of a snapshot's ranks.
     Ranks(usize),
     Declined(Hint),
