@@ -87,6 +87,47 @@ and the cache test follow deliberate changes, a wait of 20 ms and keeping from t
 `Cluster::status` now waits 60 s for a master, so it no longer notices a short stall, which no test was meant to. One thing
 was lost: the three reads in `saved_objects_read_back_after_a_restart_and_pass_an_audit` no longer reached the cache on tmpfs. They are five now.
 
+## After the master's redesign, at 49b550c
+
+A third model that wrote none of the code extended the recorder. It now also judges `exists` and `EXISTS`, looks again at the
+buffers of a prefix that ended short, and fails a call that overruns its deadline by a second. It caught a planted error of each
+kind. Each run lasted 50 s, on at most six cores of a shared machine. A master has no crew on so few, so in four runs the servers
+were told that there were 32.
+
+| Run | Operations | Faults | Violations |
+|---|---|---|---|
+| Beside two `chaos crowd`, at a median of 119,000 lookups a second | 96,792 | 21 | 0 |
+| The same at 90,000, evicting from disks of 10,000 objects | 36,567 | 14 | 0 |
+| Five masters at a record limit of 30,000 | 45,189 | 21 | 0 |
+| Two cores, with nodes wiped, rolled back and cloned | 92,200 | 26 | 0 |
+| One master on two cores, from `pip` | 57,898 | 19 | 0 |
+| 66 nodes, so that homes are planned | 72,359 | 32 | 0 |
+| `kvkeep chaos --seed 100` | 152,028 | 48 | 0 |
+
+The crowds had 9.5 million lookups answered, none wrongly. Misses are not judged in the second, third and sixth runs, where
+objects are evicted. No call overran by more than 125 ms. The same runs at ea4f10d also passed. The ten interface scenarios passed, and so did these:
+
+| Promise | Seen |
+|---|---|
+| A prefix waits for a block that is about to be saved | It gets one saved 20 ms later. If none comes it waits 76 ms at most, and in about 10 of 300 calls |
+| A prefix leaves a frozen node | After 183 ms with a timeout of 2 s, and 546 ms with 8 s. Later calls take 62 ms |
+| Eviction from large disks, across a failover | 96% full, with every hot and pinned object kept. 1% to 4% of objects had lost an earlier block |
+| Under about four times the load that it can carry, some calls finish | 292 of 1,500 loads were whole, but only 45 saves. Most saves stored a part |
+
+| Read | Against | Result |
+|---|---|---|
+| Three quorum checks in flight | raft 0.7's `step` | Sound. They take only the term from the library, and a reply counts only in its own term and boot |
+| Steering the allocator | mimalloc 3, in libmimalloc-sys 0.1.49 | The option's number and the forced purge are right. A range that was partly reused is purged in pieces: 445 of 482 purges in one trace were of 64 KiB |
+| The crew | rayon-core 1.13's `join`, `yield_now` and broadcasts | A helper could begin its endless loop inside a stolen task, at a start. Not reproduced, and now prevented |
+
+It also found that [`chaos crowd` could panic](bugs.md#a-crowd-mixed-up-its-two-clients-calls), that a prefix which waits for a save
+can raise after it has filled buffers, and that `pip`'s command has the system's allocator. The first is fixed and the docs now state the
+others. The earlier audits used `pip`'s command, so they never ran mimalloc.
+
+Two first alarms were the audit's own. Overruns of seconds went once the recorder stopped timing its own checks, and the first
+overload scenario had no hits, as it ran its loads after 48 GB of saves on 1 GB of disks. Not checked: power cuts, TLS, a slow node or link, hot copies, write budgets,
+the engine adapters and the figures. Promises 3 and 7 show only in their consequences.
+
 ## Open
 
 `a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys` failed once in 29 runs, in a full suite at a load
