@@ -178,8 +178,10 @@ impl Load {
         location.copies = copies;
         let may_retry = slot.breaks < MAX_BREAKS;
         slot.breaks += u32::from(slot.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
-        slot.failed.retain(|(_, failure)| match failure {
+        slot.failed.retain(|(copy, failure)| match failure {
             Failure::Broken => !may_retry,
+            // It can't be tried again, and may be sound: the others' loss must not make this a miss.
+            Failure::Refused(_) if !location.copies.contains(copy) => true,
             Failure::Refused(refusal) => !matches!(refusal, Refusal::NotOpen | Refusal::Overloaded),
         });
         if slot.usable_copies().next().is_none() {
