@@ -330,3 +330,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** the master had stopped telling the policy of chains with nothing stored, which its clock counts.
 - **Fix:** it tells it again, and all of 12 runs keep 126. Why the model is this sensitive to its clock's rate is not understood.
 - **Guarded by** the same test.
+
+## A held location missed while its copy was sound
+
+- **Symptom:** `read_into` gave `MISS`, not `UNAVAILABLE`. Its copy was on a disk that was failing for a while, and the object's other copy had rotted.
+- **Found by** the simulator, once in 100,000 seeds.
+- **Cause:** a new lookup made the client forget a refusal that was worth retrying, even if it no longer listed that copy.
+- **Fix:** the refusal of an unlisted copy is kept as a doubt.
+- **Guarded by** `a_held_location_does_not_miss_for_the_rot_of_another_copy`, for as long as that seed takes the same course.
