@@ -140,3 +140,6 @@ times that load the 3 s lease probably did run out. The fleet's tests now have a
 
 After the fixes that the simulator's first 100,000 seeds led to, the check was repeated at c815ede: 329,776 operations and 139
 faults from the recorder, and 25,277 puts, 61,169 reads and 53 faults from `kvkeep chaos --seed 9101`. Neither found a violation.
+
+After one more fix in the client, the recorded runs were repeated at `07d140f`: eleven runs of 50 s, with 797,427 operations
+under 288 faults, and no violation. The interface scenarios were not repeated.
