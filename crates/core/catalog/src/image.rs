@@ -13,7 +13,7 @@ use kvkeep_protocol::{Extent, ExtentGeneration, Identity, MountGeneration, Tenan
 
 use crate::{
     Catalog, Doomed, FORMAT_VERSION, Few, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
-    history::History, load::SHARES, pages::FrozenPage, run_in_turn,
+    history::History, load::shares, pages::FrozenPage, run_in_turn,
 };
 
 /// One namespace's records at one moment.
@@ -126,8 +126,7 @@ impl Catalog {
     pub fn image_with(&self, run_all: RunAll) -> Image {
         let tenants: Arc<[TenantId]> = self.tenants.iter().map(|tenant| tenant.id).collect();
         let numbers: Vec<_> = self.namespaces().map(|(number, _)| number).collect();
-        let shares = numbers.chunks(numbers.len().div_ceil(SHARES).max(1));
-        let mut frozen: Vec<_> = shares.map(|share| (share, Vec::new())).collect();
+        let mut frozen: Vec<_> = shares(&numbers).map(|share| (share, Vec::new())).collect();
         let freeze = |&number: &NamespaceNumber| self.freeze_with(number, tenants.clone());
         let tasks = frozen.iter_mut().map(|(share, out)| Box::new(|| out.extend(share.iter().map(freeze))) as Task);
         run_all(&mut tasks.collect::<Vec<_>>());

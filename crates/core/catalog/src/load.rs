@@ -26,8 +26,12 @@ pub fn run_in_turn(tasks: &mut [Task]) {
     tasks.iter_mut().for_each(|task| task());
 }
 
-/// The namespaces are dealt out to this many tasks.
-pub(crate) const SHARES: usize = 16;
+/// Deals the namespaces out to a few tasks.
+pub(crate) fn shares(numbers: &[NamespaceNumber]) -> impl Iterator<Item = &[NamespaceNumber]> {
+    const TASKS: usize = 16;
+    numbers.chunks(numbers.len().div_ceil(TASKS).max(1))
+}
+
 /// No sound [`Row`] is longer.
 const LONGEST_ROW_BYTES: usize = size_of::<Row>() + MAX_EXTENTS * size_of::<Extent>();
 
@@ -70,8 +74,7 @@ impl Catalog {
         }
 
         let numbers: Vec<_> = ranks.iter().map(|&(number, _)| number).collect();
-        let shares = numbers.chunks(numbers.len().div_ceil(SHARES).max(1));
-        let mut derived: Vec<_> = shares.map(|share| (share, Default::default())).collect();
+        let mut derived: Vec<_> = shares(&numbers).map(|share| (share, Default::default())).collect();
         let shelved = &catalog;
         let mut tasks: Vec<Task> = vec![Box::new(|| {
             for (number, ranks) in &ranks {

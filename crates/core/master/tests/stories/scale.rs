@@ -150,19 +150,26 @@ fn records_stay_right_while_quotas_swing_and_the_log_jobs_and_snapshots_lag() {
     evict_everything(&mut crowd);
 }
 
+/// One flush that commits the last one's puts, and reserves this many lone keys for each of these requests.
+fn flush_lone_puts(crowd: &mut Crowd, requests: std::ops::Range<u64>, puts: usize) {
+    crowd.commit();
+    for request in requests {
+        let mut reserve = crowd.chain(request, puts, SMALL);
+        reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
+        crowd.reserve(request, reserve);
+    }
+    crowd.stage.turn();
+    crowd.take_answers();
+}
+
 /// Each flush has as many puts as a driver gives it, and there is none without.
 #[test]
 fn one_disk_keeps_to_a_large_record_limit_under_ceaseless_puts() {
     const LIMIT: u64 = 530_000;
     const PUTS: usize = 256;
     let mut crowd = crowd(0, 1, 8 << 30, |config| config.max_records = LIMIT);
-    for chain in 0..(LIMIT + 30_000) / PUTS as u64 {
-        crowd.commit();
-        let mut reserve = crowd.chain(chain, PUTS, SMALL);
-        reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
-        crowd.reserve(chain, reserve);
-        crowd.stage.turn();
-        crowd.take_answers();
+    for flush in 0..(LIMIT + 30_000) / PUTS as u64 {
+        flush_lone_puts(&mut crowd, flush..flush + 1, PUTS);
     }
     let records = crowd.stage.master.catalog().records();
     assert!(records.abs_diff(LIMIT) < 2000, "{records}");
@@ -174,14 +181,7 @@ fn eviction_keeps_up_however_many_puts_share_a_flush() {
     const PUTS: usize = 1000;
     let mut crowd = crowd(0, 4, 8 << 30, |config| config.max_records = LIMIT);
     for flush in 0..2 * LIMIT / (4 * PUTS as u64) {
-        crowd.commit();
-        for chain in 4 * flush..4 * flush + 4 {
-            let mut reserve = crowd.chain(chain, PUTS, SMALL);
-            reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
-            crowd.reserve(chain, reserve);
-        }
-        crowd.stage.turn();
-        crowd.take_answers();
+        flush_lone_puts(&mut crowd, 4 * flush..4 * flush + 4, PUTS);
     }
     let records = crowd.stage.master.catalog().records();
     assert!(records.abs_diff(LIMIT) <= 8 * PUTS as u64, "{records}");
