@@ -25,7 +25,7 @@ class Client:
         timeout: The default deadline of a call.
         credentials: The tenant's file from `kvkeep credentials`. Defaults to `$KVKEEP_CREDENTIALS`.
         disk: A file to lend to the cluster. It takes this client's puts.
-        disk_size: The file's size in bytes, needed to create it.
+        disk_size: The file's size, in bytes or as text such as "16GB". Needed to create it.
         listen: Where other clients read the lent disk from.
         advertise: How they reach `listen`, if not by that address.
         streams: How many reads run at once, and as many writes.
@@ -39,20 +39,17 @@ class Client:
         *,
         credentials: str | os.PathLike[str] | None = None,
         disk: str | os.PathLike[str] | None = None,
-        disk_size: int | None = None,
+        disk_size: int | str | None = None,
         listen: str | None = None,
         advertise: str | None = None,
         streams: int | None = None,
     ) -> None:
         if disk is None and (disk_size, listen, advertise) != (None, None, None):
             raise ConfigError("disk_size, listen and advertise describe a lent disk, so they need disk=")
-        for name, value in ("disk_size", disk_size), ("streams", streams):
-            if value is not None and not (isinstance(value, int) and 0 < value < 2**63):
-                raise ConfigError(f"{name} must be a positive int, not {value!r}")
         addresses = masters.split(",") if isinstance(masters, str) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
-        lent = None if disk is None else (disk, disk_size, listen, advertise)
-        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams)
+        lent = None if disk is None else (disk, _size("disk_size", disk_size), listen, advertise)
+        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, _positive("streams", streams))
         self._timeout = timeout
 
     @property
@@ -167,3 +164,17 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+def _size(name: str, size: int | str | None) -> int | None:
+    try:
+        count = _native.parse_size(size) if isinstance(size, str) else size
+    except ValueError as error:
+        raise ConfigError(f"{name}: {error}") from None
+    return _positive(name, count)
+
+
+def _positive(name: str, count: int | None) -> int | None:
+    if count is not None and not (isinstance(count, int) and 0 < count < 2**63):
+        raise ConfigError(f"{name} must be a positive int, not {count!r}")
+    return count

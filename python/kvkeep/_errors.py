@@ -14,7 +14,7 @@ class InvalidKeyError(ArgumentError, TypeError):
 
 
 class InvalidBufferError(ArgumentError, TypeError):
-    """A buffer is not contiguous CPU memory, or is read-only where it must be written."""
+    """A buffer is not contiguous CPU memory in C order, or is read-only where it must be written."""
 
 
 class BufferSizeError(ArgumentError):

@@ -54,9 +54,12 @@ def dead_address():
 def states(pid):
     """The state letters of a process's threads."""
     letters = set()
-    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
-        with contextlib.suppress(OSError):
-            letters.add(stat.read_text().rpartition(")")[2].split()[0])
+    # The process may be reaped, or a thread may end, between any two of these steps.
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                stat = Path(f"/proc/{pid}/task/{thread}/stat").read_text()
+                letters.update(stat.rpartition(")")[2].split()[:1])
     return letters
 
 

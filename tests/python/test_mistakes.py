@@ -44,6 +44,23 @@ def test_a_bad_buffer(cache, buffer, complaint):
         cache.get_into("key", buffer)
 
 
+def test_an_array_whose_memory_is_in_another_order(cache):
+    array = np.arange(24, dtype=np.uint8).reshape(2, 3, 4)
+    cache.put("stored", array)
+    for view in array.T, np.asfortranarray(array), memoryview(array.T), [array, array.T]:
+        for call, key in (cache.put, "key"), (cache.get_into, "stored"):
+            with pytest.raises(kvkeep.InvalidBufferError, match="C order"):
+                call(key, view)
+    assert cache.get("key") is None
+    assert cache.put("column", array.reshape(1, 24).T) is Status.SAVED
+
+
+@pytest.mark.parametrize("size", ["16 parsecs", "", "0MB", "-1GB", 1.5])
+def test_a_bad_size(folder, size):
+    with dead_address() as address, pytest.raises(kvkeep.ConfigError, match="disk_size"):
+        Client([address], disk=f"{folder}/disk", disk_size=size)
+
+
 def test_a_null_span():
     with pytest.raises(kvkeep.InvalidBufferError):
         Span(0, 8)

@@ -140,7 +140,8 @@ def test_a_lender_keeps_its_puts_and_comes_back_warm_after_a_kill(stack, start, 
 
 def test_a_lent_disk_holds_only_its_own_tenant(start, folder):
     cluster = start(nodes=1)
-    assert cluster.client(disk=Path(folder, "lent.disk"), disk_size=256 * MIB).put("key", b"body") is Status.SAVED
+    assert cluster.client(disk=Path(folder, "lent.disk"), disk_size="256 MiB").put("key", b"body") is Status.SAVED
+    assert Path(folder, "lent.disk").stat().st_size == 256 * MIB
     other, keys = cluster.client("other"), [f"key{i}" for i in range(30)]
     assert other.put_many(keys, [value(key, KIB) for key in keys]) == [Status.SAVED] * 30
     assert {other.locate(key).addresses[0] for key in keys} == {cluster.nodes[0].address}

@@ -68,7 +68,7 @@ impl Held {
     fn slice(&mut self, piece: &Bound<'_, PyAny>, writable: bool) -> PyResult<(*mut u8, usize)> {
         let unusable = |cause: PyErr| match cause.is_instance_of::<InvalidBufferError>(piece.py()) {
             true => cause,
-            false => InvalidBufferError::new_err(format!("a buffer must be contiguous memory: {cause}")),
+            false => InvalidBufferError::new_err(format!("a buffer must be contiguous memory in C order: {cause}")),
         };
         if let Ok(span) = piece.cast::<Span>() {
             return Ok(span.get().slice());
@@ -88,8 +88,9 @@ impl Held {
 
     fn view(&mut self, piece: &Bound<'_, PyAny>, writable: bool) -> PyResult<(*mut u8, usize)> {
         let mut view = Box::new(ffi::Py_buffer::new());
+        // C order only: a transposed array is contiguous too, but would read back with its values permuted.
         // SAFETY: `piece` is a live object, the GIL is held, and the view stays where it is until it is released.
-        if unsafe { ffi::PyObject_GetBuffer(piece.as_ptr(), &mut *view, ffi::PyBUF_ANY_CONTIGUOUS) } != 0 {
+        if unsafe { ffi::PyObject_GetBuffer(piece.as_ptr(), &mut *view, ffi::PyBUF_C_CONTIGUOUS) } != 0 {
             return Err(PyErr::fetch(piece.py()));
         }
         let view = View(view);
@@ -117,6 +118,13 @@ impl Held {
         }
         if !tensor.call_method0(intern!(py, "is_contiguous"))?.is_truthy()? {
             return Err(InvalidBufferError::new_err("a tensor must be contiguous: pass a list of its slices"));
+        }
+        for (test, remedy) in [(intern!(py, "is_neg"), "resolve_neg"), (intern!(py, "is_conj"), "resolve_conj")] {
+            if tensor.call_method0(test)?.is_truthy()? {
+                return Err(InvalidBufferError::new_err(format!(
+                    "this tensor is a lazy view, whose memory does not hold its values: pass tensor.{remedy}()"
+                )));
+            }
         }
         let address = tensor.call_method0(intern!(py, "data_ptr"))?.extract()?;
         let span = Span::new(address, tensor.getattr(intern!(py, "nbytes"))?.extract()?)?;

@@ -12,7 +12,7 @@ mod request;
 mod _native {
     use std::ffi::OsString;
 
-    use pyo3::prelude::*;
+    use pyo3::{exceptions::PyValueError, prelude::*};
 
     #[pymodule_export]
     use crate::{
@@ -29,6 +29,12 @@ mod _native {
     #[pymodule_export]
     #[allow(non_upper_case_globals)]
     const __version__: &str = env!("CARGO_PKG_VERSION");
+
+    /// Bytes, from a size as the command line takes it.
+    #[pyfunction]
+    fn parse_size(text: &str) -> PyResult<u64> {
+        kvkeep_units::parse_size(text).map_err(PyValueError::new_err)
+    }
 
     /// Runs the `kvkeep` command, and returns its exit code.
     #[pyfunction]
