@@ -1,7 +1,22 @@
+import logging
 import shutil
 
 import pytest
 from harness import PATIENT, Cluster, free_port
+
+from kvkeep.adapter.errors import INTERNAL_ERROR, log
+
+
+@pytest.fixture(autouse=True)
+def internal_errors():
+    """An adapter survives its own bugs, and they must not pass for misses. A test that causes one clears this list."""
+    errors = []
+    handler = logging.Handler()
+    handler.emit = lambda record: INTERNAL_ERROR in record.getMessage() and errors.append(handler.format(record))
+    log.addHandler(handler)
+    yield errors
+    log.removeHandler(handler)
+    assert not errors, errors[0]
 
 
 @pytest.fixture(scope="module")

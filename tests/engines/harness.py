@@ -14,6 +14,7 @@ import urllib.request
 from pathlib import Path
 
 from kvkeep._local_cluster import LocalCluster
+from kvkeep.adapter.errors import INTERNAL_ERROR
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 #: Deadlines that a loaded machine meets, for tests that count hits.
@@ -131,6 +132,7 @@ class Vllm:
 
     def __exit__(self, *exception):
         self.stop()
+        assert INTERNAL_ERROR not in self.log(), self.log().split(INTERNAL_ERROR)[1][:4000]
 
     def stop(self):
         end(self.process)

@@ -5,9 +5,11 @@ import sys
 import time
 
 import pytest
+import torch
 
-from kvkeep.adapter.identity import Keyspace, Unsupported
-from kvkeep.adapter.store import Settings
+from kvkeep.adapter.identity import Keyspace, Unsupported, require_version
+from kvkeep.adapter.settings import Settings
+from kvkeep.adapter.tensors import digest_tensors
 from kvkeep.adapter.weights import served_weights
 
 
@@ -42,6 +44,31 @@ def test_weights_count_by_content_and_not_by_place(tmp_path):
     assert identify(tmp_path / "a", model_id="x") != identify(tmp_path / "c", model_id="x")
 
 
+def test_sampling_defaults_are_no_part_of_the_weights(tmp_path):
+    (tmp_path / "model.safetensors").write_bytes(b"weights")
+    before = identify(tmp_path)
+    (tmp_path / "generation_config.json").write_text('{"temperature": 0.3}')
+    assert identify(tmp_path) == before
+    (tmp_path / "config.json").write_text('{"rope_theta": 1}')
+    assert identify(tmp_path) != before
+
+
+def test_tensors_count_by_every_value_and_not_by_strides():
+    weight = torch.randn(1, 3000, 4000)
+    before = digest_tensors([("w", weight), ("scale", torch.tensor(1.0))])
+    assert digest_tensors([("scale", torch.tensor(1.0)), ("w", weight.mT.contiguous().mT)]) == before
+    weight[0, 2999, 1234] += 1
+    assert digest_tensors([("w", weight), ("scale", torch.tensor(1.0))]) != before
+
+
+def test_releases_outside_the_range_are_refused_by_name():
+    for version in "0.32.0", "0.36.2rc1", "0.34.0+cpu":
+        require_version("vLLM", version, "0.32", "0.36")
+    for version in "0.31.9", "0.37.0", "1.0", "dev":
+        with pytest.raises(Unsupported, match=f"vLLM {version} is not supported.*0.32 to 0.36"):
+            require_version("vLLM", version, "0.32", "0.36")
+
+
 def test_weights_on_the_hub_count_by_commit(tmp_path):
     repo = tmp_path / "models--acme--chat"
     (repo / "refs").mkdir(parents=True)
@@ -71,6 +98,9 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
         ({}, "masters"),
         ({"masters": "127.0.0.1:1", "tennant": "acme"}, "tennant"),
         ({"masters": "127.0.0.1:1", "timeout": "5"}, "timeout"),
+        ({"masters": "127.0.0.1:1", "copies": 0}, "copies"),
+        ({"masters": "127.0.0.1:1", "ttl": -1}, "ttl"),
+        ({"masters": "127.0.0.1:1", "local_cache_size": 1 << 30}, "local_cache"),
     ],
 )
 def test_bad_options_are_refused_by_name(given, named):

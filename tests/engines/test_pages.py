@@ -208,7 +208,7 @@ def test_large_pages_cross_layouts_in_batches_of_the_real_size(site, monkeypatch
     site.client.remove_many(site.keys)
 
 
-def test_an_object_of_another_size_is_a_miss(site):
+def test_an_object_of_another_size_is_a_miss(site, internal_errors):
     assert site.save() == OBJECTS
     site.client.remove(site.keys[30])
     site.client.put(site.keys[30], b"short")
@@ -216,13 +216,17 @@ def test_an_object_of_another_size_is_a_miss(site):
     loaded = site.load()
     assert loaded <= 30
     assert_loaded_prefix(site, before, loaded)
+    assert internal_errors
+    internal_errors.clear()
 
 
-def test_a_page_out_of_range_is_a_miss(site):
+def test_a_page_out_of_range_is_a_miss(site, internal_errors):
     assert site.save() == OBJECTS
     before = site.target.raw.clone()
     assert site.load(objects=[*LOADED[:-1], [0, PAGES]]) == 0
     assert torch.equal(site.target.raw, before)
+    assert internal_errors
+    internal_errors.clear()
 
 
 def test_a_frozen_node_ends_a_load_with_its_prefix(site, cluster):
@@ -377,7 +381,7 @@ def test_transfers_do_not_wait_for_later_steps(site, engine):
 
 @in_lanes
 @pytest.mark.parametrize("ending", ["deadline", "exception"])
-def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, monkeypatch):
+def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, monkeypatch, internal_errors):
     assert site.save() == OBJECTS
     slices = staging._Lane._slices
 
@@ -398,6 +402,8 @@ def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, m
     assert_loaded_prefix(site, before, loaded)
     assert site.load() == OBJECTS
     assert_loaded_prefix(site, before, OBJECTS)
+    assert bool(internal_errors) == (ending == "exception")
+    internal_errors.clear()
 
 
 @on_gpu

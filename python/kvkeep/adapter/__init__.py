@@ -1,6 +1,11 @@
 """What the engine adapters share.
 
-- `identity` and `weights` decide which key a block gets.
-- `store` turns every failure into a miss.
-- `pages` and `staging` move blocks of CPU and GPU tensors. Only these two need torch.
+- `settings` reads the options.
+- `identity`, `weights` and `tensors` decide which key a block gets.
+- `store` turns every fault in the cluster into a miss, and `errors` keeps our own bugs from ending the engine.
+- `costs` chooses between loading and recomputing.
+- `counters` and `trace` record what happened.
+- `pages` and `staging` move blocks of CPU and GPU tensors.
+
+Only `tensors`, `pages` and `staging` need torch.
 """

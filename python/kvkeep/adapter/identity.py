@@ -7,13 +7,14 @@ from __future__ import annotations
 
 import hashlib
 import json
+import re
 import secrets
 from array import array
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 #: Raised whenever an adapter changes how it lays out an object.
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Unsupported(ValueError):
@@ -23,11 +24,22 @@ class Unsupported(ValueError):
         super().__init__(f"kvkeep refuses to start: {reason}")
 
 
+def require_version(engine: str, version: str, oldest: str, newest: str) -> None:
+    """Refuses a release outside `oldest` to `newest`. Each bound is compared on as many numbers as it has."""
+    have, low, high = ([int(n) for n in re.findall(r"\d+", text)] for text in (version, oldest, newest))
+    if have[: len(low)] < low or have[: len(high)] > high:
+        raise Unsupported(f"{engine} {version} is not supported; this kvkeep works with {engine} {oldest} to {newest}")
+
+
 @dataclass(frozen=True)
 class Keyspace:
     """A digest of facts, from which keys derive."""
 
     digest: bytes = b"kvkeep keys, version %d" % FORMAT_VERSION
+
+    def __str__(self) -> str:
+        """Short enough for an operator to compare two servers' logs."""
+        return self.digest.hex()[:12]
 
     def narrow(self, **facts: object) -> Keyspace:
         """The keyspace in which `facts` also hold. Facts that aren't JSON count by their repr."""

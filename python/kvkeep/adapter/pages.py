@@ -13,8 +13,9 @@ from typing import Protocol
 import torch
 
 from .. import Span
+from .errors import never_raises
 from .identity import Unsupported
-from .store import Store, never_raises
+from .store import Store
 
 #: In place of the first page numbers of a load: this part is thrown away.
 DISCARD = -1

@@ -16,8 +16,9 @@ from contextlib import contextmanager
 
 import torch
 
+from .errors import never_raises
 from .pages import DISCARD, HostMover, Mover, Pages
-from .store import Store, never_raises
+from .store import Store
 
 _LOAD_LANES = 8
 #: Saves have lanes of their own, so that a load never queues behind them.

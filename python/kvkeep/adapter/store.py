@@ -1,127 +1,241 @@
-"""The cluster as an engine may see it: once started, every failure is a miss and none raises."""
+"""The cluster as an engine may see it: once started, every fault in it is a miss, and no call raises."""
 
 from __future__ import annotations
 
-import functools
 import logging
+import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, fields
-from typing import Any, ParamSpec, TypeVar
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 
-from .. import Buffer, Client, Status, last_cause
-from .identity import Unsupported
+from .. import Buffer, ClosedError, CredentialError, RefusedError, Status, last_cause
+from .._native import size_of
+from .costs import Costs
+from .counters import counters
+from .errors import log, never_raises
+from .identity import Keyspace, Unsupported
+from .settings import Settings
+from .trace import Trace
 
-log = logging.getLogger("kvkeep")
+__all__ = ["Settings", "Store", "log", "never_raises", "stored"]
 
-P = ParamSpec("P")
-T = TypeVar("T")
-F = TypeVar("F")
-
-#: After a lookup runs out of time, lookups get only `_BRIEF_LOOKUP_S` for `_OUTAGE_S`, so that an
-#: outage adds little to each request, and its end is still noticed by the next one.
-_OUTAGE_S = 5.0
-_BRIEF_LOOKUP_S = 0.05
-
-
-def never_raises(fallback: F) -> Callable[[Callable[P, T]], Callable[P, T | F]]:
-    """Logs an exception and returns `fallback`: an engine dies of what its plug-in raises."""
-
-    def decorate(function: Callable[P, T]) -> Callable[P, T | F]:
-        @functools.wraps(function)
-        def guarded(*args: P.args, **kwargs: P.kwargs) -> T | F:
-            try:
-                return function(*args, **kwargs)
-            except Exception:
-                log.exception("kvkeep: %s failed; going on without it", function.__qualname__)
-                return fallback
-
-        return guarded
-
-    return decorate
-
-
-@dataclass(frozen=True)
-class Settings:
-    """The options that every adapter takes."""
-
-    masters: Sequence[str]
-    tenant: str = "default"
-    credentials: str | None = None
-    model_id: str | None = None
-    timeout: float = 5.0
-    lookup_timeout: float = 0.5
-
-    @classmethod
-    def parse(cls, options: Mapping[str, Any]) -> Settings:
-        """Reads an engine's JSON. A misspelt option is refused: it could be the tenant."""
-        known = [option.name for option in fields(cls)]
-        if unknown := sorted(set(options) - set(known)):
-            raise Unsupported(f"unknown option {unknown[0]!r}; the options are {', '.join(known)}")
-        masters = options.get("masters")
-        if isinstance(masters, str):
-            masters = [address.strip() for address in masters.split(",") if address.strip()]
-        if not masters:
-            raise Unsupported('set "masters" to the addresses of the masters, as "host:port,…"')
-        settings = cls(**{**options, "masters": masters})
-        for name in ("timeout", "lookup_timeout"):
-            seconds = getattr(settings, name)
-            if not isinstance(seconds, (int, float)) or not 0 < seconds <= 3600:
-                raise Unsupported(f'"{name}" must be 0 to 3600 seconds, not {seconds!r}')
-        return settings
-
-    def connect(self) -> Client:
-        return Client(list(self.masters), tenant=self.tenant, timeout=self.timeout, credentials=self.credentials)
+_LOOKUP_THREADS = 8
+#: How long the start waits for the masters, which covers an election.
+_START_WAIT_S = 3.0
+_PROBE_INTERVAL_S = 0.25
+_WARNING_INTERVAL_S = 60.0
+#: The most that is read to measure a link on which loads are being declined.
+_SAMPLE_BYTES = 64 << 20
+#: The share of the time that such reads may take.
+_SAMPLE_SHARE = 0.1
+_REFUSALS = (CredentialError, RefusedError)
 
 
 class Store:
-    """Prefix calls that report how many leading blocks succeeded. Any thread may call them."""
+    """Prefix calls that report how many leading blocks succeeded. Any thread may call them.
 
-    def __init__(self, settings: Settings) -> None:
+    Once the masters fail to answer a lookup there is an outage: lookups are misses at once, and a thread asks the
+    masters until they answer again. `rank` is as in `Settings.connect`.
+    """
+
+    def __init__(self, settings: Settings, rank: int | None = 0) -> None:
+        self.settings = settings
         self.timeout = settings.timeout
-        self._lookup_timeout = settings.lookup_timeout
-        self._outage_ends = 0.0
-        self._quiet_until = 0.0
-        self._client = settings.connect()
+        self.costs = Costs(settings)
+        self._trace = Trace(settings.trace) if settings.trace else None
+        self.client = settings.connect(rank)
+        self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
+        self._closed = threading.Event()
+        self._lock = threading.Lock()
+        self._outage_began: float | None = None
+        self._next_warning = 0.0
+        self._next_sample = 0.0
+        self._loads = 0
+        self._loads_timed_to = 0.0
 
-    @never_raises(0)
-    def match(self, keys: Sequence[bytes], asked_at: float | None = None) -> int:
-        """`asked_at`, by `time.monotonic`, counts time spent in a queue against the deadline."""
-        now = time.monotonic()
-        in_outage = now < self._outage_ends
-        allowed = min(self._lookup_timeout, _BRIEF_LOOKUP_S) if in_outage else self._lookup_timeout
-        deadline = (asked_at or now) + allowed
-        if not keys or deadline <= now:
+    def announce(self, engine: str, keyspace: Keyspace) -> None:
+        """Logs the start-up line. A refused credential stops the start; masters that are away do not."""
+        _show_info()
+        try:
+            cause = self._probe(_START_WAIT_S)
+        except _REFUSALS as error:
+            raise Unsupported(f"the masters refuse this client: {error}") from error
+        settings = self.settings
+        facts = f"{engine}, tenant {settings.tenant!r}, key space {keyspace}"
+        facts += f", local cache {settings.local_cache}" if settings.local_cache else ""
+        facts += f", lending {settings.disk}" if settings.disk else ""
+        masters = ",".join(settings.masters)
+        if cause is None:
+            log.info("kvkeep: reached the masters at %s; %s", masters, facts)
+        else:
+            log.warning(
+                "kvkeep: can't reach %s (%s), so nothing is cached until they answer; %s", masters, cause, facts
+            )
+            self._begin_outage(since=time.monotonic() - self.timeout)
+
+    @property
+    def available(self) -> bool:
+        """False during an outage."""
+        return self._outage_began is None
+
+    @property
+    def takes_saves(self) -> bool:
+        """A save can wait out a short outage, such as a failover."""
+        began = self._outage_began
+        return began is None or time.monotonic() - began < self.timeout
+
+    def record(self, keys: Sequence[bytes]) -> None:
+        """Adds a prompt's whole chain to the trace, if one is being recorded."""
+        if self._trace:
+            self._trace.record(keys)
+
+    def match(self, keys: Sequence[bytes], tokens: int | None = None) -> int:
+        """With `tokens`, the length of the prompt, it waits only as long as `Costs.lookup_wait` advises."""
+        if tokens is None:
+            return self._match(keys, time.monotonic())
+        try:
+            return self.start_match(keys).result(self.costs.lookup_wait(tokens))
+        except TimeoutError:
             return 0
-        found = self._client.match_prefix(keys, timeout=deadline - now)
-        if found or time.monotonic() < deadline:
-            self._outage_ends = 0.0
-        elif not in_outage:
-            self._outage_ends = time.monotonic() + _OUTAGE_S
-            log.warning("kvkeep: lookups are misses, with no answer within %g s: %s", allowed, last_cause())
-        return found
+
+    def start_match(self, keys: Sequence[bytes]) -> Future[int]:
+        return self._threads.submit(self._match, keys, time.monotonic())
+
+    def load_deadline(
+        self, keys: Sequence[bytes], object_bytes: int, tokens: int, queued_bytes: int = 0
+    ) -> float | None:
+        """When a load of `keys` that saves `tokens` must end, by `time.monotonic`. None says to recompute instead."""
+        now = time.monotonic()
+        if (timeout := self.costs.load_timeout(tokens, queued_bytes + len(keys) * object_bytes)) is not None:
+            return now + timeout
+        counters.add(declined_loads=1)
+        # With no loads, nothing else would show that the link has become quick again.
+        with self._lock:
+            if now >= self._next_sample and not queued_bytes:
+                self._next_sample = float("inf")
+                self._threads.submit(self._sample, keys[: max(1, _SAMPLE_BYTES // object_bytes)], object_bytes)
+        return None
 
     @never_raises(0)
     def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
-        remaining = deadline - time.monotonic()
-        return self._client.load_prefix(keys, buffers, timeout=remaining) if remaining > 0 else 0
+        loaded = 0
+        if (remaining := deadline - time.monotonic()) > 0:
+            with self._timing_load() as sizes, self._surviving_refusal():
+                loaded = self.client.load_prefix(keys, buffers, timeout=remaining)
+                sizes.extend(map(size_of, buffers[:loaded]))
+        counters.add(loaded_objects=loaded, failed_loads=len(keys) - loaded)
+        return loaded
 
     @never_raises(0)
     def save(self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
         """Saves the last `len(buffers)` blocks of `chain`."""
-        remaining = deadline - time.monotonic()
-        if remaining <= 0:
-            return 0
-        statuses = self._client.save_prefix(chain, buffers, timeout=remaining)
-        if Status.UNAVAILABLE in statuses and time.monotonic() >= self._quiet_until:
-            self._quiet_until = time.monotonic() + _OUTAGE_S
+        statuses: list[Status] = []
+        if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
+            with self._surviving_refusal():
+                copies, ttl = self.settings.copies, self.settings.ttl
+                statuses = self.client.save_prefix(chain, buffers, timeout=remaining, copies=copies, ttl=ttl)
+        if Status.UNAVAILABLE in statuses and self.available and time.monotonic() >= self._next_warning:
+            self._next_warning = time.monotonic() + _WARNING_INTERVAL_S
             log.warning("kvkeep: blocks are not being saved: %s", last_cause())
+        kept = sum(map(stored, statuses))
+        sent = sum(size_of(buffer) for buffer, status in zip(buffers, statuses, strict=False) if status is Status.SAVED)
+        counters.add(saved_objects=kept, saved_bytes=sent, dropped_saves=len(buffers) - kept)
         return next((i for i, status in enumerate(statuses) if not stored(status)), len(statuses))
 
     def close(self) -> None:
-        self._client.close()
+        self._closed.set()
+        self.client.close()
+        self._threads.shutdown(cancel_futures=True)
+        if self._trace:
+            self._trace.close()
+
+    @never_raises(0)
+    def _match(self, keys: Sequence[bytes], asked_at: float) -> int:
+        if not keys:
+            return 0
+        found, deadline = None, asked_at + self.settings.lookup_timeout
+        if self.available and (remaining := deadline - time.monotonic()) > 0:
+            with self._surviving_refusal():
+                found = self.client.match_prefix(keys, timeout=remaining)
+            if found == 0 and last_cause() and time.monotonic() >= deadline:
+                found = None
+                self._report_outage(f"no answer within {self.settings.lookup_timeout:g} s: {last_cause()}")
+        if found is not None:
+            self.costs.looked_up(len(keys), found, time.monotonic() - asked_at)
+        counters.add(queried_objects=len(keys), hit_objects=found or 0, failed_lookups=found is None)
+        return found or 0
+
+    @never_raises(None)
+    def _sample(self, keys: Sequence[bytes], object_bytes: int) -> None:
+        began = time.monotonic()
+        try:
+            self.load(keys, [bytearray(object_bytes) for _ in keys], began + self.timeout)
+        finally:
+            self._next_sample = began + (time.monotonic() - began) / _SAMPLE_SHARE
+
+    @contextmanager
+    def _timing_load(self) -> Iterator[list[int]]:
+        """Time in which loads overlap counts once, so bytes over seconds is the rate of the link."""
+        sizes: list[int] = []
+        with self._lock:
+            if not self._loads:
+                self._loads_timed_to = time.monotonic()
+            self._loads += 1
+        try:
+            yield sizes
+        finally:
+            with self._lock:
+                self._loads -= 1
+                seconds = time.monotonic() - self._loads_timed_to
+                self._loads_timed_to += seconds
+            self.costs.loaded(sum(sizes), seconds)
+            counters.add(loaded_bytes=sum(sizes), load_seconds=seconds)
+
+    @contextmanager
+    def _surviving_refusal(self) -> Iterator[None]:
+        """A credential can be revoked while the engine runs, and a call can race with `close`."""
+        try:
+            with suppress(ClosedError):
+                yield
+        except _REFUSALS as error:
+            self._report_outage(str(error))
+
+    def _probe(self, timeout: float) -> str | None:
+        """Why the masters did not answer, or None if they did."""
+        self.client.exists([b"kvkeep probe"], timeout=timeout)
+        return last_cause()
+
+    def _report_outage(self, cause: str) -> None:
+        if self._begin_outage(since=time.monotonic()):
+            log.warning("kvkeep: nothing is cached until the masters answer again: %s", cause)
+
+    def _begin_outage(self, since: float) -> bool:
+        with self._lock:
+            if self._outage_began is not None:
+                return False
+            self._outage_began = since
+        threading.Thread(target=self._await_masters, name="kvkeep-probe", daemon=True).start()
+        return True
+
+    def _await_masters(self) -> None:
+        while not self._closed.is_set():
+            with suppress(ClosedError, *_REFUSALS):
+                if self._probe(self.settings.lookup_timeout) is None:
+                    self._outage_began = None
+                    log.info("kvkeep: the masters answer again")
+                    return
+            self._closed.wait(_PROBE_INTERVAL_S)
 
 
 def stored(status: Status) -> bool:
     """Whether the engine need not send this block again. BUSY means that a peer is sending it."""
     return status in (Status.SAVED, Status.EXISTS, Status.BUSY)
+
+
+def _show_info() -> None:
+    """Engines set up only their own loggers, and Python shows nothing below a warning from the rest."""
+    if log.level == logging.NOTSET:
+        log.setLevel(logging.INFO)
+    if not log.hasHandlers():
+        log.addHandler(logging.StreamHandler())

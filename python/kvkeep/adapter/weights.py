@@ -12,6 +12,11 @@ from .identity import Unsupported
 
 _WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
 _OTHER_SUFFIXES = {".json", ".py"}
+#: These decide how text becomes tokens and how tokens are sampled, and not the state of given tokens.
+_STATELESS_FILES = {
+    *("generation_config.json", "tokenizer.json", "tokenizer_config.json", "special_tokens_map.json"),
+    *("added_tokens.json", "vocab.json", "chat_template.json"),
+}
 #: The load formats of vLLM and SGLang that read the checkpoint which the model's path names.
 _CHECKPOINT_FORMATS = {
     *("auto", "hf", "safetensors", "fastsafetensors", "instanttensor", "pt", "npcache", "gguf"),
@@ -76,6 +81,7 @@ def _checkpoint_files(path: Path) -> list[Path]:
         return [path]
     suffixes = _WEIGHT_SUFFIXES | _OTHER_SUFFIXES
     files = {file for file in path.iterdir() if file.suffix in suffixes and file.is_file()}
+    files -= {path / name for name in _STATELESS_FILES}
     for index in path.glob("*.index.json"):
         shards = json.loads(index.read_bytes()).get("weight_map", {}).values()
         files.update(path / shard for shard in set(shards) if (path / shard).is_file())

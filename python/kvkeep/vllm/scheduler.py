@@ -156,7 +156,7 @@ class Scheduler:
         # A chunk counts only if every worker's part is there, so one prefix match covers them all.
         names = [keyspace.key(name) for name in hashes]
         keys = [layout.key(name) for name in names for layout in self.layouts]
-        return _Match(keyspace, self._store.match(keys, asked_at) // len(self.layouts))
+        return _Match(keyspace, self._store.match(keys) // len(self.layouts))
 
     @never_raises(None)
     def _plan_save(self, tracked: _Tracked, scheduled_tokens: int, block_state: Any) -> None:

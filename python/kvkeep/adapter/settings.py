@@ -1,0 +1,87 @@
+"""The options that every adapter takes."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, fields
+from typing import Any
+
+from .. import Client
+from .identity import Unsupported
+
+_LONGEST_TIMEOUT_S = 3600
+
+
+@dataclass(frozen=True)
+class Settings:
+    masters: Sequence[str]
+    tenant: str = "default"
+    credentials: str | None = None
+    model_id: str | None = None
+    timeout: float = 5.0
+    lookup_timeout: float = 0.5
+    copies: int = 1
+    ttl: float | None = None
+    disk: str | None = None
+    disk_size: int | str | None = None
+    listen: str | None = None
+    advertise: str | None = None
+    local_cache: str | None = None
+    local_cache_size: int | str | None = None
+    trace: str | None = None
+    #: The options that the user set. A timeout among them is kept to, whatever recomputing would cost.
+    given: frozenset[str] = frozenset()
+
+    @classmethod
+    def parse(cls, options: Mapping[str, Any]) -> Settings:
+        """Reads an engine's JSON. A misspelt option is refused: it could be the tenant."""
+        known = [option.name for option in fields(cls) if option.name != "given"]
+        if unknown := sorted(set(options) - set(known)):
+            raise Unsupported(f"unknown option {unknown[0]!r}; the options are {', '.join(known)}")
+        options = {name: value for name, value in options.items() if value is not None}
+        masters = options.get("masters")
+        if isinstance(masters, str):
+            masters = [address.strip() for address in masters.split(",") if address.strip()]
+        if not masters:
+            raise Unsupported('set "masters" to the addresses of the masters, as "host:port,…"')
+        settings = cls(**{**options, "masters": masters, "given": frozenset(options)})
+        for name in ("timeout", "lookup_timeout"):
+            seconds = getattr(settings, name)
+            if not _is_positive(seconds) or seconds > _LONGEST_TIMEOUT_S:
+                raise Unsupported(f'"{name}" must be 0 to {_LONGEST_TIMEOUT_S} seconds, not {seconds!r}')
+        if settings.ttl is not None and not _is_positive(settings.ttl):
+            raise Unsupported(f'"ttl" must be a positive number of seconds, not {settings.ttl!r}')
+        if type(settings.copies) is not int or settings.copies < 1:
+            raise Unsupported(f'"copies" must be a whole number from 1, not {settings.copies!r}')
+        for name, needed in (
+            ("disk_size", "disk"),
+            ("listen", "disk"),
+            ("advertise", "disk"),
+            ("local_cache_size", "local_cache"),
+        ):
+            if name in options and needed not in options:
+                raise Unsupported(f'"{name}" needs "{needed}"')
+        return settings
+
+    def connect(self, rank: int | None = 0) -> Client:
+        """A client for the engine's process of this `rank`, or with None for one that saves nothing.
+
+        All ranks share the local cache. A disk file has one owner, so rank N lends `<disk>.N`, N ports further on.
+        """
+        options: dict[str, Any] = {"tenant": self.tenant, "timeout": self.timeout, "credentials": self.credentials}
+        if self.local_cache is not None:
+            options |= {"local_cache": self.local_cache, "local_cache_size": self.local_cache_size}
+        if self.disk is not None and rank is not None:
+            options |= {"disk": f"{self.disk}.{rank}" if rank else self.disk, "disk_size": self.disk_size}
+            options |= {"listen": _shift_port(self.listen, rank), "advertise": _shift_port(self.advertise, rank)}
+        return Client(list(self.masters), **options)
+
+
+def _is_positive(number: object) -> bool:
+    return isinstance(number, (int, float)) and not isinstance(number, bool) and number > 0
+
+
+def _shift_port(address: str | None, by: int) -> str | None:
+    """Port 0, which asks for any, stays. So does a malformed address, for the client to refuse."""
+    host, _, port = (address or "").rpartition(":")
+    return f"{host}:{int(port) + by}" if port.isdecimal() and int(port) else address

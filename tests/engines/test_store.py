@@ -1,0 +1,147 @@
+"""What every adapter gets from its store: the start-up line, outages, options, counters, the trace, and its choices."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import free_port, wait_for
+
+from kvkeep._local_cluster import KVKEEP
+from kvkeep.adapter.costs import GRACE_S, Costs
+from kvkeep.adapter.counters import counters
+from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.settings import Settings
+from kvkeep.adapter.store import Store
+
+KEYS = Keyspace().chain(range(3), 1)
+BODIES = [os.urandom(1000) for _ in KEYS]
+
+
+@pytest.fixture
+def connect():
+    stores = []
+    counters.take()
+    yield lambda options, rank=0: stores.append(Store(Settings.parse(options), rank)) or stores[-1]
+    for store in stores:
+        store.close()
+
+
+def soon():
+    return time.monotonic() + 20
+
+
+def test_counts_what_it_moves(connect, options, caplog):
+    store = connect(options)
+    store.announce("an engine", Keyspace())
+    assert f"reached the masters at {options['masters']}; an engine" in caplog.text
+    assert f"key space {Keyspace()}" in caplog.text
+    assert store.save(KEYS[:2], BODIES[:2], soon()) == store.match(KEYS) == 2
+    assert store.load(KEYS, [bytearray(1000) for _ in KEYS], soon()) == 2
+    counts = counters.take()
+    assert counts.pop("load_seconds") > 0
+    assert counts == {
+        **{"queried_objects": 3, "hit_objects": 2, "saved_objects": 2, "saved_bytes": 2000},
+        **{"loaded_objects": 2, "loaded_bytes": 2000, "failed_loads": 1},
+    }
+
+
+def test_copies_and_ttl_reach_the_cluster(connect, options):
+    store = connect(options | {"ttl": 2})
+    assert store.save(KEYS, BODIES, soon()) == 3
+    wait_for(lambda: store.match(KEYS) == 0, "the blocks to expire")
+    store = connect(options | {"copies": 2})
+    assert store.save(KEYS, BODIES, soon()) == 3
+    assert len(store.client.locate(KEYS[0]).addresses) == 2
+
+
+def test_an_outage_is_reported_once_and_its_end_is_noticed(connect, cluster, options, caplog):
+    store = connect(options | {"lookup_timeout": 1})
+    assert store.save(KEYS, BODIES, soon()) == 3
+    for master in cluster.addresses:
+        cluster.signal(master, signal.SIGSTOP)
+    try:
+        assert [store.match(KEYS) for _ in range(100)] == [0] * 100
+        assert not store.available
+    finally:
+        for master in cluster.addresses:
+            cluster.signal(master, signal.SIGCONT)
+    assert caplog.text.count("nothing is cached") == 1
+    assert counters.take()["failed_lookups"] == 100
+    wait_for(lambda: store.available, "the probe")
+    wait_for(lambda: store.match(KEYS) == 3, "a hit")
+
+
+def test_starts_without_masters_and_says_so(connect, dead_options, caplog):
+    store = connect(dead_options)
+    store.announce("an engine", Keyspace())
+    assert f"can't reach {dead_options['masters']}" in caplog.text
+    assert store.match(KEYS) == store.save(KEYS, BODIES, soon()) == 0
+    assert len(caplog.records) == 1
+    assert counters.take()["dropped_saves"] == 3
+
+
+def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
+    for name in "ours", "theirs":
+        subprocess.run([KVKEEP, "credentials", "create", "--dir", tmp_path / name, "--tenant", "acme"], check=True)
+    address = f"127.0.0.1:{free_port()}"
+    flags = ["--dir", tmp_path / "master", "--listen", address, "--masters", address]
+    options = {"masters": address, "tenant": "acme"}
+    with subprocess.Popen([KVKEEP, "master", *flags, "--credentials", tmp_path / "ours"]) as master:
+        try:
+            good = connect(options | {"credentials": str(tmp_path / "ours")})
+            wait_for(lambda: good.client.remove("any").name == "MISS", "the master")
+            store = connect(options | {"credentials": str(tmp_path / "theirs")})
+            with pytest.raises(Unsupported, match="refuse this client"):
+                store.announce("an engine", Keyspace())
+            # One that is revoked later is an outage.
+            assert store.match(KEYS) == store.match(KEYS) == store.save(KEYS, BODIES, soon()) == 0
+            assert caplog.text.count("nothing is cached") == 1
+        finally:
+            master.kill()
+
+
+def test_a_trace_is_read_by_bench_policy_and_gives_no_key_away(connect, dead_options, tmp_path):
+    for name in "one", "one", "other":
+        connect(dead_options | {"trace": str(tmp_path / name)}).record(KEYS)
+    first, second, other = (
+        json.loads(line)["hash_ids"] for name in ("one", "other") for line in (tmp_path / name).read_text().splitlines()
+    )
+    assert first == second
+    assert len({*first, *other}) == 6
+    command = [KVKEEP, "bench", "policy", "--trace", tmp_path / "one", "--capacity-blocks", "10", "--json"]
+    assert json.loads(subprocess.check_output(command))["hit_rate"] == 0.5
+
+
+def test_a_slow_link_loses_to_recomputing_until_it_recovers(connect, cluster):
+    store = connect({"masters": cluster.masters, "tenant": "link"})
+    assert store.save(KEYS, BODIES, soon()) == 3
+    store.costs.computed(1000, 1.0)
+    assert store.load_deadline(KEYS, 1000, tokens=1000) <= time.monotonic() + 1 + GRACE_S
+    store.costs.loaded(3000, 5.0)
+    assert store.load_deadline(KEYS, 1000, tokens=1000) is None
+    wait_for(lambda: store.load_deadline(KEYS, 1000, tokens=1000), "the link to be measured again")
+
+
+def test_a_request_waits_for_a_lookup_as_long_as_that_pays():
+    costs = Costs(Settings.parse({"masters": "127.0.0.1:1"}))
+    costs.computed(1000, 0.4)
+    for _ in range(2):
+        costs.looked_up(asked=10, found=0, seconds=0.001)
+    assert costs.lookup_wait(1000) == GRACE_S
+    for _ in range(2):
+        costs.looked_up(asked=10, found=0, seconds=0.1)
+    assert costs.lookup_wait(1000) == 0
+    costs.looked_up(asked=10, found=10, seconds=0.1)
+    assert costs.lookup_wait(1000) > 0.1
+    assert costs.lookup_wait(100) == 0
+
+
+def test_each_rank_lends_its_own_disk(connect, cluster, options, tmp_path):
+    lending = options | {"disk": str(tmp_path / "lent"), "disk_size": 64 << 20}
+    for rank in None, 0, 1:
+        connect(lending, rank)
+    wait_for(lambda: len(cluster.status()["namespaces"]) == 4, "two more disks")
+    assert {path.name for path in tmp_path.iterdir()} == {"lent", "lent.1"}
