@@ -13,7 +13,7 @@ use kvkeep_net::{Authority, Holder, Security};
 use kvkeep_protocol::{Address, Epoch, MountGeneration, NamespaceId};
 use tempfile::TempDir;
 
-use crate::{Port, Process, process::GRACE, program};
+use crate::{Network, Port, Process, Topology, process::GRACE, program};
 
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -29,12 +29,24 @@ pub struct Spec {
     pub node_args: Vec<OsString>,
     /// If there are any, the cluster uses TLS, and [`Cluster::credentials`] has a file for each.
     pub tenants: Vec<String>,
+    /// Puts each process on a machine of its own, in place of loopback. That takes root, and a tenant.
+    pub topology: Option<Topology>,
 }
 
 impl Default for Spec {
     fn default() -> Self {
-        let (scratch, master_args, node_args, tenants) = Default::default();
-        Self { masters: 3, nodes: 4, disks_per_node: 1, disk_size: 256 << 20, scratch, master_args, node_args, tenants }
+        let (scratch, master_args, node_args, tenants, topology) = Default::default();
+        Self {
+            masters: 3,
+            nodes: 4,
+            disks_per_node: 1,
+            disk_size: 256 << 20,
+            scratch,
+            master_args,
+            node_args,
+            tenants,
+            topology,
+        }
     }
 }
 
@@ -44,6 +56,7 @@ pub struct Cluster {
     pub masters: Vec<Process>,
     pub nodes: Vec<Process>,
     pub spec: Spec,
+    pub network: Option<Network>,
     /// The process that was running when each mount was first seen.
     pub(crate) mounters: HashMap<(Epoch, NamespaceId, MountGeneration), Option<u32>>,
     dir: PathBuf,
@@ -65,16 +78,29 @@ impl Cluster {
         let scratch = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
         let scratch = scratch.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
         let free = |count| (0..count).map(|_| Port::free()).collect::<anyhow::Result<Vec<_>>>();
-        let (masters, nodes) = (free(spec.masters)?, free(spec.nodes)?);
+        let network = spec.topology.map(|topology| Network::new(topology, spec.masters, spec.nodes)).transpose()?;
+        let (masters, nodes) = match &network {
+            Some(Network { masters, nodes, .. }) => {
+                (masters.iter().map(Port::on).collect(), nodes.iter().map(Port::on).collect())
+            }
+            None => (free(spec.masters)?, free(spec.nodes)?),
+        };
         let cluster = Self::plan_in(scratch.path(), spec, masters, nodes)?;
-        Ok(Self { _scratch: Some(scratch), ..cluster })
+        Ok(Self { network, _scratch: Some(scratch), ..cluster })
     }
 
     /// Lays a cluster out in a directory that outlives it, with one process for each port, and starts nothing.
     pub fn plan_in(dir: &Path, spec: Spec, masters: Vec<Port>, nodes: Vec<Port>) -> anyhow::Result<Self> {
         let dir = std::path::absolute(dir)?;
-        let mut cluster =
-            Self { masters: Vec::new(), nodes: Vec::new(), spec, mounters: HashMap::new(), dir, _scratch: None };
+        let mut cluster = Self {
+            masters: Vec::new(),
+            nodes: Vec::new(),
+            spec,
+            network: None,
+            mounters: HashMap::new(),
+            dir,
+            _scratch: None,
+        };
         if let Some(credentials) = cluster.credentials() {
             let tenants = cluster.spec.tenants.iter().cloned().map(Holder::tenant).collect::<Result<Vec<_>, _>>()?;
             Authority::create(&credentials, Duration::from_secs(30 * 24 * 3600), &tenants)?;
@@ -100,7 +126,11 @@ impl Cluster {
 
     /// Lays out one more node, and returns its index. Does not start it.
     pub fn plan_node(&mut self) -> anyhow::Result<usize> {
-        self.push_node(Port::free()?);
+        let port = match &mut self.network {
+            Some(network) => Port::on(&network.add_node()?),
+            None => Port::free()?,
+        };
+        self.push_node(port);
         Ok(self.nodes.len() - 1)
     }
 
@@ -193,7 +223,8 @@ impl Cluster {
 fn command_line(role: &str, port: &Port, masters: &[Address]) -> Vec<OsString> {
     let (listen, masters) = (port.address(), join(masters));
     let flags = [role, "--listen", listen.as_str(), "--masters", &masters];
-    [program().into()].into_iter().chain(flags.map(OsString::from)).collect()
+    let launcher = port.machine().into_iter().flat_map(|machine| machine.launcher());
+    launcher.chain([program().into()]).chain(flags.map(OsString::from)).collect()
 }
 
 fn join(addresses: &[Address]) -> String {

@@ -12,10 +12,13 @@
 //! # Ok(()) }
 //! ```
 
+mod bodies;
 mod cluster;
+mod deployment;
 mod files;
 mod interrupt;
 mod master_folder;
+mod network;
 mod objects;
 mod overlap;
 mod percentile;
@@ -27,10 +30,13 @@ pub mod usage;
 mod value;
 mod watch;
 
+pub use bodies::{Bodies, BodyKind};
 pub use cluster::{Cluster, Spec};
+pub use deployment::{Deployment, OnMachine, Worker};
 pub use files::{copy_data, damage};
 pub use interrupt::{catch_interrupts, interrupted};
 pub use master_folder::Snapshots;
+pub use network::{Counters, Machine, Network, Topology, Visit};
 pub use objects::Objects;
 pub use overlap::overlaps;
 pub use percentile::percentile;

@@ -13,6 +13,8 @@ use anyhow::Context;
 use kvkeep_protocol::Address;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt::set_socket_reuseaddr};
 
+use crate::Machine;
+
 /// Below the ports that Linux gives to outgoing connections, so that none of those takes one between two starts.
 const CANDIDATES: Range<u16> = 10_000..32_768;
 
@@ -21,7 +23,8 @@ const CANDIDATES: Range<u16> = 10_000..32_768;
 #[derive(Debug)]
 pub struct Port {
     number: u16,
-    _claim: UnixDatagram,
+    _claim: Option<UnixDatagram>,
+    machine: Option<Machine>,
 }
 
 impl Port {
@@ -33,7 +36,17 @@ impl Port {
         let probe = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         set_socket_reuseaddr(&probe, true)?;
         bind(&probe, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, number)).with_context(in_use)?;
-        Ok(Self { number, _claim: claim })
+        Ok(Self { number, _claim: Some(claim), machine: None })
+    }
+
+    /// On a machine of its own, where nothing else could take it.
+    pub fn on(machine: &Machine) -> Self {
+        Self { number: 7100, _claim: None, machine: Some(machine.clone()) }
+    }
+
+    /// `None` on loopback.
+    pub fn machine(&self) -> Option<&Machine> {
+        self.machine.as_ref()
     }
 
     pub fn free() -> anyhow::Result<Self> {
@@ -47,7 +60,8 @@ impl Port {
     }
 
     pub fn address(&self) -> Address {
-        format!("127.0.0.1:{}", self.number).as_str().into()
+        let ip = self.machine.as_ref().map_or(Ipv4Addr::LOCALHOST, |machine| machine.ip);
+        format!("{ip}:{}", self.number).as_str().into()
     }
 }
 

@@ -16,8 +16,8 @@ pub fn is_blank(bytes: &[u8]) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value {
-    first: u64,
-    step: u64,
+    pub(crate) first: u64,
+    pub(crate) step: u64,
 }
 
 impl Value {

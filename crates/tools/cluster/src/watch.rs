@@ -39,6 +39,7 @@ pub fn dump(admin: &mut Admin, timeout: Duration) -> Result<Vec<StoredExtent>, A
 impl Cluster {
     /// A new operator's connection.
     pub fn admin(&self) -> anyhow::Result<Admin> {
+        let _visit = self.network.as_ref().map(|network| network.core.visit()).transpose()?;
         Ok(Admin::connect(&self.security(), &self.addresses())?)
     }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use kvkeep_cluster::{Cluster, Spec, usage};
+use kvkeep_cluster::{Bodies, Cluster, Deployment, Network, Spec, usage};
 use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::{
     Address, footprint,
@@ -26,6 +26,9 @@ use crate::{
     sustained::Sustained,
     workload::{Operation, Workload},
 };
+
+const ONLY_FOR_OWN_CLUSTER: [&str; 8] =
+    ["dir", "nodes", "ram_cache", "deployed", "link", "node_link", "worker_link", "disks_per_node"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -48,7 +51,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..), default_value_t = 3)]
     rounds: u16,
     /// Nodes of the cluster that is started.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256), default_value_t = 4)]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096), default_value_t = 4)]
     nodes: u16,
     /// Where its disk files go, until the end of the run [default: the temporary directory]
     #[arg(long)]
@@ -57,7 +60,7 @@ pub struct Args {
     #[arg(long, value_parser = parse_size, default_value = "256MiB")]
     ram_cache: u64,
     /// Measure this running cluster instead. CPU time then covers only the clients.
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ["dir", "nodes", "ram_cache"])]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ONLY_FOR_OWN_CLUSTER)]
     masters: Vec<Address>,
     /// The deadline of one batch.
     #[arg(long, value_parser = parse_duration, default_value = "30s")]
@@ -70,8 +73,8 @@ pub struct Args {
     /// The cluster that is started uses TLS.
     #[arg(long, conflicts_with = "masters")]
     tls: bool,
-    /// With --tls, its nodes move bodies in the clear.
-    #[arg(long, requires = "tls")]
+    /// With --tls or --deployed, its nodes move bodies in the clear.
+    #[arg(long)]
     plaintext_bodies: bool,
     /// Don't measure what raw TCP and the raw disk allow.
     #[arg(long)]
@@ -81,6 +84,8 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     sustained: Sustained,
+    #[command(flatten)]
+    deployment: Deployment,
 }
 
 impl Args {
@@ -88,7 +93,12 @@ impl Args {
         self.clients.iter().copied().max().unwrap_or(1).into()
     }
 
+    fn uses_tls(&self) -> bool {
+        self.tls || self.deployment.topology().is_some()
+    }
+
     fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.uses_tls() || !self.plaintext_bodies, "--plaintext-bodies needs --tls or --deployed");
         for &size in &self.sizes {
             ensure!((1..=MAX_OBJECT_BYTES).contains(&size), "an object must be 1 byte to 1 GiB, not {size} bytes");
             let least = size * u64::from(self.batch) * self.most_clients() as u64;
@@ -99,7 +109,8 @@ impl Args {
 
     fn start_cluster(&self, size: u64) -> anyhow::Result<Cluster> {
         // With room to spare, so that nothing is evicted unless a busy machine makes puts avoid some of the disks.
-        let share = workload::object_count(self, size) as u64 * footprint(size) / u64::from(self.nodes);
+        let disks = u64::from(self.nodes) * u64::from(self.deployment.disks_per_node);
+        let share = workload::object_count(self, size) as u64 * footprint(size) / disks;
         let mut node_args = vec!["--ram-cache".into(), self.ram_cache.to_string().into()];
         node_args.extend(self.plaintext_bodies.then(|| "--plaintext-bodies".into()));
         Cluster::start(Spec {
@@ -107,7 +118,9 @@ impl Args {
             disk_size: share * 3 / 2 + 4 * u64::from(self.batch) * footprint(size) + (16 << 20),
             scratch: self.dir.clone(),
             node_args,
-            tenants: Vec::from_iter(self.tls.then(|| self.tenant.clone())),
+            tenants: Vec::from_iter(self.uses_tls().then(|| self.tenant.clone())),
+            disks_per_node: self.deployment.disks_per_node.into(),
+            topology: self.deployment.topology(),
             ..Spec::default()
         })
     }
@@ -119,14 +132,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     kvkeep_cluster::catch_interrupts()?;
     let is_local = args.masters.is_empty();
     let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let limits = (is_local && !args.no_limits).then(|| Limits::measure(&dir, args.working_set)).transpose()?;
+    let bodies = Bodies::new(&args.deployment.bodies())?;
+    let measure_limits = || {
+        let nodes = usize::from(args.nodes).min(limits::TCP_STREAMS as usize);
+        let network = args.deployment.topology().map(|topology| Network::new(topology, 0, nodes)).transpose()?;
+        Limits::measure(network.as_ref(), &dir, args.working_set)
+    };
+    let limits = (is_local && !args.no_limits).then(measure_limits).transpose()?;
     let mut report = Report { limits, rows: Vec::new(), load_average: 0.0 };
     if !args.json {
         write!(stdout(), "{}", report.heading())?;
     }
     for &size in &args.sizes {
-        let mut cluster = is_local.then(|| args.start_cluster(size)).transpose()?;
-        let mut workload = Workload::new(&args, size, cluster.as_mut())?;
+        let cluster = is_local.then(|| args.start_cluster(size)).transpose()?;
+        let mut workload = Workload::new(&args, size, cluster.as_ref(), &bodies)?;
         let mut record = |row: Row| {
             if !args.json {
                 writeln!(stdout(), "{}", row.line(report.limits.as_ref()))?;

@@ -1,4 +1,4 @@
-//! What the machine allows with no kvkeep in the way: TCP over loopback, and direct I/O on the disk.
+//! What the machine allows with no kvkeep in the way: TCP over the same links, and direct I/O on the disk.
 
 use std::{
     fs::{self, File},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Context;
-use kvkeep_cluster::{Value, usage::cpu_seconds};
+use kvkeep_cluster::{Network, Value, usage::cpu_seconds};
 use kvkeep_protocol::limits::CHUNK_BYTES;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, OFlags};
@@ -34,11 +34,12 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn measure(dir: &Path, bytes: u64) -> anyhow::Result<Self> {
-        let tcp_one_stream = tcp(1, bytes / 4)?;
-        let (this, total) = ([std::process::id()], 2 * bytes);
+    pub fn measure(network: Option<&Network>, dir: &Path, bytes: u64) -> anyhow::Result<Self> {
+        // At most two seconds' worth of a shaped link.
+        let (this, total) = ([std::process::id()], 2 * network.and_then(Network::speed).unwrap_or(bytes).min(bytes));
+        let tcp_one_stream = tcp(network, 1, total / 8)?;
         let before = cpu_seconds(&this)?;
-        let tcp = tcp(TCP_STREAMS, total)?;
+        let tcp = tcp(network, TCP_STREAMS, total)?;
         let tcp_cpu_seconds_per_gb = (cpu_seconds(&this)? - before) / (total as f64 / 1e9);
         let (disk_read, disk_write) = disk(dir, bytes.min(MOST_DISK_BYTES))
             .with_context(|| format!("can't measure the disk at {}", dir.display()))?;
@@ -61,12 +62,16 @@ fn rate(chunks: u64, work: impl FnOnce() -> io::Result<()>) -> io::Result<f64> {
     Ok((chunks * CHUNK_BYTES as u64) as f64 / 1e9 / began.elapsed().as_secs_f64())
 }
 
-fn tcp(streams: u64, bytes: u64) -> io::Result<f64> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    // Loopback loses nothing, so the limit is with a congestion control that does not pace.
-    SockRef::from(&listener).set_tcp_congestion(b"reno")?;
+/// From the nodes to the workers.
+fn tcp(network: Option<&Network>, streams: u64, bytes: u64) -> anyhow::Result<f64> {
     let mut ends = Vec::new();
-    for _ in 0..streams {
+    for stream in 0..streams as usize {
+        let node = network.map(|network| &network.nodes[stream % network.nodes.len()]);
+        let _on_node = node.map(|node| node.visit()).transpose()?;
+        let listener = TcpListener::bind((node.map_or(Ipv4Addr::LOCALHOST, |node| node.ip), 0))?;
+        // No link here has any delay, so the limit is with a congestion control that does not pace.
+        SockRef::from(&listener).set_tcp_congestion(b"reno")?;
+        let _on_worker = network.map(|network| network.worker(stream).visit()).transpose()?;
         ends.extend([TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0]);
     }
     let chunks = bytes.div_ceil(streams * CHUNK_BYTES as u64);
@@ -74,7 +79,7 @@ fn tcp(streams: u64, bytes: u64) -> io::Result<f64> {
         let (mut end, mut buffer) = (&ends[number as usize], vec![1; CHUNK_BYTES]);
         (0..chunks).try_for_each(|_| if number % 2 == 0 { end.read_exact(&mut buffer) } else { end.write_all(&buffer) })
     };
-    rate(streams * chunks, || in_parallel(2 * streams, pump))
+    Ok(rate(streams * chunks, || in_parallel(2 * streams, pump))?)
 }
 
 fn disk(dir: &Path, bytes: u64) -> io::Result<(f64, f64)> {

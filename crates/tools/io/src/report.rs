@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_cluster::percentile;
+use kvkeep_cluster::{Counters, percentile};
 use serde::Serialize;
 
 use crate::{
@@ -31,6 +31,10 @@ pub struct Row {
     p99_ms: f64,
     client_cpu_seconds_per_gb: f64,
     server_cpu_seconds_per_gb: f64,
+    /// If deployed: what crossed the workers' links, both ways and with headers, for each byte of a body.
+    wire_bytes_per_byte: Option<f64>,
+    /// If deployed: by the clients, after the first round.
+    connections_opened: Option<u64>,
     /// How often each answer other than a hit or a save came.
     failures: BTreeMap<String, u64>,
     wrong_bytes: u64,
@@ -52,7 +56,11 @@ impl Row {
             *failures.entry(why).or_default() += 1;
         }
         let gigabytes = rounds.iter().map(|round| round.bytes).sum::<u64>() as f64 / 1e9;
+        let network = |rounds: &[Round]| rounds.iter().filter_map(|round| round.cost.network).reduce(Counters::plus);
         Self {
+            wire_bytes_per_byte: network(&rounds)
+                .map(|all| (all.received_bytes + all.sent_bytes) as f64 / 1e9 / gigabytes),
+            connections_opened: network(&rounds[1..]).map(|all| all.connections_opened),
             operation,
             size,
             clients,
@@ -61,8 +69,10 @@ impl Row {
             fastest_round: percentile(&rates, 100),
             p50_ms: percentile(&latencies, 50),
             p99_ms: percentile(&latencies, 99),
-            client_cpu_seconds_per_gb: rounds.iter().map(|round| round.client_cpu_seconds).sum::<f64>() / gigabytes,
-            server_cpu_seconds_per_gb: rounds.iter().map(|round| round.server_cpu_seconds).sum::<f64>() / gigabytes,
+            client_cpu_seconds_per_gb: rounds.iter().map(|round| round.cost.client_cpu_seconds).sum::<f64>()
+                / gigabytes,
+            server_cpu_seconds_per_gb: rounds.iter().map(|round| round.cost.server_cpu_seconds).sum::<f64>()
+                / gigabytes,
             failures,
             wrong_bytes: rounds.iter().map(|round| round.wrong_bytes).sum(),
         }
@@ -82,8 +92,9 @@ impl Row {
         let range = format!("{slowest_round:.2} to {fastest_round:.2}");
         let failures: String = self.failures.iter().map(|(why, count)| format!("\n  {count} failed: {why}")).collect();
         let cpu = format!("{:.2} + {:.2}", self.client_cpu_seconds_per_gb, self.server_cpu_seconds_per_gb);
+        let wire = self.wire_bytes_per_byte.map_or("-".into(), |ratio| format!("{ratio:.3}"));
         format!(
-            "{name:<4} {size:>9} {clients:>7} {gb_per_second:>6.2} {range:>15} {share:>8} {p50_ms:>8.1} {p99_ms:>8.1} {cpu:>13}{failures}"
+            "{name:<4} {size:>9} {clients:>7} {gb_per_second:>6.2} {range:>15} {share:>8} {p50_ms:>8.1} {p99_ms:>8.1} {cpu:>13} {wire:>6}{failures}"
         )
     }
 }
@@ -97,12 +108,13 @@ impl Report {
                  Raw disk: {disk_read:.2} GB/s read, {disk_write:.2} written\n\n"
             )
         });
-        limits + "          size clients   GB/s          rounds of limit   p50 ms   p99 ms      CPU s/GB\n"
+        limits + "          size clients   GB/s          rounds of limit   p50 ms   p99 ms      CPU s/GB   wire\n"
     }
 
     pub fn footing(&self) -> String {
         format!(
             "\nThe limit is the lower of TCP's and the disk's. Latency is per batch. CPU is clients + servers.\n\
+             Wire is the bytes on the workers' links for each byte of a body.\n\
              {} wrong bytes, {} failed, load average {:.1}",
             self.wrong_bytes(),
             self.failed(),

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::ensure;
-use kvkeep::{Answer, Client, Config, Status};
-use kvkeep_cluster::{Cluster, Value, usage};
+use kvkeep::{Answer, Config, Status};
+use kvkeep_cluster::{Bodies, Cluster, Counters, Process, Value, Worker, usage};
 use memmap2::{Advice, MmapMut};
 use serde::Serialize;
 
@@ -32,21 +32,50 @@ pub struct Round {
     /// Of the puts and gets that succeeded.
     pub bytes: u64,
     pub latencies: Vec<Duration>,
-    pub client_cpu_seconds: f64,
-    pub server_cpu_seconds: f64,
+    pub cost: Cost,
     pub failures: Vec<Answer>,
     pub wrong_bytes: u64,
 }
 
+/// What the clients and the servers have used.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    pub client_cpu_seconds: f64,
+    pub server_cpu_seconds: f64,
+    /// Of the worker machines, if deployed.
+    pub network: Option<Counters>,
+}
+
+impl Cost {
+    fn so_far(cluster: Option<&Cluster>) -> anyhow::Result<Self> {
+        let servers = cluster.into_iter().flat_map(|cluster| cluster.masters.iter().chain(&cluster.nodes));
+        let network = cluster.and_then(|cluster| cluster.network.as_ref());
+        Ok(Self {
+            client_cpu_seconds: usage::cpu_seconds(&[process::id()])?,
+            server_cpu_seconds: usage::cpu_seconds(&Vec::from_iter(servers.filter_map(Process::pid)))?,
+            network: network.map(|network| Counters::of(&network.workers)).transpose()?,
+        })
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            client_cpu_seconds: self.client_cpu_seconds - earlier.client_cpu_seconds,
+            server_cpu_seconds: self.server_cpu_seconds - earlier.server_cpu_seconds,
+            network: self.network.zip(earlier.network).map(|(now, earlier)| now.since(earlier)),
+        }
+    }
+}
+
 /// One client, and its part in the current round.
-struct Lane {
-    client: Client,
+struct Lane<'a> {
+    worker: Worker,
+    bodies: &'a Bodies,
     memory: MmapMut,
     keys: Vec<String>,
     answers: Vec<Answer>,
 }
 
-pub struct Workload {
+pub struct Workload<'a> {
     size: usize,
     batch: usize,
     rounds: u16,
@@ -54,35 +83,34 @@ pub struct Workload {
     /// Keys are taken in turn, so that none is read again until all the others have been.
     cursor: usize,
     key_prefix: String,
-    lanes: Vec<Lane>,
-    servers: Vec<u32>,
+    lanes: Vec<Lane<'a>>,
+    cluster: Option<&'a Cluster>,
 }
 
 pub fn object_count(args: &Args, size: u64) -> usize {
     ((args.working_set / size).min(MOST_OBJECTS) as usize).max(args.most_clients() * usize::from(args.batch))
 }
 
-impl Workload {
-    pub fn new(args: &Args, size: u64, cluster: Option<&mut Cluster>) -> anyhow::Result<Self> {
-        let (masters, credentials, servers) = match cluster {
-            Some(cluster) => {
-                (cluster.addresses(), cluster.credentials(), cluster.processes().filter_map(|one| one.pid()).collect())
-            }
-            None => (args.masters.clone(), args.security.credentials.clone(), Vec::new()),
+impl<'a> Workload<'a> {
+    pub fn new(args: &Args, size: u64, cluster: Option<&'a Cluster>, bodies: &'a Bodies) -> anyhow::Result<Self> {
+        let (masters, credentials) = match cluster {
+            Some(cluster) => (cluster.addresses(), cluster.credentials()),
+            None => (args.masters.clone(), args.security.credentials.clone()),
         };
         let config = Config { timeout: args.timeout, credentials, ..Config::new(masters, &args.tenant) };
         let (objects, batch) = (object_count(args, size), usize::from(args.batch));
         let batches = ((args.round_size / size) as usize).min(objects / args.most_clients()) / batch;
-        let lane = |_| {
+        let lane = |number| {
             let mut memory = MmapMut::map_anon(batches.max(1) * batch * size as usize)?;
             // Only a hint. Engines' buffers are pinned, and so already mapped.
             let _ = memory.advise(Advice::HugePage);
             memory.fill(0);
-            anyhow::Ok(Lane { client: Client::new(config.clone())?, memory, keys: Vec::new(), answers: Vec::new() })
+            let worker = Worker::new(config.clone(), cluster.and_then(|cluster| cluster.machine_of(number)))?;
+            anyhow::Ok(Lane { worker, bodies, memory, keys: Vec::new(), answers: Vec::new() })
         };
         let lanes = (0..args.most_clients()).map(lane).collect::<Result<_, _>>()?;
         let key_prefix = format!("bench-io/{}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos());
-        Ok(Self { size: size as usize, batch, rounds: args.rounds, objects, cursor: 0, key_prefix, lanes, servers })
+        Ok(Self { size: size as usize, batch, rounds: args.rounds, objects, cursor: 0, key_prefix, lanes, cluster })
     }
 
     fn per_lane(&self) -> usize {
@@ -108,13 +136,12 @@ impl Workload {
 
     pub fn sustain(&mut self, spell: Spell, clients: usize) -> anyhow::Result<Row> {
         let (size, batch, keys) = (self.size, self.batch, self.keys(0..self.objects));
-        let before = self.cpu_seconds()?;
+        let before = Cost::so_far(self.cluster)?;
         let rounds = on_each(&mut self.lanes[..clients], |lane| {
             lane.sustain(spell.arrivals(batch * size, clients), &keys, size, batch)
         })?;
-        let (seconds, after) = (spell.start.elapsed().max(spell.length).as_secs_f64(), self.cpu_seconds()?);
-        let (client_cpu_seconds, server_cpu_seconds) = (after.0 - before.0, after.1 - before.1);
-        let mut all = Round { seconds, client_cpu_seconds, server_cpu_seconds, ..Round::default() };
+        let seconds = spell.start.elapsed().max(spell.length).as_secs_f64();
+        let mut all = Round { seconds, cost: Cost::so_far(self.cluster)?.since(before), ..Round::default() };
         for round in rounds {
             all.bytes += round.bytes;
             all.wrong_bytes += round.wrong_bytes;
@@ -123,11 +150,6 @@ impl Workload {
         }
         ensure!(!all.latencies.is_empty(), "no batch was due: raise --rates or --sustain");
         Ok(Row::of(Operation::Get, size, clients, vec![all]))
-    }
-
-    /// Of the clients, and of the servers.
-    fn cpu_seconds(&self) -> anyhow::Result<(f64, f64)> {
-        Ok((usage::cpu_seconds(&[process::id()])?, usage::cpu_seconds(&self.servers)?))
     }
 
     fn round(&mut self, operation: Operation, clients: usize) -> anyhow::Result<Round> {
@@ -140,31 +162,25 @@ impl Workload {
         let (size, batch) = (self.size, self.batch);
         on_each(&mut self.lanes[..clients], |lane| lane.prepare(operation, size))?;
 
-        let (before, began) = (self.cpu_seconds()?, Instant::now());
+        let (before, began) = (Cost::so_far(self.cluster)?, Instant::now());
         let latencies = on_each(&mut self.lanes[..clients], |lane| lane.transfer(operation, size, batch))?.concat();
-        let (seconds, after) = (began.elapsed().as_secs_f64(), self.cpu_seconds()?);
+        let (seconds, cost) = (began.elapsed().as_secs_f64(), Cost::so_far(self.cluster)?.since(before));
 
         let lanes = &mut self.lanes[..clients];
         let wrong_bytes = on_each(lanes, |lane| Ok(lane.wrong_bytes(size)))?.iter().sum();
         let (done, failures): (Vec<Answer>, _) =
             lanes.iter().flat_map(|lane| &lane.answers).partition(|one| succeeded(one));
-        Ok(Round {
-            seconds,
-            bytes: (done.len() * size) as u64,
-            latencies,
-            client_cpu_seconds: after.0 - before.0,
-            server_cpu_seconds: after.1 - before.1,
-            failures,
-            wrong_bytes,
-        })
+        Ok(Round { seconds, bytes: (done.len() * size) as u64, latencies, cost, failures, wrong_bytes })
     }
 }
 
-impl Drop for Workload {
+impl Drop for Workload<'_> {
     fn drop(&mut self) {
-        if self.servers.is_empty() {
+        if self.cluster.is_none()
+            && let Ok(client) = self.lanes[0].worker.client()
+        {
             // Whatever a failure leaves behind is evicted in time.
-            let _ = self.lanes[0].client.remove_many(&self.keys(0..self.objects));
+            let _ = client.remove_many(&self.keys(0..self.objects));
         }
     }
 }
@@ -183,28 +199,28 @@ fn on_each<T: Send>(
     })
 }
 
-impl Lane {
+impl Lane<'_> {
     fn prepare(&mut self, operation: Operation, size: usize) -> anyhow::Result<()> {
         if operation == Operation::Put {
-            self.client.remove_many(&self.keys)?;
+            self.worker.client()?.remove_many(&self.keys)?;
         }
         // Before a get, another version: a buffer that the client left alone can't pass for a hit.
         let version = u64::from(operation == Operation::Get);
         for (key, buffer) in self.keys.iter().zip(self.memory.chunks_mut(size)) {
-            Value::new(key.as_bytes(), version).fill(buffer);
+            self.bodies.fill(Value::new(key.as_bytes(), version), buffer);
         }
         self.answers.clear();
         Ok(())
     }
 
     fn transfer(&mut self, operation: Operation, size: usize, batch: usize) -> anyhow::Result<Vec<Duration>> {
-        let mut latencies = Vec::new();
+        let (client, mut latencies) = (self.worker.client()?, Vec::new());
         for (keys, memory) in self.keys.chunks(batch).zip(self.memory.chunks_mut(batch * size)) {
             ensure!(!kvkeep_cluster::interrupted(), "interrupted");
             let (memory, began) = (&mut memory[..keys.len() * size], Instant::now());
             let answers = match operation {
-                Operation::Get => self.client.get_many_into(keys, memory.chunks_mut(size))?,
-                Operation::Fill | Operation::Put => self.client.put_many(keys, memory.chunks(size))?,
+                Operation::Get => client.get_many_into(keys, memory.chunks_mut(size))?,
+                Operation::Fill | Operation::Put => client.put_many(keys, memory.chunks(size))?,
             };
             latencies.push(began.elapsed());
             self.answers.extend(answers);
@@ -239,6 +255,6 @@ impl Lane {
 
     fn wrong_bytes(&self, size: usize) -> u64 {
         let moved = self.keys.iter().zip(self.memory.chunks(size)).zip(&self.answers).filter(|(_, one)| succeeded(one));
-        moved.map(|((key, buffer), _)| Value::new(key.as_bytes(), 0).wrong_bytes(buffer)).sum()
+        moved.map(|((key, buffer), _)| self.bodies.wrong_bytes(Value::new(key.as_bytes(), 0), buffer)).sum()
     }
 }

@@ -1,0 +1,140 @@
+//! Benchmarks' bodies, which compress as attention state does or not at all, and which a reader checks from the key.
+//!
+//! A body is a window on a sample of state, with the low four bits of each number mixed with a [`Value`]. Those bits are
+//! noise in real state too, so it compresses no better than the sample, while every part of it is its own key's.
+
+use std::{convert::Infallible, fs::File, io::Read, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand_distr::StandardNormal;
+
+use crate::Value;
+
+const WORD: usize = 8;
+const PAGE: usize = 4096;
+const NOISE_BITS: u64 = u64::from_le_bytes([15, 0, 15, 0, 15, 0, 15, 0]);
+const LONGEST_SAMPLE: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum BodyKind {
+    Random,
+    Bfloat16,
+    /// Raw little-endian numbers.
+    File(PathBuf),
+}
+
+impl FromStr for BodyKind {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(match text {
+            "random" => Self::Random,
+            "bfloat16" => Self::Bfloat16,
+            path => Self::File(path.into()),
+        })
+    }
+}
+
+pub struct Bodies {
+    /// Whole pages. Without any, a body is a plain [`Value`].
+    sample: Vec<u8>,
+}
+
+impl Bodies {
+    pub fn new(kind: &BodyKind) -> Result<Self> {
+        let mut sample = Vec::new();
+        match kind {
+            BodyKind::Random => {}
+            BodyKind::Bfloat16 => sample = generate_state(),
+            BodyKind::File(path) => {
+                let read = File::open(path).and_then(|file| file.take(LONGEST_SAMPLE).read_to_end(&mut sample));
+                read.with_context(|| format!("cannot read the bodies in {}", path.display()))?;
+                ensure!(sample.len() >= PAGE, "{} must hold at least {PAGE} bytes of state", path.display());
+                sample.truncate(sample.len() / PAGE * PAGE);
+            }
+        }
+        Ok(Self { sample })
+    }
+
+    pub fn fill(&self, value: Value, buffer: &mut [u8]) {
+        if self.sample.is_empty() {
+            return value.fill(buffer);
+        }
+        for (number, page) in buffer.chunks_mut(PAGE).enumerate() {
+            self.fill_page(value, number, page);
+        }
+    }
+
+    /// How many bytes differ from the body's.
+    pub fn wrong_bytes(&self, value: Value, bytes: &[u8]) -> u64 {
+        if self.sample.is_empty() {
+            return value.wrong_bytes(bytes);
+        }
+        let mut own = [0; PAGE];
+        let wrong_in = |(number, page): (usize, &[u8])| {
+            let own = &mut own[..page.len()];
+            self.fill_page(value, number, own);
+            if own == page { 0 } else { own.iter().zip(page).filter(|(own, byte)| own != byte).count() as u64 }
+        };
+        bytes.chunks(PAGE).enumerate().map(wrong_in).sum()
+    }
+
+    fn fill_page(&self, value: Value, number: usize, page: &mut [u8]) {
+        let pages = self.sample.as_chunks::<PAGE>().0;
+        let state = pages[(value.first as usize % pages.len() + number) % pages.len()].as_chunks::<WORD>().0;
+        let mut series = value.first.wrapping_add(value.step.wrapping_mul((number * PAGE / WORD) as u64));
+        let mut mix = |state: &[u8; WORD]| {
+            series = series.wrapping_add(value.step);
+            // The low bits of a series repeat soon, and its high ones don't.
+            (u64::from_le_bytes(*state) ^ (series >> 12 & NOISE_BITS)).to_le_bytes()
+        };
+        let (words, tail) = page.as_chunks_mut::<WORD>();
+        words.iter_mut().zip(state).for_each(|(word, state)| *word = mix(state));
+        if !tail.is_empty() {
+            tail.copy_from_slice(&mix(&state[words.len()])[..tail.len()]);
+        }
+    }
+}
+
+/// 8 MiB of keys and values, as `[layer][key or value][token][channel]`. Each channel is normal, with a scale of its own.
+/// Keys' scales differ far more than values' do.
+fn generate_state() -> Vec<u8> {
+    const LAYERS: usize = 8;
+    const TOKENS: usize = 256;
+    const CHANNELS: usize = 1024;
+    // The deviation of the logarithm of the channels' scales, for keys and for values.
+    const SPREADS: [f32; 2] = [0.6, 0.3];
+    let mut rng = SmallRng::seed_from_u64(0);
+    let mut normal = || rng.sample::<f32, _>(StandardNormal);
+    let mut state = Vec::new();
+    for spread in SPREADS.repeat(LAYERS) {
+        let layer = normal();
+        let scales: Vec<_> = (0..CHANNELS).map(|_| (layer + spread * normal()).exp()).collect();
+        for scale in scales.repeat(TOKENS) {
+            state.extend(&(scale * normal()).to_le_bytes()[2..]);
+        }
+    }
+    state
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_byte_another_key_and_another_place_are_all_noticed() {
+        let bodies = Bodies::new(&BodyKind::Bfloat16).unwrap();
+        let value = Value::new(b"key", 0);
+        for size in [1, 9, PAGE, 3 * PAGE + 5, bodies.sample.len() + 2 * PAGE] {
+            let mut body = vec![0; size];
+            bodies.fill(value, &mut body);
+            assert_eq!(bodies.wrong_bytes(value, &body), 0);
+            assert!(bodies.wrong_bytes(Value::new(b"key", 1), &body) > 0);
+            // The same part of the sample, once the window has wrapped around.
+            assert!(body.get(bodies.sample.len()..).is_none_or(|later| bodies.wrong_bytes(value, later) > 0));
+            body[size - 1] ^= 0x80;
+            assert_eq!(bodies.wrong_bytes(value, &body), 1);
+        }
+    }
+}
