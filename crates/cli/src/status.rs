@@ -8,7 +8,7 @@ use std::{
 use anyhow::bail;
 use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
-    Address, Epoch,
+    Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceStatus, Role},
 };
 
@@ -57,18 +57,7 @@ fn why_no_primary(waiting_for: &[Address]) -> String {
 
 fn unreachable(masters: &[Address]) -> ClusterStatus {
     let master = |address: &Address| MasterStatus { address: address.clone(), role: Role::Unreachable, voter: true };
-    ClusterStatus {
-        cluster: None,
-        epoch: Epoch(0),
-        primary: None,
-        position: 0,
-        objects: 0,
-        masters: masters.iter().map(master).collect(),
-        waiting_for: Vec::new(),
-        namespaces: Vec::new(),
-        tenants: Vec::new(),
-        totals: Default::default(),
-    }
+    ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
 }
 
 fn render(status: &ClusterStatus) -> String {
@@ -76,6 +65,10 @@ fn render(status: &ClusterStatus) -> String {
     let mut parts = Vec::new();
     if let Some(cluster) = status.cluster {
         parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
+    }
+    if !status.problems.is_empty() {
+        let lines: Vec<_> = status.problems.iter().map(|problem| format!("problem: {}", problem.message)).collect();
+        parts.push(lines.join("\n"));
     }
     let mut masters = vec![header("MASTER ROLE")];
     masters.extend(status.masters.iter().map(|master| {

@@ -10,12 +10,12 @@ use kvkeep::{Client, Config, Disk, Location, Status};
 use kvkeep_cluster::PATIENCE;
 use kvkeep_protocol::{
     Extent, ExtentGeneration, Geometry, Identity, InstanceId, NamespaceId, RequestId, TenantId,
-    admin::{AdminReply, AdminRequest},
+    admin::{AdminReply, AdminRequest, Written},
     control::{FromMaster, ToMaster},
     data::{ChunkHeader, DataRequest, Grant, Read, Refusal, Write, WriteReply},
     limits::CHUNK_BYTES,
     mount::{self, Mount, MountRefusal, NodeMessage, NodeOrder},
-    objects::{Committed, Found, Lookup, Peeked, Removed, Reply, Request},
+    objects::{Committed, Found, Lookup, Peeked, Removed, Reply, Request, Written},
 };
 
 use crate::support::*;
@@ -72,14 +72,19 @@ fn a_master_gives_nothing_away_for_anothers_digest_and_object_id() {
         matches!(rival.ask(Request::Peek(lookup)), Reply::Peeked(Some(Peeked { found, .. })) if found == [Found::Miss])
     );
     assert_eq!(rival.ask(Request::Remove { key, object: None }), Reply::Removed(Removed::Miss));
-    assert_eq!(rival.ask(Request::Commit(vec![(key, object)])), Reply::Committed(vec![Committed::Gone]));
+    let theirs =
+        Written { key, object, namespace: location.copies[0].namespace, generation: location.copies[0].generation };
+    assert_eq!(rival.ask(Request::Commit(vec![theirs])), Reply::Committed(vec![Committed::Gone]));
     assert_eq!(rival.ask(Request::Remove { key, object: Some(object) }), Reply::Removed(Removed::Done));
     assert!(holds(&acme, "secret"));
 
     // Even a twin with the very same names, stored and then removed, is a separate object.
     let grant = rival.reserve(location.identity(), PATIENCE);
     assert_eq!(write(&rival, location.identity(), &grant), Ok(()));
-    assert_eq!(rival.ask(Request::Commit(vec![(key, object)])), Reply::Committed(vec![Committed::Saved]));
+    assert_eq!(
+        rival.ask(Request::Commit(vec![Written::new(location.identity(), &grant)])),
+        Reply::Committed(vec![Committed::Saved])
+    );
     let mut twin = location.clone();
     twin.copies[0].generation = grant.generation;
     for _ in 0..4 {
@@ -138,7 +143,7 @@ fn a_node_refuses_a_stolen_or_altered_grant() {
     // The refusals used up neither grant, and a grant serves once.
     assert_eq!([write(&owner, owners, &stolen), write(&rival, identity, &grant)], [Ok(()); 2]);
     assert_eq!(write(&rival, identity, &grant), Err(Refusal::Fenced));
-    let commit = Request::Commit(vec![(owners.key, owners.object)]);
+    let commit = Request::Commit(vec![Written::new(owners, &stolen)]);
     assert_eq!(rival.ask(commit.clone()), Reply::Committed(vec![Committed::Gone]));
     assert_eq!(owner.ask(commit), Reply::Committed(vec![Committed::Saved]));
     assert!(holds(&acme, "secret"));

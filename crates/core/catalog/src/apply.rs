@@ -1,7 +1,7 @@
 //! The state machine. It checks each command again, and trusts nothing that the primary checked.
 
 use kvkeep_protocol::{
-    Epoch, Extent, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId, footprint,
+    Epoch, Extent, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId, is_footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{Disk, Mark},
     probe::{self, Guard},
@@ -56,17 +56,27 @@ impl Usage {
     fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
         self.records = step(self.records, 1);
         self.bytes = step(self.bytes, record.footprint());
+        self.uncompressed = step(self.uncompressed, record.size());
         self.extents = step(self.extents, record.extent_count());
         self.expiring = step(self.expiring, (record.terms().expires_unix_s != 0).into());
         self.replicated = step(self.replicated, (record.terms().copies > 1).into());
     }
 }
 
+impl Tenant {
+    fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
+        self.used = step(self.used, record.footprint());
+        self.uncompressed = step(self.uncompressed, record.size());
+    }
+}
+
 /// Whether the extents are one copy's worth, in a form that a record can hold.
 pub(crate) fn well_formed(size: u64, extents: &[Extent]) -> bool {
-    (1..=MAX_OBJECT_BYTES).contains(&size)
-        && extents.len() <= MAX_EXTENTS
-        && extents.iter().fold(0u64, |sum, extent| sum.saturating_add(extent.length)) == footprint(size)
+    (1..=MAX_OBJECT_BYTES).contains(&size) && extents.len() <= MAX_EXTENTS && is_footprint(size, total_length(extents))
+}
+
+pub(crate) fn total_length(extents: &[Extent]) -> u64 {
+    extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.length))
 }
 
 impl Catalog {
@@ -218,7 +228,7 @@ impl Catalog {
         }
         if self.tenants.len() < MAX_TENANTS {
             self.tenant_numbers.insert(id, TenantNumber(self.tenants.len() as u16));
-            self.tenants.push(Tenant { id, quota: None, used: 0 });
+            self.tenants.push(Tenant { id, quota: None, used: 0, uncompressed: 0 });
         }
         self.tenant_number(id)
     }
@@ -247,7 +257,8 @@ impl Catalog {
         }
         for (at, place) in save.places.iter().enumerate() {
             let is_second = save.places[..at].iter().any(|earlier| earlier.namespace == place.namespace);
-            self.admit(save.tenant, save.identity, place).filter(|_| !is_second)?;
+            self.admit(save.tenant, save.identity, place)
+                .filter(|_| !is_second && place.footprint() == save.footprint())?;
         }
         let tenant = self.enrol(save.tenant)?;
         if let Some(replaced) = held {
@@ -266,7 +277,7 @@ impl Catalog {
     fn add_copy(&mut self, name: Name, object: ObjectId, place: &Place, changes: &mut Vec<Change>) -> Option<()> {
         let mut record = *self.holder(name).filter(|record| record.object == object)?;
         let home = self.admit(name.tenant, record.identity(), place)?;
-        if self.copies(name).any(|slot| self.namespace_of(slot) == home) {
+        if place.footprint() != record.footprint() || self.copies(name).any(|slot| self.namespace_of(slot) == home) {
             return None;
         }
         record.generation = place.generation;
@@ -283,12 +294,12 @@ impl Catalog {
     }
 
     /// Stores and counts a record. The caller indexes it and marks its range.
-    pub(crate) fn shelve(&mut self, home: NamespaceNumber, mut record: Record, extents: &[Extent]) -> Slot {
+    pub(crate) fn shelve(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("the number was just looked up");
-        record.extent_count = extents.len() as u8;
         let slot = self.pages.insert(&mut namespace.shelf, home, record, extents);
-        namespace.usage.count(&record, |sum, more| sum + more);
-        self.tenants[usize::from(record.tenant.0)].used += record.footprint();
+        let record = self.pages.record(slot);
+        namespace.usage.count(record, |sum, more| sum + more);
+        self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
         self.records += 1;
         slot
     }
@@ -328,7 +339,7 @@ impl Catalog {
         }
         extents.iter().for_each(|&extent| namespace.occupied.subtract(extent));
         namespace.usage.count(&record, |sum, less| sum - less);
-        self.tenants[usize::from(record.tenant.0)].used -= record.footprint();
+        self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
         changes.push(Change::Removed(Gone { slot, namespace: home, record, extents, cause, heir }));
         self.finish_forgetting(home, changes);

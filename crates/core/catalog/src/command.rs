@@ -9,10 +9,10 @@ use kvkeep_protocol::{
     mount::{CopyId, Disk},
 };
 
-use crate::Few;
+use crate::{Few, apply::total_length};
 
-/// The version of log entries and of the snapshot's contents.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version of log entries and of the snapshot's contents. In version 1 no copy is compressed.
+pub const FORMAT_VERSION: u8 = 2;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -129,6 +129,12 @@ pub struct Place {
     pub extents: Few<Extent>,
 }
 
+impl Place {
+    pub fn footprint(&self) -> u64 {
+        total_length(&self.extents)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Doomed {
     pub name: Name,
@@ -186,6 +192,11 @@ impl Save {
     /// Where [`Command::Save`] stands among the variants.
     const VARIANT: u8 = 6;
 
+    /// Bytes of disk for each copy.
+    pub fn footprint(&self) -> u64 {
+        self.places.first().map_or(0, Place::footprint)
+    }
+
     /// Appends a [`Command::Save`] of this to a log entry, without a copy.
     pub fn append_to(&self, entry: &mut Vec<u8>) {
         append(&(Self::VARIANT, self), entry);
@@ -200,9 +211,9 @@ fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
 }
 
 pub(crate) fn check_version(version: u8, what: &str) -> io::Result<()> {
-    if version == FORMAT_VERSION {
+    if (1..=FORMAT_VERSION).contains(&version) {
         return Ok(());
     }
-    let message = format!("{what} has format version {version}, and this kvkeep reads version {FORMAT_VERSION}");
+    let message = format!("{what} has format version {version}, and this kvkeep reads versions 1 to {FORMAT_VERSION}");
     Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }

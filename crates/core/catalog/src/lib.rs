@@ -87,7 +87,10 @@ impl Mounted {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     pub records: u64,
+    /// Of disk.
     pub bytes: u64,
+    /// The sizes that the writers gave.
+    pub uncompressed: u64,
     pub extents: u64,
     /// Records with a time to live.
     pub expiring: u64,
@@ -115,6 +118,7 @@ pub struct Tenant {
     pub quota: Option<u64>,
     /// Bytes of disk, over all copies.
     pub used: u64,
+    pub uncompressed: u64,
 }
 
 #[derive(Debug)]

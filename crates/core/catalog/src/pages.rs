@@ -10,6 +10,7 @@ use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
     NamespaceNumber, Record, RunAll, Slot, Task,
+    apply::total_length,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
 
@@ -175,6 +176,7 @@ impl Pages {
     ) -> Slot {
         let (page, row) = self.vacancy(shelf, namespace);
         record.extent_count = extents.len() as u8;
+        record.footprint = total_length(extents) as u32;
         record.at = if let [only] = extents { Blocks::of(only).0 } else { self.spill(page, extents) };
         self.pages[page].rows.set(row, record);
         self.live[page].flip(row);

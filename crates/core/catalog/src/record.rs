@@ -1,6 +1,6 @@
-//! A record: one copy of one object, in 56 bytes.
+//! A record: one copy of one object, in 64 bytes.
 
-use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, footprint, mount::CopyId, prefetch_whole};
+use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, mount::CopyId, prefetch_whole};
 
 use crate::Terms;
 
@@ -23,7 +23,8 @@ pub struct Record {
     pub object: ObjectId,
     pub generation: ExtentGeneration,
     size: u32,
-    /// With one extent, its first block: the length follows from the size. With more, an index into the page's `spill`.
+    pub(crate) footprint: u32,
+    /// With one extent, its first block: the length is the footprint. With more, an index into the page's `spill`.
     pub(crate) at: u32,
     expires_unix_s: u32,
     pub tenant: TenantNumber,
@@ -31,7 +32,7 @@ pub struct Record {
     copies_and_pin: u8,
 }
 
-const _: () = assert!(size_of::<Record>() == 56);
+const _: () = assert!(size_of::<Record>() == 64);
 const PINNED: u8 = 0x80;
 
 impl Record {
@@ -41,6 +42,7 @@ impl Record {
             object: identity.object,
             generation,
             size: identity.size as u32,
+            footprint: 0,
             at: 0,
             expires_unix_s: terms.expires_unix_s,
             tenant,
@@ -55,7 +57,7 @@ impl Record {
 
     /// Bytes of disk.
     pub fn footprint(&self) -> u64 {
-        footprint(self.size())
+        self.footprint.into()
     }
 
     pub fn extent_count(&self) -> u64 {

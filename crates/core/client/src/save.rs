@@ -9,10 +9,11 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Epoch, Identity, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
+    Identity, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     data::{DataRequest, Grant, Refusal, Write},
+    footprint,
     limits::MAX_BATCH,
-    objects::{Committed, Link, NoRoom, Reply, Request, Reserve, Reserved, Wanted},
+    objects::{Committed, Link, NoRoom, Reply, Request, Reserve, Reserved, Wanted, Written},
     probe,
 };
 
@@ -58,7 +59,8 @@ struct Block {
     due: Time,
     /// The copies that are being written.
     writes: Vec<(JobId, NamespaceId)>,
-    granted_in: Epoch,
+    /// What a commit of the latest try says.
+    granted: Option<Written>,
     stalls: u32,
     /// What held the block up last.
     obstacle: Option<Cause>,
@@ -80,10 +82,14 @@ impl Save {
                 depth: depth.try_into().unwrap_or(u16::MAX),
                 is_last: depth + 1 == keys.len(),
             });
-            let wanted = Wanted { identity: Identity { key: keys[depth], object: ObjectId::default(), size }, link };
+            let wanted = Wanted {
+                identity: Identity { key: keys[depth], object: ObjectId::default(), size },
+                footprint: footprint(size),
+                link,
+            };
             let due = terms.due(bytes_ahead);
             bytes_ahead += size;
-            Block { wanted, due, writes: Vec::new(), granted_in: Epoch(0), stalls: 0, obstacle: None, answer: None }
+            Block { wanted, due, writes: Vec::new(), granted: None, stalls: 0, obstacle: None, answer: None }
         });
         Self {
             terms,
@@ -164,13 +170,10 @@ impl Save {
         self.reserve = Some((id, indexes));
     }
 
-    fn reserved(&mut self, cx: &mut Context, indexes: Vec<usize>, answers: Vec<Reserved>, resent: bool) {
+    fn reserved(&mut self, cx: &mut Context, indexes: Vec<usize>, answers: Vec<Reserved>) {
         let mut is_cornered = false;
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
-                // The earlier sending may yet reserve another range under this object id, and a commit, which names
-                // only the id, would then save a range that was never written. It may also be what holds the key.
-                Reserved::Granted(_) | Reserved::Busy if resent => self.start_over(cx, index, Cause::NoPrimary, None),
                 Reserved::Granted(grants) => self.write(cx, index, grants),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
@@ -191,9 +194,9 @@ impl Save {
 
     fn write(&mut self, cx: &mut Context, index: usize, grants: Vec<Grant>) {
         let block = &mut self.blocks[index];
+        block.granted = grants.first().map(|first| Written::new(block.wanted.identity, first));
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
-            block.granted_in = grant.generation.epoch();
             let request = DataRequest::Write(Write { identity: block.wanted.identity, grant });
             block.writes.push((cx.streams.queue(self.terms.id, index, address, request, block.due), namespace));
         }
@@ -232,7 +235,7 @@ impl Save {
                 probe::reached("client: a write stalled");
                 block.stalls += 1;
                 self.start_over(cx, index, Cause::Slow, Some(namespace));
-            } else if !block.writes.is_empty() && cx.masters.epoch() > Some(block.granted_in) {
+            } else if !block.writes.is_empty() && cx.masters.epoch() > block.granted.map(|it| it.generation.epoch()) {
                 self.start_over(cx, index, Cause::NoPrimary, None);
             }
         }
@@ -263,7 +266,7 @@ impl Task for Save {
         if !self.written.is_empty() && self.commits.len() < MAX_COMMITS && (is_watch_due || !self.is_gathering(cx.now))
         {
             let indexes = std::mem::take(&mut self.written);
-            let names = indexes.iter().map(|index| self.blocks[*index].name()).collect();
+            let names = indexes.iter().filter_map(|index| self.blocks[*index].granted).collect();
             self.commits
                 .insert(cx.masters.ask(cx.now, self.terms.id, Request::Commit(names), &mut cx.effects), indexes);
         }
@@ -281,7 +284,7 @@ impl Task for Save {
             }
             (None, Reply::Reserved(answers)) => {
                 let asked = self.reserve.take().filter(|(_, indexes)| indexes.len() == answers.len());
-                self.reserved(cx, asked.ok_or_else(unexpected_reply)?.1, answers, resent);
+                self.reserved(cx, asked.ok_or_else(unexpected_reply)?.1, answers);
             }
             _ => return Err(unexpected_reply()),
         }

@@ -57,6 +57,7 @@ pub struct Master {
     commands: Vec<Command>,
     ahead: Ahead,
     changes: Vec<Change>,
+    problem_log: status::ProblemLog,
     seed: [u8; 32],
     unix_s: u32,
 }
@@ -80,6 +81,7 @@ impl Master {
             commands: Vec::new(),
             ahead: Ahead::default(),
             changes: Vec::new(),
+            problem_log: Default::default(),
             seed,
             unix_s,
         }
@@ -138,6 +140,7 @@ impl Master {
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
         self.advance_snapshot(snapshot::LOTS_PER_TICK);
+        self.log_new_problems(now);
     }
 
     /// Acts on the events since the last call, and returns what to do.

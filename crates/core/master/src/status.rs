@@ -1,14 +1,54 @@
 //! This master's view of the cluster, for operators.
 
+use std::{collections::BTreeSet, mem, time::Duration};
+
 use kvkeep_catalog::Namespace;
-use kvkeep_protocol::admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus};
+use kvkeep_protocol::{
+    Time,
+    admin::{ClusterStatus, NamespaceState, NamespaceStatus, Problem, Role, TenantStatus},
+};
 
 use crate::{Master, office::Office};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
 
+const PROBLEM_CHECK: Duration = Duration::from_secs(1);
+
+/// Logs each problem once, when it appears.
+#[derive(Default)]
+pub(crate) struct ProblemLog {
+    /// The kind and subject of each that was there at the last check.
+    known: BTreeSet<(String, String)>,
+    next_check: Time,
+}
+
 impl Master {
+    /// Worked out from the present state each time, so a problem that is over needs no clearing.
+    fn problems(&self) -> Vec<Problem> {
+        let mut problems = Vec::new();
+        if let Office::Primary(primary) = &self.office {
+            primary.problems(&mut problems);
+        }
+        problems
+    }
+
+    pub(crate) fn log_new_problems(&mut self, now: Time) {
+        if now >= self.problem_log.next_check {
+            let earlier = mem::replace(
+                &mut self.problem_log,
+                ProblemLog { known: BTreeSet::new(), next_check: now + PROBLEM_CHECK },
+            );
+            for Problem { kind, subject, message } in self.problems() {
+                let name = (kind, subject);
+                if !earlier.known.contains(&name) {
+                    tracing::warn!(problem = name.0, "{message}");
+                }
+                self.problem_log.known.insert(name);
+            }
+        }
+    }
+
     pub fn status(&self) -> ClusterStatus {
         let (group, catalog) = (self.consensus.status(), &self.state.catalog);
         let primary = if let Office::Primary(primary) = &self.office { Some(primary) } else { None };
@@ -34,11 +74,19 @@ impl Master {
             primary: group.primary.filter(serving),
             position: group.applied,
             objects: catalog.objects(),
+            used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
+            uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
+            problems: self.problems(),
             masters,
             waiting_for: group.waiting_for,
             namespaces,
             tenants: (catalog.tenants().iter())
-                .map(|tenant| TenantStatus { id: tenant.id, used: tenant.used, quota: tenant.quota })
+                .map(|tenant| TenantStatus {
+                    id: tenant.id,
+                    used: tenant.used,
+                    uncompressed: tenant.uncompressed,
+                    quota: tenant.quota,
+                })
                 .collect(),
             totals: self.out.totals,
         }
@@ -60,6 +108,7 @@ fn logged_status(namespace: &Namespace, slices: u64) -> NamespaceStatus {
         generation: mounted.mount,
         capacity: mounted.disk.geometry.data.length,
         used: usage.bytes,
+        uncompressed: usage.uncompressed,
         objects: usage.records,
         silent: mounted.is_dormant(),
         writable: false,

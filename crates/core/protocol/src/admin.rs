@@ -45,7 +45,7 @@ pub enum AdminReply {
 }
 
 /// One master's view. Only the primary's is current.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
     pub epoch: Epoch,
@@ -53,12 +53,35 @@ pub struct ClusterStatus {
     /// The last log position applied.
     pub position: u64,
     pub objects: u64,
+    /// Bytes of disk, over all copies.
+    pub used: u64,
+    /// The sizes of the same copies, as their writers gave them.
+    pub uncompressed: u64,
+    /// What an operator should look into. Empty in a healthy cluster.
+    pub problems: Vec<Problem>,
     pub masters: Vec<MasterStatus>,
     /// The masters without which no primary can safely be elected.
     pub waiting_for: Vec<Address>,
     pub namespaces: Vec<NamespaceStatus>,
     pub tenants: Vec<TenantStatus>,
     pub totals: Totals,
+}
+
+/// Something that is wrong, or that keeps being tried without progress.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Problem {
+    /// A fixed name in snake case, such as `mount_stuck`.
+    pub kind: String,
+    /// What it is about: a namespace's id, an address or a path.
+    pub subject: String,
+    /// A sentence that stands alone.
+    pub message: String,
+}
+
+impl Problem {
+    pub fn new(kind: &str, subject: impl ToString, message: impl Into<String>) -> Self {
+        Self { kind: kind.into(), subject: subject.to_string(), message: message.into() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -87,6 +110,7 @@ pub struct NamespaceStatus {
     /// Bytes that can hold bodies.
     pub capacity: u64,
     pub used: u64,
+    pub uncompressed: u64,
     pub objects: u64,
     /// It has missed heartbeats or its disk has stalled, so it is in no lookup or placement.
     pub silent: bool,
@@ -112,6 +136,7 @@ pub enum NamespaceState {
 pub struct TenantStatus {
     pub id: TenantId,
     pub used: u64,
+    pub uncompressed: u64,
     pub quota: Option<u64>,
 }
 

@@ -41,7 +41,7 @@ pub struct Grant {
     pub mount: MountGeneration,
     /// Holds the epoch that it was granted in.
     pub generation: ExtentGeneration,
-    /// Their lengths add up to the object's [`footprint`](crate::footprint).
+    /// Their lengths add up to the footprint that was asked for.
     pub extents: Vec<Extent>,
     /// From [`GrantKey::seal`], so that a client can neither forge nor alter a grant.
     pub seal: [u8; 16],

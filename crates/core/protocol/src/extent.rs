@@ -57,8 +57,13 @@ pub fn chunk_length(size: u64, index: u32) -> usize {
     size.saturating_sub(u64::from(index) * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64) as usize
 }
 
-/// The disk space of one copy: the body, then an 8-byte checksum for each chunk, in whole blocks.
+/// The most disk space that one copy takes, which is uncompressed: the body, then an 8-byte checksum for each chunk, in whole blocks.
 /// These bytes run through the copy's extents in the order that they are listed.
 pub fn footprint(size: u64) -> u64 {
     (size + 8 * u64::from(chunk_count(size))).next_multiple_of(BLOCK_BYTES)
+}
+
+/// Whether a copy of an object of `size` bytes may take `bytes` of disk: whole blocks, from one up to [`footprint`].
+pub fn is_footprint(size: u64, bytes: u64) -> bool {
+    bytes.is_multiple_of(BLOCK_BYTES) && (BLOCK_BYTES..=footprint(size)).contains(&bytes)
 }

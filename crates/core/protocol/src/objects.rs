@@ -15,8 +15,8 @@ pub enum Request {
     /// Answered by [`Reply::Reserved`].
     Reserve(Reserve),
     /// Every copy is durable. Answered by [`Reply::Committed`]. Safe to send again, to any primary.
-    Commit(Vec<(KeyDigest, ObjectId)>),
-    /// Frees reservations. Not answered.
+    Commit(Vec<Written>),
+    /// Frees whatever is reserved under these object ids, granted yet or not. Not answered.
     Abort(Vec<(KeyDigest, ObjectId)>),
     /// Removes the key only if it holds `object`, so a resend can't remove a later put. With `None`, only asks what
     /// it holds. Answered by [`Reply::Removed`].
@@ -31,7 +31,8 @@ impl Request {
         match self {
             Self::Lookup(lookup) | Self::Peek(lookup) => lookup.keys.len(),
             Self::Reserve(reserve) => reserve.objects.len(),
-            Self::Commit(objects) | Self::Abort(objects) => objects.len(),
+            Self::Commit(objects) => objects.len(),
+            Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
             Self::Remove { .. } => 1,
         }
@@ -109,8 +110,8 @@ pub struct Peeked {
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Reserve {
-    /// Each put draws a new object id. So does each new try after a grant. A grant for an id that was asked for
-    /// twice must not be used: the other request may still arrive, and a commit can't tell their reservations apart.
+    /// Each put draws a new object id. So does each new try after a grant. The request is safe to send again: a later
+    /// reservation under the same id replaces the earlier one.
     pub objects: Vec<Wanted>,
     /// How many copies, each on a different host.
     pub copies: u8,
@@ -128,8 +129,26 @@ pub struct Reserve {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Wanted {
     pub identity: Identity,
+    /// Bytes of disk for each copy. See [`is_footprint`](crate::is_footprint).
+    pub footprint: u64,
     /// Where this block stands in a prefix, if it is part of one.
     pub link: Option<Link>,
+}
+
+/// An object whose copies are all durable. It names the grant of its first copy, because a resent reserve may have
+/// reserved another range under the same object id, and that range was never written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Written {
+    pub key: KeyDigest,
+    pub object: ObjectId,
+    pub namespace: NamespaceId,
+    pub generation: ExtentGeneration,
+}
+
+impl Written {
+    pub fn new(identity: Identity, first: &Grant) -> Self {
+        Self { key: identity.key, object: identity.object, namespace: first.namespace, generation: first.generation }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

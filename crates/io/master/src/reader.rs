@@ -104,7 +104,7 @@ fn work(message: &ToMaster) -> u32 {
     let keys = match message {
         ToMaster::Request(_, Request::Lookup(lookup) | Request::Peek(lookup)) => lookup.keys.len(),
         ToMaster::Request(_, Request::Reserve(reserve)) => 24 * reserve.objects.len(),
-        ToMaster::Request(_, Request::Commit(objects) | Request::Abort(objects)) => 24 * objects.len(),
+        ToMaster::Request(_, request @ (Request::Commit(_) | Request::Abort(_))) => 24 * request.batch_len(),
         ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 4,
         ToMaster::Request(_, Request::Slow(copies)) => 2 * copies.len(),
         ToMaster::Request(_, Request::Remove { .. }) | ToMaster::Node(..) => 8,

@@ -12,7 +12,7 @@ use std::{
 use kvkeep_protocol::{
     Epoch, KeyDigest, NamespaceId, ObjectId, RequestId,
     control::ToMaster,
-    objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted},
+    objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -33,7 +33,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 enum Step {
     Lookup(Range<u64>),
     Reserve { chain: Range<u64>, numbers: Vec<u64> },
-    Commit(Vec<u64>),
+    Commit(Vec<(u64, Written)>),
 }
 
 struct Call {
@@ -132,7 +132,7 @@ impl Worker {
             }
             (Step::Commit(numbers), Reply::Committed(outcomes)) if numbers.len() == outcomes.len() => {
                 let saved = numbers.iter().zip(outcomes).filter(|(_, outcome)| *outcome == Committed::Saved);
-                let saved = saved.inspect(|(number, _)| self.world.ledger.saved.insert(**number)).count();
+                let saved = saved.inspect(|(put, _)| self.world.ledger.saved.insert(put.0)).count();
                 call.load.tally(self.index).put_took(now - call.due);
                 self.puts_ended(now, &call, saved, numbers.len() - saved);
             }
@@ -166,7 +166,7 @@ impl Worker {
         for (&number, reserved) in numbers.iter().zip(reserved) {
             match reserved {
                 Reserved::Granted(grants) if grants.iter().all(|grant| self.world.write(grant, number)) => {
-                    written.push(number);
+                    written.push((number, Written::new(ledger::identity(number), &grants[0])));
                 }
                 Reserved::Granted(_) => aborted.push(number),
                 Reserved::Later => later.push(number),
@@ -207,7 +207,7 @@ impl Worker {
                 ttl_s: 0,
                 pin: false,
             }),
-            Step::Commit(numbers) => Request::Commit(names(numbers)),
+            Step::Commit(puts) => Request::Commit(puts.iter().map(|&(_, written)| written).collect()),
         };
         self.next_request += 1;
         self.pending.insert(RequestId(self.next_request), call);
@@ -283,7 +283,11 @@ fn wanted(chain: &Range<u64>, number: u64) -> Wanted {
         depth: (number - chain.start) as u16,
         is_last: number + 1 == chain.end,
     };
-    Wanted { identity: ledger::identity(number), link: (chain.end - chain.start > 1).then_some(link) }
+    Wanted {
+        identity: ledger::identity(number),
+        footprint: kvkeep_protocol::footprint(ledger::size(number)),
+        link: (chain.end - chain.start > 1).then_some(link),
+    }
 }
 
 fn names(numbers: &[u64]) -> Vec<(KeyDigest, ObjectId)> {

@@ -153,21 +153,16 @@ fn saves_keep_few_streams_while_loads_wait() {
 }
 
 #[test]
-fn a_grant_for_an_id_that_was_asked_for_twice_is_never_written() {
+fn a_resent_reserve_is_written_and_its_commit_names_the_grant() {
     let mut stage = Stage::new();
     let call = stage.put(&[10]);
     let first = stage.next();
     stage.announce(1, 1, Some(2));
     let again = reserve(&mut stage, vec![granted(2, &[1])]);
     assert_eq!(Request::Reserve(again.clone()), first.request);
-    assert!(matches!(stage.next().request, Request::Abort(_)));
-    stage.wait_ms(20);
-    let fresh = reserve(&mut stage, vec![granted(2, &[1])]).objects[0].identity;
-    assert_ne!(fresh.object, again.objects[0].identity.object);
     stage.finish_all();
-    assert_eq!(
-        stage.answer(Reply::Committed(vec![Committed::Saved])),
-        Request::Commit(vec![(fresh.key, fresh.object)])
-    );
+    let Reserved::Granted(grants) = granted(2, &[1]) else { unreachable!() };
+    let written = Written::new(again.objects[0].identity, &grants[0]);
+    assert_eq!(stage.answer(Reply::Committed(vec![Committed::Saved])), Request::Commit(vec![written]));
     assert_eq!(stage.statuses(call), [Saved]);
 }

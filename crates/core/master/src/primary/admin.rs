@@ -3,7 +3,7 @@
 use kvkeep_catalog::{Catalog, Command, NamespaceNumber};
 use kvkeep_protocol::{
     Epoch, MountGeneration, NamespaceId,
-    admin::{AdminReply, AdminRequest, NamespaceState, NamespaceStatus},
+    admin::{AdminReply, AdminRequest, NamespaceState, NamespaceStatus, Problem},
     mount::Health,
 };
 
@@ -82,6 +82,17 @@ impl Primary {
         status.ahead = self.mounts.ahead.contains_key(&namespace.id);
     }
 
+    /// What is wrong now, as far as only the primary can tell.
+    pub fn problems(&self, problems: &mut Vec<Problem>) {
+        problems.extend(self.mounts.ahead.iter().map(|(id, ahead)| {
+            let message = format!(
+                "Disk {id} at {} has seen history that the masters have lost, and waits for `kvkeep recover`.",
+                ahead.disk.address
+            );
+            Problem::new("history_lost", id, message)
+        }));
+    }
+
     /// The disks that wait for `kvkeep recover` although the log has never heard of them.
     pub fn unknown_and_ahead(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceStatus> {
         let unknown = self.mounts.ahead.iter().filter(|(id, _)| catalog.namespace_number(**id).is_none());
@@ -93,6 +104,7 @@ impl Primary {
             generation: MountGeneration(0),
             capacity: ahead.disk.geometry.data.length,
             used: 0,
+            uncompressed: 0,
             objects: 0,
             silent: false,
             writable: false,

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use kvkeep_catalog::{Catalog, Few, Held, Name, NamespaceNumber, Save, Slot, Standing, Terms};
 use kvkeep_eviction::Rank;
 use kvkeep_protocol::{
-    KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed, footprint,
+    KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed,
     limits::MAX_RESERVATION,
     objects::{Found, Reply, Reserved, Wanted},
     prefetch_room,
@@ -116,7 +116,7 @@ impl Primary {
 
     fn grant_chain(&mut self, turn: &mut Turn, granting: &mut Granting, chain: &[Wanted]) {
         let Reserving { tenant, ref request, .. } = *granting.asked;
-        let smallest = footprint(chain.iter().map(|wanted| wanted.identity.size).min().unwrap_or(0));
+        let smallest = chain.iter().map(|wanted| wanted.footprint).min().unwrap_or(0);
         let (deepest, bytes) = (chain.iter().map(depth).max().unwrap_or(0), smallest * u64::from(request.copies));
         granting.smallest = outgrows_room(turn.catalog, tenant, deepest, bytes).then_some(bytes);
         granting.stripe.clear();
@@ -166,9 +166,14 @@ impl Primary {
         replaces: Option<ObjectId>,
     ) -> Result<(), Reserved> {
         let (&Reserving { caller, tenant, ref request, ref prospects }, identity) = (granting.asked, wanted.identity);
-        let (Prospect { rank, standing }, bytes) = (prospects[granting.at], footprint(identity.size));
-        if self.reservations.has(Name { tenant, key: identity.key }) {
-            return Err(Reserved::Busy);
+        let (Prospect { rank, standing }, bytes) = (prospects[granting.at], wanted.footprint);
+        let name = Name { tenant, key: identity.key };
+        if self.reservations.has(name) {
+            // It may be held by an earlier sending of this very request.
+            self.abort(tenant, &[(identity.key, identity.object)]);
+            if self.reservations.has(name) {
+                return Err(Reserved::Busy);
+            }
         }
         if turn.now < self.handover.no_grants_until {
             return Err(Reserved::Later);

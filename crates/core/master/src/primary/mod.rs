@@ -33,10 +33,10 @@ use std::{
 use kvkeep_catalog::{Ahead, Catalog, Cause, Change, Command, Gone, Name};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, InstanceId, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
+    ConnectionId, ExtentGeneration, InstanceId, NamespaceId, TenantId, Time,
     admin::AdminReply,
     mount::NodeOrder,
-    objects::{Removed, Reply, Request},
+    objects::{Removed, Reply, Request, Written},
 };
 
 use self::{
@@ -100,7 +100,7 @@ pub(crate) struct Primary {
 
 /// What to do once everything proposed so far has been applied.
 enum Waiter {
-    Commit { caller: Caller, tenant: TenantId, objects: Vec<(KeyDigest, ObjectId)> },
+    Commit { caller: Caller, tenant: TenantId, objects: Vec<Written> },
     Remove(Caller),
     Mount { connection: ConnectionId, namespace: NamespaceId, instance: InstanceId },
     Admin(Caller),

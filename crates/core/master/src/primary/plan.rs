@@ -3,7 +3,6 @@
 //! Invariant: a plan is only a preference. Each grant checks its home again, and draws another if it must.
 
 use kvkeep_catalog::{Held, NamespaceNumber};
-use kvkeep_protocol::footprint;
 use kvkeep_space::FreeMap;
 use smallvec::SmallVec;
 
@@ -62,7 +61,7 @@ impl Primary {
                         plan.push(None);
                         continue;
                     }
-                    let bytes = footprint(wanted.identity.size);
+                    let bytes = wanted.footprint;
                     let need =
                         Need { tenant, bytes, beside: &[], avoid: &request.avoid, own_disk: None, preferred: None };
                     let striped = takes.len().checked_sub(spread).filter(|&at| at >= chain_began);

@@ -8,7 +8,7 @@ use std::mem;
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId,
-    objects::{Committed, Reply},
+    objects::{Committed, Reply, Written},
     probe,
 };
 
@@ -16,17 +16,11 @@ use super::{Primary, Waiter, namespace::State, reservations::Reservation};
 use crate::turn::{Caller, Turn};
 
 impl Primary {
-    pub(super) fn commit(
-        &mut self,
-        turn: &mut Turn,
-        caller: Caller,
-        tenant: TenantId,
-        objects: Vec<(KeyDigest, ObjectId)>,
-    ) {
-        self.reservations.warm(objects.iter().map(|&(key, _)| Name { tenant, key }));
+    pub(super) fn commit(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
+        self.reservations.warm(objects.iter().map(|written| Name { tenant, key: written.key }));
         let mut in_log = false;
-        for &(key, object) in &objects {
-            let Some(reservation) = self.reservations.get_mut(Name { tenant, key }, object) else {
+        for written in &objects {
+            let Some(reservation) = self.reservations.get_mut(Name { tenant, key: written.key }, written) else {
                 probe::reached("master: a commit had no reservation");
                 continue;
             };
@@ -101,8 +95,8 @@ impl Primary {
 }
 
 /// What is applied is committed, so even a deposed primary's "saved" is true.
-pub(super) fn answer_commit(turn: &mut Turn, caller: Caller, tenant: TenantId, objects: &[(KeyDigest, ObjectId)]) {
-    let verdict = |&(key, object): &(KeyDigest, ObjectId)| match turn.catalog.holder(Name { tenant, key }) {
+pub(super) fn answer_commit(turn: &mut Turn, caller: Caller, tenant: TenantId, objects: &[Written]) {
+    let verdict = |&Written { key, object, .. }| match turn.catalog.holder(Name { tenant, key }) {
         Some(record) if record.object == object => Committed::Saved,
         _ => Committed::Gone,
     };

@@ -7,7 +7,7 @@ use std::{hash::BuildHasher, mem};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
-use kvkeep_protocol::{ConnectionId, ObjectId, Time, footprint, prefetch_whole};
+use kvkeep_protocol::{ConnectionId, Time, objects::Written, prefetch_whole};
 use smallvec::SmallVec;
 
 use crate::WARMED_KEYS;
@@ -33,7 +33,7 @@ impl Reservation {
     }
 
     pub fn bytes(&self) -> u64 {
-        footprint(self.save.identity.size) * self.homes.len() as u64
+        self.save.footprint() * self.homes.len() as u64
     }
 
     pub fn holds(&self) -> impl Iterator<Item = (NamespaceNumber, &Place)> {
@@ -88,9 +88,12 @@ impl Reservations {
         self.position(name).is_some()
     }
 
-    /// The key's reservation, if it is for this object.
-    pub fn get_mut(&mut self, name: Name, object: ObjectId) -> Option<&mut Reservation> {
-        self.position(name).and_then(|at| self.all[at].as_mut()).filter(|held| held.save.identity.object == object)
+    /// The key's reservation, if it is the one that was written.
+    pub fn get_mut(&mut self, name: Name, written: &Written) -> Option<&mut Reservation> {
+        self.position(name).and_then(|at| self.all[at].as_mut()).filter(|Reservation { save, .. }| {
+            (save.identity.object, save.places[0].namespace, save.places[0].generation)
+                == (written.object, written.namespace, written.generation)
+        })
     }
 
     /// Its key must have none.

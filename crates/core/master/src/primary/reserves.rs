@@ -6,7 +6,7 @@ use std::mem;
 use kvkeep_catalog::{Few, MAX_TENANTS, Name};
 use kvkeep_eviction::{Rank, Save};
 use kvkeep_protocol::{
-    KeyDigest, TenantId,
+    KeyDigest, TenantId, is_footprint,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES},
     objects::{Reply, Reserve, Wanted},
 };
@@ -52,6 +52,8 @@ fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Option<String> {
         Some(format!("a put takes 1 to {MAX_COPIES} copies"))
     } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
         Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
+    } else if request.objects.iter().any(|wanted| !is_footprint(wanted.identity.size, wanted.footprint)) {
+        Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
     } else if turn.catalog.tenants().len() >= MAX_TENANTS && turn.catalog.tenant_number(tenant).is_none() {
         Some(format!("the cluster already has {MAX_TENANTS} tenants"))
     } else {

@@ -68,6 +68,7 @@ impl Crowd {
     pub fn chain(&mut self, chain: u64, length: usize, size: u64) -> Reserve {
         let block = |depth: usize| Wanted {
             identity: Identity { key: key(chain, depth), object: u128::from(self.stage.fresh()).into(), size },
+            footprint: footprint(size),
             link: Some(Link {
                 parent: depth.checked_sub(1).map(|depth| key(chain, depth)),
                 depth: depth as u16,
@@ -101,7 +102,7 @@ impl Crowd {
                 let copy = CopyId { generation: grant.generation, object: identity.object };
                 self.stage.nodes.get_mut(&grant.namespace).unwrap().copies.push(copy);
             }
-            let objects = blocks.iter().map(|(identity, _)| (identity.key, identity.object)).collect();
+            let objects = blocks.iter().map(|(identity, grants)| Written::new(*identity, &grants[0])).collect();
             self.ask(chain, Request::Commit(objects), Asked::Commit(blocks.iter().map(|block| block.0).collect()));
         }
     }

@@ -16,6 +16,36 @@ fn a_late_commit_does_not_bring_back_a_removed_value() {
 }
 
 #[test]
+fn a_commit_saves_only_the_range_that_was_written() {
+    let mut stage = Stage::with_nodes(1);
+    let put = stage.wanted(0, SMALL);
+    let [Reserved::Granted(first), Reserved::Granted(second)] = [(); 2].map(|()| stage.reserve(CLIENT, &put)) else {
+        panic!("a resent reserve is granted too")
+    };
+    assert_eq!((stage.commit(CLIENT, &put, &first), stage.find(0)), (Some(Committed::Gone), Found::Miss));
+    assert_eq!(stage.commit(CLIENT, &put, &second), Some(Committed::Saved));
+}
+
+#[test]
+fn a_compressed_object_takes_only_its_footprint() {
+    let mut stage = Stage::with_nodes(1);
+    let mut put = stage.wanted(0, 2 * BLOCKS * 4096);
+    for wrong in [0, 4097, footprint(2 * BLOCKS * 4096) + 4096] {
+        put.objects[0].footprint = wrong;
+        assert!(matches!(stage.try_ask(CLIENT, Request::Reserve(put.clone())), Some(Reply::Invalid(_))));
+    }
+    put.objects[0].footprint = 8192;
+    stage.save(CLIENT, &put);
+    stage.master.snapshot_now();
+    stage.pass_ms(100);
+    stage.restart();
+    let status = stage.master.status();
+    assert_eq!((status.used, status.uncompressed), (8192, 2 * BLOCKS * 4096));
+    assert_eq!((status.namespaces[0].used, status.tenants[0].uncompressed), (status.used, status.uncompressed));
+    assert!(matches!(stage.find(0), Found::Hit(hit) if hit.size == 2 * BLOCKS * 4096));
+}
+
+#[test]
 fn a_late_remove_spares_a_later_put() {
     let mut stage = Stage::with_nodes(1);
     stage.put(0);
@@ -107,7 +137,12 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
             3 => node(NodeMessage::Lost { mount: current, tenant: tenant(), key, copy }),
             4 => node(NodeMessage::Copied { tenant: tenant(), key, copy, durable: true }),
             5 => request(Request::Reserve(reserve)),
-            6 => request(Request::Commit(vec![(key, object)])),
+            6 => request(Request::Commit(vec![Written {
+                key,
+                object,
+                namespace: 50.into(),
+                generation: copy.generation,
+            }])),
             7 => request(Request::Remove { key, object: Some(copy.object) }),
             8 => request(Request::Peek(Lookup { keys: vec![key], prefix: true, probe: false })),
             _ => node(NodeMessage::Heartbeat(Health::Good)),

@@ -271,7 +271,7 @@ impl Stage {
 
     pub fn wanted(&mut self, key: u128, size: u64) -> Reserve {
         let identity = Identity { key: key.into(), object: u128::from(self.fresh()).into(), size };
-        let objects = vec![Wanted { identity, link: None }];
+        let objects = vec![Wanted { identity, footprint: footprint(size), link: None }];
         Reserve { objects, copies: 1, own_disk: None, avoid: Vec::new(), hold_ms: 1000, ttl_s: 0, pin: false }
     }
 
@@ -284,11 +284,13 @@ impl Stage {
 
     /// Writes the copies and commits.
     pub fn commit(&mut self, connection: ConnectionId, reserve: &Reserve, grants: &[Grant]) -> Option<Committed> {
-        let Identity { key, object, .. } = reserve.objects[0].identity;
+        let identity @ Identity { object, .. } = reserve.objects[0].identity;
         for grant in grants {
             self.nodes.get_mut(&grant.namespace).unwrap().copies.push(CopyId { generation: grant.generation, object });
         }
-        let Reply::Committed(answers) = self.try_ask(connection, Request::Commit(vec![(key, object)]))? else {
+        let Reply::Committed(answers) =
+            self.try_ask(connection, Request::Commit(vec![Written::new(identity, &grants[0])]))?
+        else {
             panic!()
         };
         Some(answers[0])
