@@ -10,7 +10,7 @@ use kvkeep::{Client, Config, Disk, Location, Status};
 use kvkeep_cluster::PATIENCE;
 use kvkeep_protocol::{
     Extent, ExtentGeneration, Geometry, Identity, InstanceId, NamespaceId, RequestId, TenantId,
-    admin::{AdminReply, AdminRequest, Written},
+    admin::{AdminReply, AdminRequest},
     control::{FromMaster, ToMaster},
     data::{ChunkHeader, DataRequest, Grant, Read, Refusal, Write, WriteReply},
     limits::CHUNK_BYTES,
