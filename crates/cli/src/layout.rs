@@ -85,7 +85,8 @@ impl Layout {
         );
         ensure!(nodes >= self.nodes.len(), "it has {} nodes, and can only grow", self.nodes.len());
         let (disk_size, base_port) = (self.disk_size, self.base_port);
-        ensure!(args.disk_size.is_none_or(|wanted| wanted == disk_size), "it was made with --disk-size {disk_size}");
+        self.disk_size = args.disk_size.unwrap_or(disk_size);
+        ensure!(self.disk_size >= disk_size, "it was made with --disk-size {disk_size}, and disks can only grow");
         let same_ports = args.base_port.is_none_or(|wanted| wanted == base_port || wanted == 0);
         ensure!(same_ports, "it was made with --base-port {base_port}");
         self.nodes.resize(nodes, 0);

@@ -31,7 +31,7 @@ pub struct Args {
     /// How many storage nodes. A resumed cluster may grow [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
     pub nodes: Option<u16>,
-    /// The size of each node's disk file [default: 1GiB]
+    /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
     #[arg(long, value_parser = parse_size)]
     pub disk_size: Option<u64>,
     /// Masters listen from this port on, and nodes from 10 above it. 0 picks free ports [default: 7100, if free]

@@ -141,3 +141,20 @@ fn it_says_why_it_cannot_start() -> Result<()> {
     assert_eq!(Up::start(dir.path(), &SMALL)?.end(Signal::TERM)?, Some(0));
     Ok(())
 }
+
+#[test]
+fn a_resumed_cluster_grows_its_disks_and_keeps_every_object() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (old, new) = (Objects::new("old", 20, &[100 * KB]), Objects::new("new", 1000, &[100 * KB]));
+    let up = Up::start(dir.path(), &SMALL)?;
+    old.put(&up.client()?)?;
+    assert_eq!(up.end(Signal::TERM)?, Some(0));
+
+    let up = Up::start(dir.path(), &["--disk-size", "96MiB"])?;
+    let client = up.client()?;
+    new.put(&client)?;
+    assert_eq!((old.hits(&client)?, new.hits(&client)?), (old, new));
+    assert_eq!(up.end(Signal::TERM)?, Some(0));
+    kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--disk-size", "16MiB"]).fails(1, "can only grow");
+    Ok(())
+}

@@ -147,10 +147,10 @@ impl Copies {
     }
 
     /// The writes that bring the disk's index up to date, with neighbouring slots joined.
-    pub fn take_dirty(&mut self) -> Vec<(u64, Vec<u8>)> {
+    pub fn take_dirty(&mut self, index_offset: u64) -> Vec<(u64, Vec<u8>)> {
         let mut writes: Vec<(u64, Vec<u8>)> = Vec::new();
         for (slot, bytes) in std::mem::take(&mut self.dirty) {
-            let offset = index::slot_offset(slot);
+            let offset = index_offset + index::slot_offset(slot);
             match writes.last_mut() {
                 Some((start, run)) if *start + run.len() as u64 == offset => run.extend(bytes),
                 _ => writes.push((offset, bytes.to_vec())),

@@ -13,7 +13,7 @@ pub trait Disk {
     /// Writes all of `bytes`, or fails having written any part of them.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Makes the file this long, with its space reserved. New bytes read as zero.
+    /// Makes the disk at least this long, with its space reserved. Bytes that this adds read as zero.
     fn allocate(&self, size: u64) -> io::Result<()>;
 }
 

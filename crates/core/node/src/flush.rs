@@ -92,7 +92,7 @@ impl Node {
             || (lazy_due && self.superblock != self.flusher.durable))
             .then(|| Superblock { sequence: self.superblock.sequence + 1, ..self.superblock.clone() });
 
-        let mut writes = self.copies.take_dirty();
+        let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
         Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock })

@@ -13,10 +13,7 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{
-    Disk,
-    superblock::{INDEX_OFFSET, Superblock},
-};
+use crate::{Disk, superblock::Superblock};
 
 pub(crate) const SLOT_BYTES: usize = 128;
 /// The index is read in pieces of this many slots: 1 MiB.
@@ -53,8 +50,9 @@ fn checksum(namespace: NamespaceId, checked: &[u8]) -> [u8; 8] {
     XxHash3_64::oneshot_with_seed(u128::from_le_bytes(namespace.0) as u64, checked).to_le_bytes()
 }
 
+/// From the start of the index.
 pub(crate) fn slot_offset(slot: u32) -> u64 {
-    INDEX_OFFSET + u64::from(slot) * SLOT_BYTES as u64
+    u64::from(slot) * SLOT_BYTES as u64
 }
 
 impl Entry {
@@ -132,7 +130,7 @@ pub(crate) fn scan(
     let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
     for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
         let segment = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
-        disk.read_at(slot_offset(first), segment)?;
+        disk.read_at(superblock.index_offset() + slot_offset(first), segment)?;
         for (bytes, number) in segment.as_chunks().0.iter().zip(first..) {
             if *bytes == [0; SLOT_BYTES] {
                 continue;

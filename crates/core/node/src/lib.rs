@@ -30,5 +30,7 @@ pub use audit::{Audit, audit};
 pub use disk::{Disk, MemoryDisk};
 pub use flush::Flush;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
-pub use superblock::{FORMAT_VERSION, MIN_DISK_BYTES, OpenError, format, needs_format};
+pub use superblock::{
+    FORMAT_VERSION, MIN_DISK_BYTES, OpenError, format, formatted_size, grow, metadata_bytes, needs_format,
+};
 pub use transfer::{Access, BUFFER_BYTES, Pin, Reader, WriteId, Writer};

@@ -1,5 +1,6 @@
 //! The first two blocks of a disk file, each a whole superblock. Updates go to them in turn, so a torn one leaves the
-//! other. After them come the index slots, and then the bodies.
+//! other. After them come the index slots, and then the bodies. Bodies never move, so a disk that has grown has its
+//! index after them.
 
 use std::io;
 
@@ -12,11 +13,14 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{Disk, index::SLOT_BYTES};
+use crate::{
+    Disk,
+    index::{SEGMENT_SLOTS, SLOT_BYTES},
+};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
-pub(crate) const INDEX_OFFSET: u64 = 2 * BLOCK_BYTES;
+const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 
 const MAGIC: &[u8; 12] = b"kvkeep disk\n";
 /// The magic and the version. Every later format must keep these where they are.
@@ -29,7 +33,7 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 pub enum OpenError {
     #[error("it is not a kvkeep disk file, and was left untouched")]
     NotOurs,
-    #[error("it has disk format version {0}, and this kvkeep reads only version {FORMAT_VERSION}")]
+    #[error("it has disk format version {0}, and this kvkeep reads versions up to {FORMAT_VERSION}")]
     UnknownVersion(u32),
     #[error("both of its superblocks are damaged; delete it to start with an empty disk")]
     Damaged,
@@ -39,11 +43,13 @@ pub enum OpenError {
     Unformatted,
     #[error("a disk of {0} bytes is outside the limits of 64 KiB and 16 TiB")]
     BadSize(u64),
+    #[error("it must grow to at least {0} bytes, to make room for a new index")]
+    GrowsTooLittle(u64),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Superblock {
     /// The higher of the two is current. Zero means that formatting has begun and not ended.
     pub sequence: u64,
@@ -55,6 +61,8 @@ pub(crate) struct Superblock {
     pub cluster: Option<ClusterId>,
     pub mark: Option<Mark>,
     pub mount: Option<MountGeneration>,
+    /// Where the bodies start, once the index has moved to the end. Version 1's padding reads as `None`.
+    pub grown_data_offset: Option<u64>,
 }
 
 impl Superblock {
@@ -65,13 +73,24 @@ impl Superblock {
         slots.next_multiple_of(BLOCK_BYTES / SLOT_BYTES as u64) as u32
     }
 
-    fn data_offset(&self) -> u64 {
-        (INDEX_OFFSET + u64::from(self.slots) * SLOT_BYTES as u64).next_multiple_of(BLOCK_BYTES)
+    fn index_bytes(&self) -> u64 {
+        (u64::from(self.slots) * SLOT_BYTES as u64).next_multiple_of(BLOCK_BYTES)
+    }
+
+    fn end(&self) -> u64 {
+        self.size / BLOCK_BYTES * BLOCK_BYTES
+    }
+
+    pub fn index_offset(&self) -> u64 {
+        self.grown_data_offset.map_or(SUPERBLOCKS_BYTES, |_| self.end().saturating_sub(self.index_bytes()))
     }
 
     pub fn geometry(&self) -> Geometry {
-        let offset = self.data_offset();
-        let length = (self.size / BLOCK_BYTES * BLOCK_BYTES).saturating_sub(offset);
+        let (offset, end) = match self.grown_data_offset {
+            None => (SUPERBLOCKS_BYTES + self.index_bytes(), self.end()),
+            Some(offset) => (offset.max(SUPERBLOCKS_BYTES), self.index_offset()),
+        };
+        let length = end.saturating_sub(offset);
         // The last sixteenth is for copies that the primary has dropped and not yet released.
         Geometry { data: Extent { offset, length }, max_extents: u64::from(self.slots) / 16 * 15 }
     }
@@ -86,10 +105,16 @@ impl Superblock {
         (self.sequence % 2 * BLOCK_BYTES, block)
     }
 
+    fn write_and_sync(&self, disk: &impl Disk) -> io::Result<()> {
+        let (offset, block) = self.encode();
+        disk.write_at(offset, &block)?;
+        disk.sync()
+    }
+
     fn decode(block: &[u8]) -> Result<Self, OpenError> {
         let version = block.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).ok_or(OpenError::NotOurs)?;
         let version = u32::from_le_bytes(*version);
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(OpenError::UnknownVersion(version));
         }
         let (checked, checksum) = block.split_at(CHECKED_BYTES);
@@ -103,7 +128,7 @@ impl Superblock {
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
         let actual = disk.size()?;
         let mut blocks = vec![0; 2 * BLOCK];
-        disk.read_at(0, &mut blocks[..actual.min(INDEX_OFFSET) as usize])?;
+        disk.read_at(0, &mut blocks[..actual.min(SUPERBLOCKS_BYTES) as usize])?;
         // A crash can extend a file without landing the write that did it.
         if (actual == 0 || actual == BLOCK_BYTES) && blocks.iter().all(|byte| *byte == 0) {
             return Err(OpenError::Unformatted);
@@ -126,32 +151,69 @@ impl Superblock {
     }
 }
 
-/// Whether the disk is empty, or a crash interrupted its formatting. Anything else that can't be opened is an error.
-pub fn needs_format(disk: &impl Disk) -> Result<bool, OpenError> {
+/// `None` if the disk is empty, or a crash interrupted its formatting. Anything else that can't be opened is an error.
+pub fn formatted_size(disk: &impl Disk) -> Result<Option<u64>, OpenError> {
     match Superblock::read(disk) {
-        Ok(_) => Ok(false),
-        Err(OpenError::Unformatted) => Ok(true),
+        Ok(found) => Ok(Some(found.size)),
+        Err(OpenError::Unformatted) => Ok(None),
         Err(error) => Err(error),
     }
 }
 
-/// Makes a disk that [`needs_format`], or is all zeros, into an empty namespace of `size` bytes.
+/// Whether the disk has no [`formatted_size`].
+pub fn needs_format(disk: &impl Disk) -> Result<bool, OpenError> {
+    Ok(formatted_size(disk)?.is_none())
+}
+
+/// How much of a new disk of this size is taken by its superblocks and its index.
+pub fn metadata_bytes(size: u64) -> u64 {
+    SUPERBLOCKS_BYTES + u64::from(Superblock::slots_for(size)) * SLOT_BYTES as u64
+}
+
+fn check_size(size: u64) -> Result<(), OpenError> {
+    if (MIN_DISK_BYTES..=MAX_DISK_BYTES).contains(&size) { Ok(()) } else { Err(OpenError::BadSize(size)) }
+}
+
+/// Makes an empty namespace of `size` bytes, on a disk that [`needs_format`] or whose [`metadata_bytes`] are zeros.
 pub fn format(disk: &impl Disk, size: u64, namespace: NamespaceId) -> Result<(), OpenError> {
-    if !(MIN_DISK_BYTES..=MAX_DISK_BYTES).contains(&size) {
-        return Err(OpenError::BadSize(size));
-    }
-    let slots = Superblock::slots_for(size);
+    check_size(size)?;
+    let new = Superblock { namespace, size, slots: Superblock::slots_for(size), ..Superblock::default() };
     // The file says that it is ours before it grows, so no crash leaves one that a restart must refuse.
-    for sequence in 0..3 {
-        let superblock =
-            Superblock { sequence, namespace, size, slots, used_slots: 0, cluster: None, mark: None, mount: None };
-        let (offset, block) = superblock.encode();
-        disk.write_at(offset, &block)?;
-        disk.sync()?;
-        if sequence == 0 {
-            disk.allocate(size)?;
-            disk.sync()?;
-        }
+    new.write_and_sync(disk)?;
+    disk.allocate(size)?;
+    disk.sync()?;
+    Ok([1, 2].into_iter().try_for_each(|sequence| Superblock { sequence, ..new.clone() }.write_and_sync(disk))?)
+}
+
+/// Grows a disk that no node has open, and keeps every object.
+///
+/// A larger index is built wholly beyond the old end, and one superblock then switches to it. Nothing that the old
+/// superblock names is written, so a crash leaves the disk whole at one size or the other.
+pub fn grow(disk: &impl Disk, size: u64) -> Result<(), OpenError> {
+    check_size(size)?;
+    let old = Superblock::read(disk)?;
+    let grown_data_offset = Some(old.geometry().data.offset);
+    let grown = |size| Superblock { size, slots: Superblock::slots_for(size), grown_data_offset, ..old.clone() };
+    let new = grown(size);
+    if new.index_offset() < old.end() || new.slots < old.slots {
+        // No index takes a sixteenth of its disk.
+        let enough = old.size + old.size.div_ceil(15) + 2 * BLOCK_BYTES;
+        return Err(OpenError::GrowsTooLittle(old.size + grown(enough).index_bytes() + BLOCK_BYTES));
     }
-    Ok(())
+    disk.allocate(size)?;
+    // The unused slots are written too: a device, or a growth that was interrupted, may hold anything there.
+    let mut segment = vec![0; SEGMENT_SLOTS as usize * SLOT_BYTES];
+    for at in (0..new.index_bytes()).step_by(segment.len()) {
+        segment.truncate((new.index_bytes() - at) as usize);
+        let kept = segment.len().min(old.index_bytes().saturating_sub(at) as usize);
+        segment[kept..].fill(0);
+        if kept > 0 {
+            disk.read_at(old.index_offset() + at, &mut segment[..kept])?;
+        }
+        disk.write_at(new.index_offset() + at, &segment)?;
+    }
+    disk.sync()?;
+    // Both, so that damage to one can't bring back the old index.
+    let sequences = old.sequence + 1..=old.sequence + 2;
+    Ok(sequences.into_iter().try_for_each(|sequence| Superblock { sequence, ..new.clone() }.write_and_sync(disk))?)
 }

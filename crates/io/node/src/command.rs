@@ -20,10 +20,10 @@ use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// A disk file to export. Repeat it for several. One that is missing or empty is formatted.
+    /// A disk file or block device to export. Repeat it for several. One that is missing or empty is formatted.
     #[arg(long = "disk", value_name = "FILE", required = true)]
     disks: Vec<PathBuf>,
-    /// The size of each file that has to be formatted, such as 1GiB.
+    /// The size of each disk, such as 1GiB. A smaller one is grown [default for a block device: all of it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     disk_size: Option<u64>,
     /// The masters' addresses.

@@ -33,7 +33,7 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct DiskConfig {
     pub path: PathBuf,
-    /// Needed to make a file that is missing or empty. One that is formatted keeps its size.
+    /// Needed to make a file that is missing or empty. A smaller disk is grown to it. A device's default is all of it.
     pub size: Option<u64>,
 }
 

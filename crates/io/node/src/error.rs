@@ -20,12 +20,22 @@ pub enum Error {
 pub enum DiskProblem {
     #[error("it is locked: another node or client has it open")]
     Locked,
-    #[error("it is not a regular file")]
+    #[error("it is not a regular file or a block device")]
     NotAFile,
     #[error("it is missing or empty, and no disk size was given to make it with")]
     NeedsSize,
-    #[error("the file system is full: no space for {0} bytes")]
+    #[error("the device or file system is full: no space for {0} bytes")]
     NoSpace(u64),
+    #[error("its file system can't reserve space, since it has no fallocate; use ext4, XFS or a raw block device")]
+    NoFallocate,
+    #[error("there is no such device")]
+    NoDevice,
+    #[error("the device is in use: it is mounted, or another program or node has it open")]
+    DeviceInUse,
+    #[error("the device holds other data, and was left untouched; to erase it, run `blkdiscard -f -z -l 1MiB` on it")]
+    DeviceNotBlank,
+    #[error("the device has {actual} bytes, fewer than the {asked} asked for")]
+    DeviceTooSmall { asked: u64, actual: u64 },
     #[error("it is a copy of another of this node's disks")]
     Duplicate,
     #[error(transparent)]

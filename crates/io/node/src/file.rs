@@ -1,18 +1,23 @@
-//! A locked disk file. Nothing is written to one that is not empty and not ours.
+//! A locked disk file or block device. Nothing is written to one that is not empty and not ours.
 
 use std::{
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
 use kvkeep_node::{Audit, Disk, OpenError};
-use rustix::fs::{Advice, FallocateFlags};
+use kvkeep_protocol::limits::MAX_DISK_BYTES;
+use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 
 use crate::{DiskConfig, DiskProblem, Error, fork::ParentOnly, huge_pages, node::random_id};
 
 const PRIVATE: u32 = 0o600;
+/// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
+const SIGNATURES_BYTES: u64 = 1 << 20;
+/// By `statfs` type. These write each changed block to a new place, whatever `fallocate` has reserved.
+const COPY_ON_WRITE: [(u32, &str); 3] = [(0x9123_683E, "Btrfs"), (0x2FC1_2FC1, "ZFS"), (0xCA45_1A4E, "bcachefs")];
 
 pub(crate) struct DiskFile {
     /// Holds the lock. The superblock and the index go through it, and so through the page cache.
@@ -25,23 +30,21 @@ pub(crate) struct DiskFile {
 pub(crate) struct Descriptor<'a>(&'a File);
 
 impl DiskFile {
-    /// Formats the file if it is missing or empty.
+    /// Formats the disk if it is missing or empty, and grows it if it is smaller than asked.
     pub fn open(DiskConfig { path, size }: &DiskConfig) -> Result<Self, DiskProblem> {
         let existed = path.try_exists()?;
         if !existed && size.is_none() {
             return Err(DiskProblem::NeedsSize);
         }
+        // A drive that has not appeared must not become a file in the RAM behind /dev.
+        if !existed && path.starts_with("/dev") && !path.starts_with("/dev/shm") {
+            return Err(DiskProblem::NoDevice);
+        }
         let mut disk = Self::lock(path, File::options().read(true).write(true).create(true).mode(PRIVATE))?;
-        if kvkeep_node::needs_format(&disk.metadata())? {
-            let size = size.ok_or(DiskProblem::NeedsSize)?;
-            disk.format(path, size).inspect_err(|_| {
-                // Give back whatever was reserved. If even that fails, the next start formats the file again.
-                let _ = if existed { disk.file.set_len(0) } else { fs::remove_file(path) };
-            })?;
-        } else if let Some(asked) = *size
-            && asked != disk.metadata().size()?
-        {
-            tracing::warn!(path = %path.display(), asked, size = disk.metadata().size()?, "a formatted disk keeps its size");
+        if is_device(&disk.file)? {
+            disk.prepare_device(path, *size)?;
+        } else {
+            disk.prepare_file(path, *size, existed)?;
         }
         disk.direct = disk.open_direct(path)?;
         if disk.direct.is_some() {
@@ -49,6 +52,63 @@ impl DiskFile {
             rustix::fs::fadvise(&*disk.file, 0, None, Advice::Random).map_err(io::Error::from)?;
         }
         Ok(disk)
+    }
+
+    fn prepare_file(&self, path: &Path, size: Option<u64>, existed: bool) -> Result<(), DiskProblem> {
+        match kvkeep_node::formatted_size(&self.metadata())? {
+            Some(formatted) => self.resize(path, formatted, size.unwrap_or(formatted))?,
+            None => self.format_file(path, size.ok_or(DiskProblem::NeedsSize)?).inspect_err(|_| {
+                // Give back whatever was reserved. If even that fails, the next start formats the file again.
+                let _ = if existed { self.file.set_len(0) } else { fs::remove_file(path) };
+            })?,
+        }
+        let kind = rustix::fs::fstatfs(&*self.file).map_err(io::Error::from)?.f_type as u32;
+        if let Some((_, file_system)) = COPY_ON_WRITE.iter().find(|(magic, _)| *magic == kind) {
+            tracing::warn!(
+                path = %path.display(),
+                file_system,
+                "the disk's space is not really reserved on a copy-on-write file system, and puts fail if that fills"
+            );
+        }
+        Ok(())
+    }
+
+    fn prepare_device(&self, path: &Path, size: Option<u64>) -> Result<(), DiskProblem> {
+        let disk = self.metadata();
+        let actual = disk.size()?;
+        let asked = size.unwrap_or(actual.min(MAX_DISK_BYTES));
+        let mut front = vec![0; actual.min(SIGNATURES_BYTES) as usize];
+        disk.read_at(0, &mut front)?;
+        if front.iter().any(|byte| *byte != 0) {
+            match kvkeep_node::formatted_size(&disk) {
+                Ok(Some(formatted)) => return self.resize(path, formatted, asked),
+                Ok(None) => {}
+                Err(OpenError::NotOurs) => return Err(DiskProblem::DeviceNotBlank),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if asked > actual {
+            return Err(DiskProblem::DeviceTooSmall { asked, actual });
+        }
+        let metadata = kvkeep_node::metadata_bytes(asked).min(actual);
+        rustix::fs::fallocate(&*self.file, FallocateFlags::ZERO_RANGE, 0, metadata).map_err(io::Error::from)?;
+        disk.sync()?;
+        Ok(kvkeep_node::format(&disk, asked, random_id()?)?)
+    }
+
+    /// A disk that can't have the size asked for is as good as it was, so the node starts all the same.
+    fn resize(&self, path: &Path, size: u64, asked: u64) -> Result<(), DiskProblem> {
+        let path = path.display();
+        if asked < size {
+            tracing::warn!(%path, asked, size, "a disk keeps its size, since it can't shrink");
+        } else if asked > size {
+            match kvkeep_node::grow(&self.metadata(), asked).map_err(|error| name_cause(error, asked)) {
+                Ok(()) => tracing::info!(%path, from = size, to = asked, "grew a disk"),
+                Err(error @ DiskProblem::Format(OpenError::Io(_))) => return Err(error),
+                Err(error) => tracing::warn!(%path, asked, size, %error, "a disk keeps its size, since it can't grow"),
+            }
+        }
+        Ok(())
     }
 
     fn open_direct(&self, path: &Path) -> io::Result<Option<File>> {
@@ -79,11 +139,17 @@ impl DiskFile {
         Descriptor(&self.file)
     }
 
-    fn lock(path: &Path, options: &fs::OpenOptions) -> Result<Self, DiskProblem> {
-        if fs::metadata(path).is_ok_and(|found| !found.is_file()) {
-            return Err(DiskProblem::NotAFile);
-        }
-        let file = ParentOnly::new(options.open(path)?)?;
+    fn lock(path: &Path, options: &mut fs::OpenOptions) -> Result<Self, DiskProblem> {
+        match fs::metadata(path).map(|found| found.file_type()) {
+            // This excludes mounts too, and other containers, whose own files for the device share no `flock`.
+            Ok(kind) if kind.is_block_device() => options.create(false).custom_flags(libc::O_EXCL),
+            Ok(kind) if !kind.is_file() => return Err(DiskProblem::NotAFile),
+            _ => options,
+        };
+        let file = match kvkeep_host::after_predecessor(io::ErrorKind::ResourceBusy, || options.open(path)) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Err(DiskProblem::DeviceInUse),
+            opened => ParentOnly::new(opened?)?,
+        };
         if kvkeep_host::lock_after_predecessor(&file)? {
             Ok(Self { file, direct: None })
         } else {
@@ -91,24 +157,34 @@ impl DiskFile {
         }
     }
 
-    fn format(&self, path: &Path, size: u64) -> Result<(), DiskProblem> {
+    fn format_file(&self, path: &Path, size: u64) -> Result<(), DiskProblem> {
         self.file.set_permissions(Permissions::from_mode(PRIVATE))?;
         self.file.set_len(0)?;
-        kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| match error {
-            OpenError::Io(error) if is_out_of_space(&error) => DiskProblem::NoSpace(size),
-            error => error.into(),
-        })?;
+        kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))?;
         let path = path.canonicalize()?;
         Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
     }
 }
 
-fn is_in_ram(file: &File) -> io::Result<bool> {
-    Ok(rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC)
+fn is_device(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.file_type().is_block_device())
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
+fn is_in_ram(file: &File) -> io::Result<bool> {
+    // For a device, `statfs` describes /dev.
+    Ok(!is_device(file)? && rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC)
+}
+
+/// Says why a disk could not be given this size.
+fn name_cause(error: OpenError, size: u64) -> DiskProblem {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, Unsupported};
+    match error {
+        OpenError::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+            DiskProblem::NoSpace(size)
+        }
+        OpenError::Io(error) if error.kind() == Unsupported => DiskProblem::NoFallocate,
+        error => error.into(),
+    }
 }
 
 impl Drop for DiskFile {
@@ -120,7 +196,8 @@ impl Drop for DiskFile {
 
 impl Disk for Descriptor<'_> {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        // A device's metadata gives no length.
+        Ok(rustix::fs::seek(self.0, SeekFrom::End(0))?)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -136,9 +213,13 @@ impl Disk for Descriptor<'_> {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
+        let before = self.size()?;
+        if is_device(self.0)? {
+            return if size <= before { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) };
+        }
         // Asking first spares the file system's other users a moment with no space at all.
         let space = rustix::fs::fstatvfs(self.0)?;
-        if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size {
+        if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size.saturating_sub(before) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if is_in_ram(self.0)?
@@ -146,7 +227,9 @@ impl Disk for Descriptor<'_> {
         {
             tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }
-        Ok(rustix::io::retry_on_intr(|| rustix::fs::fallocate(self.0, FallocateFlags::empty(), 0, size))?)
+        let reserved = rustix::io::retry_on_intr(|| rustix::fs::fallocate(self.0, FallocateFlags::empty(), 0, size));
+        // A failure can leave part of the space taken.
+        Ok(reserved.inspect_err(|_| drop(self.0.set_len(before)))?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, io};
 
-use kvkeep_node::{Disk, MemoryDisk, Node, OpenError, audit, format, needs_format};
+use kvkeep_node::{Disk, MemoryDisk, Node, OpenError, audit, format, formatted_size, grow, needs_format};
 use kvkeep_protocol::{Epoch, data::Write};
 use proptest::prelude::*;
 
@@ -142,16 +142,73 @@ fn a_crash_at_any_step_of_formatting_leaves_a_usable_file() {
 }
 
 #[test]
+fn a_crash_at_any_step_of_growing_keeps_every_object() {
+    let (rig, writes) = small_disk();
+    let stored = include_bytes!("../fixtures/version-1.disk").to_vec();
+    let grown_before = MemoryDisk::from_image(rig.disk.image());
+    grow(&grown_before, 100 << 10).unwrap();
+    for image in [stored, grown_before.image()] {
+        for (steps, pattern) in (0..9).flat_map(|steps| [0u32, !0, 0x5555_5555, 0xAAAA_AAAA].map(|it| (steps, it))) {
+            let disk = MemoryDisk::from_image(image.clone());
+            let finished = grow(&Watched::new(&disk, steps), 1 << 20).is_ok();
+            assert_eq!(finished, steps >= 7);
+            let mut survivors = (0..).map(|sector| pattern.rotate_right(sector) & 1 == 1);
+            disk.crash(|| survivors.next().unwrap());
+            let size = formatted_size(&disk).unwrap().unwrap();
+            assert!(size == 1 << 20 || !finished && size == image.len() as u64);
+            assert_eq!(audit(&disk).map(|found| (found.objects, found.is_clean())).unwrap(), (4, true));
+
+            grow(&disk, 2 << 20).unwrap();
+            let mut rig = Rig::unmounted(disk);
+            rig.take_over();
+            assert!(writes.iter().all(|write| rig.get(write).is_ok()));
+        }
+    }
+}
+
+#[test]
+fn a_grown_disk_fills_its_new_space_and_its_new_index() {
+    let (mut rig, mut writes) = small_disk();
+    for size in [1 << 20, 50 << 20] {
+        let before = rig.node.geometry().data;
+        // As on a device that held something else.
+        rig.disk.write_at(rig.disk.size().unwrap(), &vec![0x5A; (size - rig.disk.size().unwrap()) as usize]).unwrap();
+        grow(&rig.disk, size).unwrap();
+        rig.restart();
+        let after = rig.node.geometry();
+        assert!(after.data.offset == before.offset && after.data.length > size * 9 / 10);
+        let blocks = before.length / 4096..after.data.length / 4096;
+        writes
+            .extend(blocks.rev().take(after.max_extents as usize - 300.min(writes.len() + 1)).map(|at| rig.put(at, 9)));
+        rig.restart();
+        assert!(writes.iter().all(|write| rig.get(write).is_ok()));
+        assert!(audit(&rig.disk).unwrap().is_clean());
+    }
+    assert!(writes.len() > 10_000);
+}
+
+#[test]
+fn too_small_a_growth_changes_nothing_and_names_one_that_works() {
+    for size in [64 << 10, 1_000_001, 40 << 20] {
+        let disk = formatted(size);
+        let before = disk.image();
+        let Err(OpenError::GrowsTooLittle(enough)) = grow(&disk, size + 1) else { panic!("it grew") };
+        assert!(disk.image() == before);
+        grow(&disk, enough).unwrap();
+    }
+}
+
+#[test]
 fn files_that_are_not_whole_or_not_ours_are_refused_by_name() {
     let image = small_disk().0.disk.image();
     let changed = |places: &[usize]| {
         let mut image = image.clone();
-        places.iter().for_each(|place| image[*place] ^= 3);
+        places.iter().for_each(|place| image[*place] ^= 7);
         open(image)
     };
     assert!(matches!(open(b"a user's notes".to_vec()), Err(OpenError::NotOurs)));
     assert!(matches!(open(vec![0; 64 << 10]), Err(OpenError::NotOurs)));
-    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(2))));
+    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(5))));
     assert!(matches!(changed(&[30, 4096 + 30]), Err(OpenError::Damaged)));
     for length in [600, 4096, 40_000] {
         assert!(matches!(open(image[..length].to_vec()), Err(OpenError::Truncated { expected: 65_536, .. })));

@@ -4,7 +4,8 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     os::unix::{fs::MetadataExt, net::UnixStream},
-    path::Path,
+    path::{Path, PathBuf},
+    process::Command,
 };
 
 use kvkeep_node_server::{DiskConfig, Node};
@@ -68,6 +69,80 @@ fn a_size_that_does_not_fit_leaves_nothing_behind() {
         let error = Node::start(config).err().unwrap().to_string();
         assert!(error.contains(words) && !path.exists(), "{error}");
     }
+}
+
+#[test]
+fn a_file_grows_if_there_is_room_and_never_shrinks() {
+    for dir in both_kinds() {
+        let path = dir.path().join("disk");
+        let namespaces = start(&path).unwrap().namespaces().to_vec();
+        for (asked, size) in [(40 << 20, 40 << 20), (30 << 20, 40 << 20), (15 << 40, 40 << 20)] {
+            let mut config = config(&path, vec![]);
+            config.disks[0].size = Some(asked);
+            assert_eq!(Node::start(config).unwrap().namespaces(), namespaces);
+            let found = path.metadata().unwrap();
+            assert!(found.len() == size && found.blocks() * 512 >= size);
+            assert!(kvkeep_node_server::audit(&path).unwrap().geometry.data.length > size * 9 / 10);
+        }
+    }
+}
+
+fn run(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+/// Runs this program on this path when the test ends.
+struct Undo(&'static [&'static str], PathBuf);
+
+impl Drop for Undo {
+    fn drop(&mut self) {
+        let _ = Command::new(self.0[0]).args(&self.0[1..]).arg(&self.1).status();
+    }
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_block_device_is_used_whole_and_only_if_it_is_blank() {
+    let dir = tempdir().unwrap();
+    let backing = dir.path().join("backing");
+    fs::write(&backing, vec![0x5A; 64 << 20]).unwrap();
+    let device = PathBuf::from(run(Command::new("losetup").args(["--find", "--show"]).arg(&backing)));
+    let _detach = Undo(&["losetup", "--detach"], device.clone());
+    let start_whole = || {
+        let mut config = config(&device, vec![]);
+        config.disks[0].size = None;
+        Node::start(config).unwrap()
+    };
+    let capacity = || {
+        let found = kvkeep_node_server::audit(&device).unwrap();
+        assert!(found.is_clean());
+        found.geometry.data.length >> 20
+    };
+    refused(&device, "holds other data");
+    refused(&device.with_file_name("kvkeep-test-missing"), "no such device");
+
+    run(Command::new("blkdiscard").args(["-f", "-z", "-l", "1MiB"]).arg(&device));
+    let running = start_whole();
+    let namespaces = running.namespaces().to_vec();
+    refused(&device, "in use");
+    drop(running);
+    assert_eq!(capacity(), 62);
+
+    File::options().write(true).open(&backing).unwrap().set_len(128 << 20).unwrap();
+    run(Command::new("losetup").arg("--set-capacity").arg(&device));
+    assert_eq!(start_whole().namespaces(), namespaces);
+    assert_eq!(capacity(), 122);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn as_root_a_file_system_without_fallocate_is_refused_for_that() {
+    let dir = tempdir().unwrap();
+    run(Command::new("mount").args(["--types", "ramfs", "none"]).arg(dir.path()));
+    let _unmount = Undo(&["umount"], dir.path().to_owned());
+    refused(&dir.path().join("disk"), "no fallocate");
 }
 
 #[test]
