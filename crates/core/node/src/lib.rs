@@ -31,6 +31,6 @@ pub use disk::{Disk, MemoryDisk};
 pub use flush::Flush;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
 pub use superblock::{
-    FORMAT_VERSION, MIN_DISK_BYTES, OpenError, format, formatted_size, grow, metadata_bytes, needs_format,
+    FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
 };
 pub use transfer::{Access, BUFFER_BYTES, Pin, Reader, WriteId, Writer};

@@ -151,18 +151,25 @@ impl Superblock {
     }
 }
 
+/// What a disk was last formatted or grown to, and whose it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Formatted {
+    pub size: u64,
+    pub cluster: Option<ClusterId>,
+}
+
 /// `None` if the disk is empty, or a crash interrupted its formatting. Anything else that can't be opened is an error.
-pub fn formatted_size(disk: &impl Disk) -> Result<Option<u64>, OpenError> {
+pub fn inspect(disk: &impl Disk) -> Result<Option<Formatted>, OpenError> {
     match Superblock::read(disk) {
-        Ok(found) => Ok(Some(found.size)),
+        Ok(Superblock { size, cluster, .. }) => Ok(Some(Formatted { size, cluster })),
         Err(OpenError::Unformatted) => Ok(None),
         Err(error) => Err(error),
     }
 }
 
-/// Whether the disk has no [`formatted_size`].
+/// Whether [`inspect`] finds nothing.
 pub fn needs_format(disk: &impl Disk) -> Result<bool, OpenError> {
-    Ok(formatted_size(disk)?.is_none())
+    Ok(inspect(disk)?.is_none())
 }
 
 /// How much of a new disk of this size is taken by its superblocks and its index.

@@ -7,8 +7,8 @@ use std::{
     path::Path,
 };
 
-use kvkeep_node::{Audit, Disk, OpenError};
-use kvkeep_protocol::limits::MAX_DISK_BYTES;
+use kvkeep_node::{Audit, Disk, Formatted, OpenError};
+use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 
 use crate::{DiskConfig, DiskProblem, Error, fork::ParentOnly, huge_pages, node::random_id};
@@ -31,7 +31,11 @@ pub(crate) struct Descriptor<'a>(&'a File);
 
 impl DiskFile {
     /// Formats the disk if it is missing or empty, and grows it if it is smaller than asked.
-    pub fn open(DiskConfig { path, size }: &DiskConfig) -> Result<Self, DiskProblem> {
+    /// `masters_cluster` is called only before a growth, since another cluster's disk must be left as it is.
+    pub fn open(
+        DiskConfig { path, size }: &DiskConfig,
+        masters_cluster: impl FnOnce() -> Option<ClusterId>,
+    ) -> Result<Self, DiskProblem> {
         let existed = path.try_exists()?;
         if !existed && size.is_none() {
             return Err(DiskProblem::NeedsSize);
@@ -41,10 +45,18 @@ impl DiskFile {
             return Err(DiskProblem::NoDevice);
         }
         let mut disk = Self::lock(path, File::options().read(true).write(true).create(true).mode(PRIVATE))?;
-        if is_device(&disk.file)? {
-            disk.prepare_device(path, *size)?;
+        let (formatted, asked) = if is_device(&disk.file)? {
+            let asked = size.unwrap_or(disk.metadata().size()?.min(MAX_DISK_BYTES));
+            (disk.prepare_device(asked)?, Some(asked))
         } else {
-            disk.prepare_file(path, *size, existed)?;
+            (disk.prepare_file(path, *size, existed)?, *size)
+        };
+        if let (Some(Formatted { size, cluster }), Some(asked)) = (formatted, asked) {
+            if asked < size {
+                tracing::warn!(path = %path.display(), asked, size, "a disk keeps its size, since it can't shrink");
+            } else if asked > size && cluster.is_none_or(|own| masters_cluster().is_none_or(|theirs| theirs == own)) {
+                disk.grow(path, size, asked)?;
+            }
         }
         disk.direct = disk.open_direct(path)?;
         if disk.direct.is_some() {
@@ -54,13 +66,14 @@ impl DiskFile {
         Ok(disk)
     }
 
-    fn prepare_file(&self, path: &Path, size: Option<u64>, existed: bool) -> Result<(), DiskProblem> {
-        match kvkeep_node::formatted_size(&self.metadata())? {
-            Some(formatted) => self.resize(path, formatted, size.unwrap_or(formatted))?,
-            None => self.format_file(path, size.ok_or(DiskProblem::NeedsSize)?).inspect_err(|_| {
+    /// Gives what the file held, or formats it.
+    fn prepare_file(&self, path: &Path, size: Option<u64>, existed: bool) -> Result<Option<Formatted>, DiskProblem> {
+        let formatted = kvkeep_node::inspect(&self.metadata())?;
+        if formatted.is_none() {
+            self.format_file(path, size.ok_or(DiskProblem::NeedsSize)?).inspect_err(|_| {
                 // Give back whatever was reserved. If even that fails, the next start formats the file again.
                 let _ = if existed { self.file.set_len(0) } else { fs::remove_file(path) };
-            })?,
+            })?;
         }
         let kind = rustix::fs::fstatfs(&*self.file).map_err(io::Error::from)?.f_type as u32;
         if let Some((_, file_system)) = COPY_ON_WRITE.iter().find(|(magic, _)| *magic == kind) {
@@ -70,18 +83,18 @@ impl DiskFile {
                 "the disk's space is not really reserved on a copy-on-write file system, and puts fail if that fills"
             );
         }
-        Ok(())
+        Ok(formatted)
     }
 
-    fn prepare_device(&self, path: &Path, size: Option<u64>) -> Result<(), DiskProblem> {
+    /// Gives what the device held, or formats it.
+    fn prepare_device(&self, asked: u64) -> Result<Option<Formatted>, DiskProblem> {
         let disk = self.metadata();
         let actual = disk.size()?;
-        let asked = size.unwrap_or(actual.min(MAX_DISK_BYTES));
         let mut front = vec![0; actual.min(SIGNATURES_BYTES) as usize];
         disk.read_at(0, &mut front)?;
         if front.iter().any(|byte| *byte != 0) {
-            match kvkeep_node::formatted_size(&disk) {
-                Ok(Some(formatted)) => return self.resize(path, formatted, asked),
+            match kvkeep_node::inspect(&disk) {
+                Ok(Some(formatted)) => return Ok(Some(formatted)),
                 Ok(None) => {}
                 Err(OpenError::NotOurs) => return Err(DiskProblem::DeviceNotBlank),
                 Err(error) => return Err(error.into()),
@@ -93,20 +106,17 @@ impl DiskFile {
         let metadata = kvkeep_node::metadata_bytes(asked).min(actual);
         rustix::fs::fallocate(&*self.file, FallocateFlags::ZERO_RANGE, 0, metadata).map_err(io::Error::from)?;
         disk.sync()?;
-        Ok(kvkeep_node::format(&disk, asked, random_id()?)?)
+        kvkeep_node::format(&disk, asked, random_id()?)?;
+        Ok(None)
     }
 
     /// A disk that can't have the size asked for is as good as it was, so the node starts all the same.
-    fn resize(&self, path: &Path, size: u64, asked: u64) -> Result<(), DiskProblem> {
+    fn grow(&self, path: &Path, size: u64, asked: u64) -> Result<(), DiskProblem> {
         let path = path.display();
-        if asked < size {
-            tracing::warn!(%path, asked, size, "a disk keeps its size, since it can't shrink");
-        } else if asked > size {
-            match kvkeep_node::grow(&self.metadata(), asked).map_err(|error| name_cause(error, asked)) {
-                Ok(()) => tracing::info!(%path, from = size, to = asked, "grew a disk"),
-                Err(error @ DiskProblem::Format(OpenError::Io(_))) => return Err(error),
-                Err(error) => tracing::warn!(%path, asked, size, %error, "a disk keeps its size, since it can't grow"),
-            }
+        match kvkeep_node::grow(&self.metadata(), asked).map_err(|error| name_cause(error, asked)) {
+            Ok(()) => tracing::info!(%path, from = size, to = asked, "grew a disk"),
+            Err(error @ DiskProblem::Format(OpenError::Io(_))) => return Err(error),
+            Err(error) => tracing::warn!(%path, asked, size, %error, "a disk keeps its size, since it can't grow"),
         }
         Ok(())
     }

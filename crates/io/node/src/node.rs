@@ -7,6 +7,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     },
     thread::{self, Thread},
     time::{Duration, Instant},
@@ -15,7 +16,11 @@ use std::{
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Role};
 use kvkeep_node::{Disk, Stopped};
 use kvkeep_protocol::{
-    Address, NamespaceId, TenantId, control::FromMaster, data::Refusal, limits::HEARTBEAT, mount::Health,
+    Address, ClusterId, NamespaceId, TenantId,
+    control::{Announce, FromMaster},
+    data::Refusal,
+    limits::HEARTBEAT,
+    mount::Health,
 };
 use metrics::{Histogram, counter, gauge, histogram};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -217,9 +222,21 @@ pub(crate) fn random_id<Id: From<u128>>() -> io::Result<Id> {
     Ok(u128::from_le_bytes(bytes).into())
 }
 
+/// The cluster that the masters belong to, if one of them says so soon.
+fn masters_cluster(config: &Config) -> Option<ClusterId> {
+    let (sender, announced) = mpsc::channel();
+    let sink = move |_: &LinkSender, event| {
+        if let LinkEvent::Message(_, FromMaster::Announce(Announce { cluster: Some(cluster), .. })) = event {
+            let _ = sender.send(cluster);
+        }
+    };
+    let _links = MasterLinks::start(config.endpoint.clone(), &config.masters, sink).ok()?;
+    announced.recv_timeout(Duration::from_secs(2)).ok()
+}
+
 fn open_volumes(config: &Config, address: &Address, copies: &Arc<CopyQueue>) -> Result<Vec<Arc<Volume>>, Error> {
     let open = |disk: &DiskConfig| -> Result<Volume, DiskProblem> {
-        let (began, file) = (Instant::now(), DiskFile::open(disk)?);
+        let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
         let size = file.metadata().size()? as f64;
         let logic = kvkeep_node::Config {
             instance: random_id()?,

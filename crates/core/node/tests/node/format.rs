@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, io};
 
-use kvkeep_node::{Disk, MemoryDisk, Node, OpenError, audit, format, formatted_size, grow, needs_format};
+use kvkeep_node::{Disk, MemoryDisk, Node, OpenError, audit, format, grow, inspect, needs_format};
 use kvkeep_protocol::{Epoch, data::Write};
 use proptest::prelude::*;
 
@@ -154,7 +154,7 @@ fn a_crash_at_any_step_of_growing_keeps_every_object() {
             assert_eq!(finished, steps >= 7);
             let mut survivors = (0..).map(|sector| pattern.rotate_right(sector) & 1 == 1);
             disk.crash(|| survivors.next().unwrap());
-            let size = formatted_size(&disk).unwrap().unwrap();
+            let size = inspect(&disk).unwrap().unwrap().size;
             assert!(size == 1 << 20 || !finished && size == image.len() as u64);
             assert_eq!(audit(&disk).map(|found| (found.objects, found.is_clean())).unwrap(), (4, true));
 
