@@ -79,3 +79,34 @@ It checks safety only. The real code's random runs found no lost entry, but did 
 ([bugs.md](bugs.md)): a slow standby that was sent snapshots for ever, a release from recovery hidden inside a snapshot,
 and every-voter elections that split for ever. A fourth, on an idle cluster, escaped them because they always ended
 under load. They now end idle first.
+
+## A demoted master that returns
+
+A is demoted, B dies, and A returns. The group waited for an operator, though C had never restarted and, as one of two
+voters, held every commit. Plain Raft would have gone on. The tests missed it because they bring every master back before
+they look for progress.
+
+C may now win with the votes of a majority of all members, and opens its term with those as the voters. It can't use a
+joint step, which would need B. The model checks the rule, and finds these shortcuts unsafe:
+
+| Shortcut | How it fails |
+|---|---|
+| A recovering voter may replace the other | It may have an old disk |
+| Any one learner is enough | With five masters, each of the two voters finds a learner |
+| A disk may go bad before B has heard of its replacement | Below |
+
+The last is a real price, and no rule avoids it. Let B be replaced, and A and C commit. If C then comes back on a copy of its
+disk from before, and A is out of reach, B and C see just what they would see had A stayed dead and both restarted, which
+must go on. So a replaced voter counts as the one bad disk until it has caught up. We narrow the gap where something can be
+seen: an empty disk is known to be one, and a reachable A says that it has become a voter. Nodes, which remember the later
+epoch, refuse such a primary.
+
+We considered asking for proof that B had died, such as a link that closed in mid-conversation. A firewall's reset looks
+the same, and a machine that loses power gives none.
+
+## A link to the wrong master
+
+Two standbys restarted on each other's addresses. Each dialled its peer's name, reached itself, and kept the link, which
+answered pings. The handshake had named the peer all along, and nobody compared it. Both still heard the primary, so
+`status` was clean. Now a dialler checks the name, and each master's greeting lists the members that it does not hear, from
+which the primary works out whether anyone could succeed it. The simulator delivers by name, and so could not show this.

@@ -1,5 +1,21 @@
 //! Masters are added, removed and replaced under load.
 
+use std::{
+    net::TcpStream,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use kvkeep_cluster::{
+    Cluster,
+    relay::{before_masters, interpose, pump},
+};
+use kvkeep_protocol::admin::ClusterStatus;
+
 use crate::support::*;
 
 fn add_master(rig: &mut Rig) -> Result<usize> {
@@ -62,5 +78,53 @@ fn changes_that_make_no_sense_are_refused() -> Result<()> {
     rig.run(&["handover", "--to", stranger.address().as_str()]).fails(1, "refused");
     assert!(rig.run(&["recover", "--accept-loss"]).succeeds().contains("nothing to recover"));
     rig.all_hit(&rig.put("new", 1, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
+fn standbys_whose_names_led_to_each_other_for_a_while_can_fail_over() -> Result<()> {
+    let (mut cluster, swapped) = (Cluster::plan(spec(1))?, Arc::new(AtomicBool::new(false)));
+    let direct = cluster.addresses();
+    before_masters(&mut cluster, |index, master| {
+        let (other, swapped) = (direct[[0, 2, 1][index]].clone(), swapped.clone());
+        interpose(master, move |dialler, own| {
+            let reached = if swapped.load(Relaxed) { TcpStream::connect(other.as_str())? } else { own };
+            thread::scope(|scope| {
+                scope.spawn(|| pump(&dialler, &reached, |_| false));
+                pump(&reached, &dialler, |_| false);
+            });
+            Ok(())
+        })
+    })?;
+    let mut rig = Rig::start(cluster)?;
+    let old = rig.put("old", 100, &[KB])?;
+    swapped.store(true, Relaxed);
+    rig.masters[1..].iter_mut().try_for_each(|master| master.restart())?;
+    thread::sleep(Duration::from_secs(2));
+    swapped.store(false, Relaxed);
+    rig.wait_ready()?;
+    rig.wait_for("a group that could fail over", |status| status.problems.is_empty())?;
+    rig.primary_process()?.kill();
+    rig.all_hit(&old)?;
+    rig.put("new", 100, &[KB])?;
+    rig.finish()
+}
+
+#[test]
+fn a_demoted_master_that_returns_takes_the_place_of_a_dead_voter() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    for primary_dies in [true, false] {
+        let [primary, demoted, standby] = rig.roles()?;
+        rig.masters[demoted].kill();
+        eventually("the demotion", || Ok(voters(&rig)? == 2))?;
+        let saved = rig.put(&format!("before-{primary_dies}"), 100, &[KB])?;
+        let warns = |status: &ClusterStatus| status.problems.iter().any(|problem| problem.kind == "no_failover");
+        rig.wait_for("the warning", warns)?;
+        rig.masters[if primary_dies { primary } else { standby }].kill();
+        rig.masters[demoted].start()?;
+        rig.all_hit(&saved)?;
+        rig.put(&format!("after-{primary_dies}"), 100, &[KB])?;
+        rig.revive()?;
+    }
     rig.finish()
 }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 pub use bytes::Bytes;
-use kvkeep_protocol::{Address, ClusterId, admin::MasterStatus};
+use kvkeep_protocol::{
+    Address, ClusterId,
+    admin::{MasterStatus, Problem},
+};
 
 use crate::{PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
 
@@ -127,8 +130,8 @@ pub struct Status {
     pub masters: Vec<MasterStatus>,
     /// The absent voters, while an election can't be won without them.
     pub waiting_for: Vec<Address>,
-    /// What an operator should know, if anything.
-    pub problem: Option<String>,
+    /// What an operator should know.
+    pub problems: Vec<Problem>,
 }
 
 /// Masters with equal views are voters of one membership, so more than half of `voters` of them are a majority.

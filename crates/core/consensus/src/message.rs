@@ -34,7 +34,12 @@ pub(crate) struct Standing {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     /// Shows that the sender is alive.
-    Hello,
+    Hello {
+        /// The members that it does not hear.
+        unheard: BTreeSet<Address>,
+        /// The term of its membership if that makes it a voter, and otherwise zero.
+        voter_since: u64,
+    },
     /// Raft's pre-vote. It changes no term.
     Poll {
         round: u64,
@@ -100,7 +105,8 @@ impl PeerMessage {
         let within_term = |position: &Position| position.is_valid() && position.term <= self.term;
         self.term < MAX_NUMBER
             && match &self.body {
-                Body::Hello | Body::PollGranted { .. } => true,
+                Body::Hello { unheard, .. } => unheard.len() <= MAX_MASTERS,
+                Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
                 Body::Force { survivors } => (1..=MAX_MASTERS).contains(&survivors.len()),
                 // The library takes a message of term 0 for one of its own.

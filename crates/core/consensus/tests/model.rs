@@ -2,6 +2,7 @@
 //!
 //! A request for votes can arrive at any later time, and so can the votes. A restart may bring back any prefix of the
 //! log with any earlier term, on one master at a time: the next disk may go bad once that master has recovered.
+//! Once a learner has voted to replace a voter, that voter counts as the bad disk until it holds the replacement.
 //! Replication is atomic, and copies either the leader's whole log or a snapshot of its committed part.
 
 use stateright::{Checker, Model, Property};
@@ -24,6 +25,20 @@ enum Shortcut {
     RepeatVotes,
     /// A membership takes effect when it is applied, as the library would have it.
     MembershipOnApply,
+    /// A voter that is recovering may replace the other of two.
+    ColdReplacement,
+    /// Any one learner is enough for a replacement, without a majority of all members.
+    AnyLearnerReplaces,
+    /// A disk goes bad while a replaced voter still knows nothing of its replacement.
+    BadDiskDuringReplacement,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Won {
+    Majority,
+    EveryVoter,
+    /// By one of two voters, with learners.
+    Replacement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +97,8 @@ struct State {
     masters: Vec<Master>,
     ballots: Vec<Ballot>,
     bad_disk: Option<usize>,
+    /// Voters that a learner has voted to replace, with the term of that vote. Each stays until its log reaches it.
+    replaced: [u8; ALL],
     left: Budget,
     committed: Log,
     /// The term in which the last of `committed` was committed.
@@ -140,8 +157,15 @@ impl Rule {
         self.voters_in(if self.takes(Shortcut::MembershipOnApply) { &master.log[..master.commit] } else { &master.log })
     }
 
-    /// `Some` if the ballot is won, and then whether by every voter.
-    fn outcome(&self, state: &State, ballot: &Ballot) -> Option<bool> {
+    /// The other voter, if this master is one of two and may replace it.
+    fn partner(&self, state: &State, master: usize) -> Option<usize> {
+        let (new, old) = self.voters(&state.masters[master]);
+        let knows_history = !state.masters[master].recovering || self.takes(Shortcut::ColdReplacement);
+        let is_in_pair = old == 0 && new.count_ones() == 2 && new & 1 << master != 0;
+        (is_in_pair && knows_history).then(|| (new ^ 1 << master).trailing_zeros() as usize)
+    }
+
+    fn outcome(&self, state: &State, ballot: &Ballot) -> Option<Won> {
         let candidate = &state.masters[ballot.candidate];
         if (candidate.term, candidate.boot) != (ballot.term, ballot.boots[ballot.candidate]) {
             return None;
@@ -156,7 +180,13 @@ impl Rule {
             true => is_quorum(ballot.votes, (new, old)),
             false => !candidate.recovering && is_quorum(ballot.recovered_votes, (new, old)),
         };
-        (every_voter || majority).then_some(every_voter)
+        let needed = if self.takes(Shortcut::AnyLearnerReplaces) { 2 } else { self.masters as u32 / 2 + 1 };
+        let is_absent = |partner: usize| ballot.votes & 1 << partner == 0;
+        let replaces = self.partner(state, ballot.candidate).is_some_and(is_absent)
+            && ballot.late_boots == 0
+            && ballot.votes.count_ones() >= needed;
+        let ways = [(every_voter, Won::EveryVoter), (majority, Won::Majority), (replaces, Won::Replacement)];
+        ways.into_iter().find_map(|(holds, way)| holds.then_some(way))
     }
 
     fn leader_actions(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
@@ -238,7 +268,8 @@ impl Rule {
 
     fn win(&self, state: &mut State, ballot: usize) {
         let ballot = state.ballots[ballot].clone();
-        let voted = if self.outcome(state, &ballot) == Some(true) { ballot.votes & !ballot.recovered_votes } else { 0 };
+        let won = self.outcome(state, &ballot);
+        let voted = if won == Some(Won::Majority) { 0 } else { ballot.votes & !ballot.recovered_votes };
         let boots = std::array::from_fn(|it| match voted & 1 << it {
             0 => 0,
             _ if ballot.late_boots & 1 << it != 0 => state.masters[it].boot,
@@ -249,6 +280,9 @@ impl Rule {
         state.broken |= me.term > state.committed_in && !me.log.starts_with(&state.committed);
         state.terms_led |= 1 << me.term;
         (me.recovering, me.acknowledged) = (false, Some([0; ALL]));
+        if won == Some(Won::Replacement) {
+            me.log.push((me.term, Payload::Voters { new: ballot.votes, old: 0 }));
+        }
         me.log.push((me.term, Payload::Opening { voted, boots }));
     }
 }
@@ -270,6 +304,7 @@ impl Model for Rule {
             masters,
             ballots: vec![],
             bad_disk: None,
+            replaced: [0; ALL],
             left,
             committed,
             committed_in,
@@ -295,7 +330,8 @@ impl Model for Rule {
                 self.leader_actions(state, master, actions);
             }
             if state.left.restarts > 0 {
-                let may_lose = state.bad_disk.is_none_or(|bad| bad == master);
+                let may_lose = state.bad_disk.is_none_or(|bad| bad == master)
+                    && (state.replaced == [0; ALL] || self.takes(Shortcut::BadDiskDuringReplacement));
                 for keep in if may_lose { 0 } else { it.log.len() }..=it.log.len() {
                     let oldest = if may_lose { it.log[..keep].last().map_or(0, |(term, _)| *term) } else { it.term };
                     actions.extend((oldest..=it.term).map(|term| Action::Restart { master, keep, term }));
@@ -327,6 +363,10 @@ impl Model for Rule {
                 state.left.elections -= 1;
             }
             Action::Vote { master, ballot } => {
+                let Ballot { candidate, term, .. } = state.ballots[ballot];
+                if let Some(partner) = self.partner(&state, candidate).filter(|partner| *partner != master) {
+                    state.replaced[partner] = state.replaced[partner].max(term);
+                }
                 let (me, ballot) = (&mut state.masters[master], &mut state.ballots[ballot]);
                 (me.term, me.voted_for, me.acknowledged) = (ballot.term, Some(ballot.candidate as u8), None);
                 ballot.votes |= 1 << master;
@@ -358,6 +398,9 @@ impl Model for Rule {
             }
         }
         state.bad_disk.take_if(|bad| !state.masters[*bad].recovering);
+        for (master, term) in state.masters.iter().zip(&mut state.replaced) {
+            *term *= u8::from(last(&master.log).0 < *term);
+        }
         Some(state)
     }
 
@@ -393,6 +436,7 @@ fn the_rule_holds() {
     assert_eq!(search(3, THREE, [2, 1, 0, 0], None), None);
     assert_eq!(search(3, THREE, [1, 1, 1, 0], None), None);
     assert_eq!(search(3, TWO_AND_A_LEARNER, [1, 1, 1, 1], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 0, 0], None), None);
 }
 
 #[test]
@@ -407,6 +451,9 @@ fn the_rule_holds_in_wider_bounds() {
     assert_eq!(search(3, THREE, [2, 2, 0, 0], None), None);
     assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 0, 1], None), None);
     assert_eq!(search(3, THREE, [3, 1, 0, 0], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 1, 0], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [3, 1, 0, 0], None), None);
+    assert_eq!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], None), None);
 }
 
 #[test]
@@ -419,7 +466,10 @@ fn every_shortcut_fails() {
         (Shortcut::LateBootsVote, THREE, [2, 1, 0, 0]),
         (Shortcut::RepeatVotes, THREE, [2, 1, 0, 0]),
         (Shortcut::MembershipOnApply, TWO_AND_A_LEARNER, [1, 1, 1, 1]),
+        (Shortcut::ColdReplacement, TWO_AND_A_LEARNER, [1, 1, 1, 0]),
+        (Shortcut::BadDiskDuringReplacement, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
     ];
+    assert!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], Some(Shortcut::AnyLearnerReplaces)).is_some());
     let survivors: Vec<_> =
         cases.iter().filter(|(it, start, budget)| search(3, *start, *budget, Some(*it)).is_none()).collect();
     assert!(survivors.is_empty(), "{survivors:?}");

@@ -26,7 +26,7 @@ pub(crate) struct ProblemLog {
 impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
     fn problems(&self) -> Vec<Problem> {
-        let mut problems = Vec::new();
+        let mut problems = self.consensus.status().problems;
         if let Office::Primary(primary) = &self.office {
             primary.problems(&mut problems);
         }

@@ -22,6 +22,7 @@ struct Directory {
 /// Locks the directory, making it if need be, and reads what it holds. The lock lasts as long as the stores.
 pub fn open(path: &Path) -> anyhow::Result<Opened> {
     let open = || {
+        let is_new = !path.exists();
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = fs::File::open(path)?;
         if !kvkeep_host::lock_after_predecessor(&handle)? {
@@ -33,8 +34,10 @@ pub fn open(path: &Path) -> anyhow::Result<Opened> {
         if let Err(error) = directory.handle.set_permissions(Permissions::from_mode(0o700)) {
             tracing::warn!(%error, "cannot make the data directory private");
         }
-        // The directory's own name must survive a power loss too.
-        fs::File::open(path.join(".."))?.sync_all()?;
+        // The directory's own name must survive a power loss too. Its parent may not be readable.
+        if is_new {
+            rustix::fs::syncfs(&directory.handle)?;
+        }
         anyhow::Ok(opened)
     };
     open().with_context(|| format!("cannot use the data directory {}", path.display()))
@@ -101,6 +104,26 @@ mod tests {
         assert!(format!("{:#}", open(&path).err().unwrap()).contains("another master is running on it"));
         drop(first);
         open(&path).unwrap();
+    }
+
+    /// Root may read anything, so the test runs again as another user.
+    #[test]
+    fn its_parent_need_not_be_readable() {
+        if let Some(path) = std::env::var_os("KVKEEP_TEST_FOLDER") {
+            return drop(open(path.as_ref()).unwrap());
+        }
+        let parent = tempfile::tempdir().unwrap();
+        let program = parent.path().join("test");
+        fs::copy(std::env::current_exe().unwrap(), &program).unwrap();
+        fs::set_permissions(&parent, Permissions::from_mode(0o333)).unwrap();
+        let mut command = std::process::Command::new(program);
+        command.arg("its_parent_need_not_be_readable").env("KVKEEP_TEST_FOLDER", parent.path().join("master"));
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::process::CommandExt::uid(&mut command, 65534);
+        }
+        let output = command.output().unwrap();
+        fs::set_permissions(&parent, Permissions::from_mode(0o700)).unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
 
     #[test]

@@ -10,8 +10,8 @@ use std::{
 };
 
 use kvkeep_consensus::PeerMessage;
-use kvkeep_net::{Accepted, Endpoint, FrameSender, Link};
-use kvkeep_protocol::{Address, ConnectionId};
+use kvkeep_net::{Accepted, Endpoint, Error, FrameSender, Link, Rejection};
+use kvkeep_protocol::{Address, ConnectionId, Principal};
 use tokio::{
     runtime::{Builder, Handle},
     sync::{oneshot, watch},
@@ -127,7 +127,7 @@ async fn dial(endpoint: &Endpoint, to: &Address) -> Link {
         tokio::select! {
             _ = ticks.tick(), if dials.len() < MAX_DIALS => {
                 let (endpoint, to) = (endpoint.clone(), to.clone());
-                dials.spawn(async move { endpoint.connect_master(&to).await });
+                dials.spawn(async move { connect(&endpoint, &to).await });
             }
             Some(Ok(dialled)) = dials.join_next() => match dialled {
                 Ok(link) => return link,
@@ -138,6 +138,17 @@ async fn dial(endpoint: &Endpoint, to: &Address) -> Link {
                 Err(_) => {}
             },
         }
+    }
+}
+
+/// A name may lead to another master for a while, such as one that has taken over the address that it used to have.
+async fn connect(endpoint: &Endpoint, to: &Address) -> Result<Link, Error> {
+    let link = endpoint.connect_master(to).await?;
+    match &link.peer {
+        Principal::Master(reached) if reached != to => {
+            Err(Rejection::WrongPeer(format!("{to} leads to the master {reached}")).into())
+        }
+        _ => Ok(link),
     }
 }
 

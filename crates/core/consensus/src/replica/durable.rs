@@ -101,7 +101,7 @@ impl Consensus {
         let Durable { fresh, held, last_batch, term_batch, stored_batch, .. } = &mut self.durable;
         held.extend(fresh.drain(..).map(|(to, message)| {
             let batch = match message.body {
-                Body::Hello | Body::Force { .. } => 0,
+                Body::Hello { .. } | Body::Force { .. } => 0,
                 Body::Appended { .. } | Body::AppendRefused { .. } => *last_batch,
                 _ => *term_batch,
             };

@@ -1,4 +1,5 @@
 //! Who may become leader: one that is not recovering, with a majority that is not recovering, or one with every voter.
+//! Where there are two voters, one that is not recovering may also replace the other with learners.
 //!
 //! A poll (Raft's pre-vote) comes first, so a master that can't win changes no one's term.
 
@@ -181,7 +182,7 @@ impl Consensus {
                 self.may_stand().then_some(Poll { granted, highest_term: 0, ask_again: self.clock, stand_at: None });
         }
         let Some(mut poll) = self.election.poll.take() else { return };
-        let won = self.is_majority(&poll.granted) || self.is_every_voter(&poll.granted);
+        let won = self.is_majority(&poll.granted) || self.is_every_voter(&poll.granted) || self.replaces(&poll.granted);
         if won && poll.stand_at.is_none() {
             let pause = self.pause_before_standing();
             (poll.stand_at, self.election.due) = (Some(self.clock + pause), self.election.due + pause);
@@ -194,7 +195,7 @@ impl Consensus {
         }
         if self.clock >= poll.ask_again {
             poll.ask_again = self.clock + self.config.timings.tick();
-            let unheard = self.members.all_voters().filter(|who| !poll.granted.contains_key(who));
+            let unheard = self.members.members().into_iter().filter(|who| !poll.granted.contains_key(who));
             for who in unheard.cloned().collect::<Vec<_>>() {
                 self.send(&who, Body::Poll { round: self.election.rounds, last: self.log().last() });
             }
@@ -220,7 +221,31 @@ impl Consensus {
     fn is_every_voter(&self, votes: &Votes) -> bool {
         let disk = |who: &Address| votes.get(who).map(|vote| vote.disk);
         self.members.all_voters().all(|who| votes.contains_key(who))
-            && (self.election.forced.is_some() || !self.too_many_disks_lost(disk))
+            && (self.election.forced.is_some() || !(self.too_many_disks_lost(disk) || self.may_be_replaced(votes)))
+    }
+
+    /// Whether these votes let one of two voters go on without the other. A majority of all members can be had by only
+    /// one of the two. A learner that lost its disk may have forgotten that it backed the other.
+    fn replaces(&self, votes: &Votes) -> bool {
+        let members = self.members.members();
+        let backs = |who: &&&Address| votes.get(who).is_some_and(|vote| vote.disk == DiskState::Intact);
+        self.members.is_pair()
+            && self.members.is_voter(&self.config.me)
+            && !self.me.recovering
+            && self.members.voters.iter().any(|who| !self.is_reachable(who))
+            && members.iter().filter(backs).count() > members.len() / 2
+    }
+
+    /// Whether a learner may have replaced one of these two voters, and the other have lost that with its disk.
+    fn may_be_replaced(&self, votes: &Votes) -> bool {
+        let learners = &self.members.learners;
+        let knows_better = |who: &Address| {
+            self.is_reachable(who) && self.peers.get(who).is_some_and(|peer| peer.voter_since > self.log().last().term)
+        };
+        let no_witness = votes.values().all(|vote| vote.recovering)
+            && self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact)
+            && learners.iter().any(|who| !self.is_reachable(who));
+        self.members.is_pair() && (no_witness || learners.iter().any(knows_better))
     }
 
     /// Whether some majority, which alone may have stored an entry, is known to have lost its history.
@@ -271,12 +296,18 @@ impl Consensus {
     fn stand(&mut self, polled: Votes) {
         let timings = self.config.timings;
         let votes = Votes::from([(self.config.me.clone(), self.me)]);
+        let needed = |who: &&Address| self.replaces(&polled) && polled.contains_key(who);
+        let learners: Vec<_> = self.members.learners.iter().filter(needed).cloned().collect();
         (self.election.leader, self.election.poll) = (None, None);
         self.election.due = self.clock + self.rng.random_range(timings.election / 4..=timings.election * 3 / 4);
         self.election.ballot = Some(Ballot { term: self.raft.term + 1, polled, votes });
         self.election.ballots_seen = self.election.ballots_seen.saturating_add(1);
         metrics::counter!("kvkeep_consensus_elections_total").increment(1);
         self.raft.campaign(raft::CAMPAIGN_ELECTION);
+        // The library asks only voters.
+        for who in learners {
+            self.send(&who, Body::Vote { last: self.log().last() });
+        }
         self.count_votes();
         self.settle();
     }
@@ -310,20 +341,30 @@ impl Consensus {
         // A voter that restarted after another had voted may have backed a later leader meanwhile, and forgotten.
         let polled = |(who, vote): (&Address, &Standing)| ballot.polled.get(who).is_some_and(|at| at.boot == vote.boot);
         let every_voter = self.is_every_voter(&ballot.votes) && ballot.votes.iter().all(polled);
-        if !every_voter && !self.is_majority(&ballot.votes) {
+        let by_voters = every_voter || self.is_majority(&ballot.votes);
+        let replaces = !by_voters && self.replaces(&ballot.votes) && ballot.votes.iter().all(polled);
+        if !by_voters && !replaces {
             self.election.ballot = Some(ballot);
             return;
+        }
+        if replaces {
+            probe::reached("consensus: a learner replaced a voter");
+            self.raft.become_leader();
         }
         for who in ballot.votes.keys() {
             self.step(message(MessageType::MsgRequestVoteResponse, who, ballot.term));
         }
-        let recovering = ballot.votes.iter().filter(|(_, vote)| every_voter && vote.recovering);
+        let recovering = ballot.votes.iter().filter(|(_, vote)| (every_voter || replaces) && vote.recovering);
         let voted: BTreeMap<_, _> = recovering.map(|(who, vote)| (who.clone(), vote.boot)).collect();
-        if !voted.is_empty() {
+        if every_voter && !voted.is_empty() {
             probe::reached("consensus: every-voter election");
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
-        self.begin_leading(voted, survivors);
+        let opening = match replaces {
+            true => Some(self.members.only(ballot.votes.into_keys().collect())),
+            false => self.opening_membership(survivors),
+        };
+        self.begin_leading(voted, opening);
     }
 }

@@ -3,10 +3,7 @@
 //! What it believes about a follower comes only from that follower's replies in this term, and holds only for the
 //! boot that made them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{Address, probe};
 use raft::eraftpb::{Message, MessageType};
@@ -148,13 +145,12 @@ impl Consensus {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
 
-    pub(super) fn begin_leading(&mut self, voted: BTreeMap<Address, BootId>, survivors: Option<BTreeSet<Address>>) {
+    pub(super) fn begin_leading(&mut self, voted: BTreeMap<Address, BootId>, membership: Option<Membership>) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
-        let founding = self.opening_membership(survivors);
         self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
-        if let Some(membership) = founding {
+        if let Some(membership) = membership {
             self.append(Payload::Membership(Box::new(membership)));
         }
         self.refresh_members();

@@ -17,7 +17,7 @@ mod status;
 mod transfer;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -79,11 +79,15 @@ struct Peer {
     heard: Option<Duration>,
     /// Its link closed, and nothing has come since.
     closed: bool,
+    /// From its last `Hello`.
+    unheard: BTreeSet<Address>,
+    voter_since: u64,
 }
 
 impl Peer {
     fn new(address: &Address) -> Self {
-        Self { id: raft_id(address), standing: Standing::default(), heard: None, closed: false }
+        let (standing, unheard) = Default::default();
+        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since: 0 }
     }
 }
 
@@ -146,7 +150,10 @@ impl Consensus {
         let PeerMessage { term, sender, to_boot, body, .. } = message;
         let for_this_boot = to_boot == self.me.boot;
         match body {
-            Body::Hello => {}
+            Body::Hello { unheard, voter_since } => {
+                let peer = self.peers.get_mut(from).expect("it was admitted");
+                (peer.unheard, peer.voter_since) = (unheard, voter_since);
+            }
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
             Body::Heartbeat { .. }
@@ -219,6 +226,9 @@ impl Consensus {
             }
             return false;
         }
+        if !self.is_reachable(from) {
+            self.next_hello = self.clock;
+        }
         let peer = self.peers.entry(from.clone()).or_insert_with(|| Peer::new(from));
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
@@ -233,8 +243,14 @@ impl Consensus {
         self.foreigner.take_if(|(_, heard)| clock - *heard > memory);
         self.peers
             .retain(|who, peer| self.members.is_member(who) || peer.heard.is_some_and(|heard| clock - heard < memory));
+        let has_listened = clock >= 2 * self.config.timings.election;
+        let unheard =
+            self.members.members().into_iter().filter(|who| has_listened && !self.is_reachable(who)).cloned().collect();
+        let since = self.log().position(self.membership_index()).unwrap_or(self.log().base()).term;
+        let hello =
+            Body::Hello { unheard, voter_since: if self.members.is_voter(&self.config.me) { since } else { 0 } };
         for who in self.peers() {
-            self.send(&who, Body::Hello);
+            self.send(&who, hello.clone());
         }
         self.repeat_force();
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kvkeep_protocol::{
     Address, ClusterId,
-    admin::{MasterStatus, Role},
+    admin::{MasterStatus, Problem, Role},
 };
 
 use super::Consensus;
@@ -27,6 +27,11 @@ impl Consensus {
     /// The last index handed over, counting the log's own entries.
     pub fn applied(&self) -> LogIndex {
         self.applied
+    }
+
+    /// How many times an operator has forced recovery, by the latest membership in this master's log.
+    pub fn forced_recoveries(&self) -> u32 {
+        self.log().membership().map_or(0, |(_, membership)| membership.forced)
     }
 
     /// The masters to keep links to, in order and without this one.
@@ -75,7 +80,10 @@ impl Consensus {
             primary: self.primary().cloned(),
             applied: self.applied,
             masters: everyone.into_iter().map(describe).collect(),
-            problem: self.problem(stuck),
+            problems: [("masters_stuck", self.problem(stuck)), ("no_failover", self.failover_warning())]
+                .into_iter()
+                .filter_map(|(kind, message)| Some(Problem::new(kind, &self.config.me, message?)))
+                .collect(),
             waiting_for,
         }
     }
@@ -105,6 +113,37 @@ impl Consensus {
             Some(_) if *who == self.config.me && self.durable.is_storing_disk_state(self.me.disk) => Role::Recovering,
             Some(_) => Role::Standby,
         }
+    }
+
+    /// On a primary of three or more: why no other master could be elected if this one died now.
+    fn failover_warning(&self) -> Option<String> {
+        let (me, members) = (&self.config.me, self.members.members());
+        let standbys: Vec<_> = members.iter().copied().filter(|who| *who != me).collect();
+        let hears = |one: &Address, other: &Address| self.peers.get(one).is_some_and(|it| !it.unheard.contains(other));
+        let backs = |candidate: &Address, who: &Address| {
+            let linked = who == candidate || hears(candidate, who) && hears(who, candidate);
+            who != me && linked && self.standing(who).is_some_and(|standing| !standing.recovering)
+        };
+        let could_win = |candidate: &&Address| {
+            let backers = members.iter().filter(|who| backs(candidate, who)).count();
+            self.members.has_quorum(|who| backs(candidate, who))
+                || self.members.is_pair() && backers > members.len() / 2
+        };
+        if self.primary() != Some(me) || standbys.len() < 2 || standbys.iter().any(could_win) {
+            return None;
+        }
+        let trouble = |who: &&Address| match self.standing(who) {
+            None => Some(format!("{who} is unreachable")),
+            Some(standing) if standing.recovering => Some(format!("{who} is recovering")),
+            Some(_) => {
+                let unheard = standbys.iter().find(|other| self.is_reachable(other) && !hears(who, other))?;
+                Some(format!("{who} does not hear {unheard}"))
+            }
+        };
+        Some(format!(
+            "the group could not fail over: {}",
+            Vec::from_iter(standbys.iter().filter_map(trouble)).join(", ")
+        ))
     }
 
     fn problem(&self, stuck: bool) -> Option<String> {

@@ -162,6 +162,75 @@ fn with_one_master_dead_for_good_the_others_can_still_restart() {
     world.wait_until_healthy();
 }
 
+/// A world in which one master was stopped and demoted. Gives it, and the primary or else the standby that stayed.
+fn after_a_demotion(seed: u64, stop: fn(&mut World, usize)) -> (World, usize, usize) {
+    let mut world = World::new(3, seed);
+    world.wait_until_healthy();
+    let (primary, demoted) = (world.primary().unwrap(), world.standby());
+    stop(&mut world, demoted);
+    world.wait_until("demotion", |world| voters(world).len() == 2);
+    world.run(1000);
+    (world, demoted, if seed.is_multiple_of(2) { primary } else { 3 - primary - demoted })
+}
+
+#[test]
+fn a_demoted_master_that_returns_replaces_a_voter_that_died() {
+    let freeze: fn(&mut World, usize) = |world, master| world.masters[master].frozen = true;
+    for seed in 0..40 {
+        let [first, second] = [2, 4].map(|bit| if seed & bit == 0 { World::kill } else { freeze });
+        let (mut world, demoted, dead) = after_a_demotion(seed, first);
+        second(&mut world, dead);
+        world.run(2000);
+        let come_back = |world: &mut World, master: usize| match world.masters[master].process {
+            Some(_) => world.masters[master].frozen = false,
+            None => world.start(master),
+        };
+        come_back(&mut world, demoted);
+        assert!(world.wait_for_progress() < 2000, "seed {seed}");
+        come_back(&mut world, dead);
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
+fn a_replaced_voter_cannot_bring_back_its_history() {
+    for seed in 0..40 {
+        let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
+        let partner = 3 - demoted - replaced;
+        let old_disk = world.masters[partner].folder.files();
+        world.kill(replaced);
+        world.start(demoted);
+        world.wait_for_progress();
+        world.run(500);
+        // The only master that knows of the replacement is either gone while an empty disk votes, or heard.
+        let is_wiped = seed & 2 == 0;
+        if is_wiped {
+            world.kill(demoted);
+        }
+        world.restart_with(partner, if is_wiped { BTreeMap::new() } else { old_disk });
+        world.start(replaced);
+        world.run(5000);
+        if is_wiped {
+            assert_eq!(world.primary(), None);
+            world.start(demoted);
+        }
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
+fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
+    let mut world = World::healthy(3);
+    let (primary, one) = (world.primary().unwrap(), world.standby());
+    let other = 3 - primary - one;
+    world.run(200);
+    assert_eq!(world.consensus(primary).status().problems, []);
+    world.cut.insert((one, other));
+    world.run(1000);
+    let expected = format!("the group could not fail over: {} does not hear {}", address(other), address(one));
+    assert_eq!(world.consensus(primary).status().problems[0].message, expected);
+}
+
 #[test]
 fn an_operator_can_go_on_and_the_lost_history_gives_way() {
     let mut world = World::healthy(3);
@@ -200,7 +269,7 @@ fn two_lost_disks_wait_for_an_operator_who_gets_the_best_log() {
     world.restart_with(3 - primary - wiped, BTreeMap::new());
     world.run(10_000);
     assert_eq!(world.primary(), None);
-    assert!(world.consensus(primary).status().problem.unwrap().contains("empty or damaged"));
+    assert!(world.consensus(primary).status().problems[0].message.contains("empty or damaged"));
     world.consensus(wiped).force_recovery().unwrap();
     world.wait_until_healthy();
 }
@@ -219,7 +288,7 @@ fn a_sole_master_with_a_damaged_log_does_not_start_short() {
         world.restart_with(0, files);
         world.run(3000);
         assert_eq!(world.primary(), None);
-        assert!(world.consensus(0).status().problem.is_some());
+        assert!(!world.consensus(0).status().problems.is_empty());
         files = world.masters[0].folder.files();
     }
     world.history.clear();
@@ -239,7 +308,7 @@ fn a_disk_from_another_cluster_is_ignored() {
     world.wait_for_progress();
     let status = world.consensus(primary).status();
     assert_eq!(status.masters[foreign].role, Role::Unreachable);
-    assert!(status.problem.unwrap().contains("different clusters"));
+    assert!(status.problems[0].message.contains("different clusters"));
 }
 
 #[test]
