@@ -57,6 +57,11 @@ impl Bodies {
         Ok(Self { sample })
     }
 
+    /// The state that bodies are made from. Random ones have none.
+    pub fn sample(&self) -> &[u8] {
+        &self.sample
+    }
+
     pub fn fill(&self, value: Value, buffer: &mut [u8]) {
         if self.sample.is_empty() {
             return value.fill(buffer);
@@ -103,8 +108,9 @@ fn generate_state() -> Vec<u8> {
     const LAYERS: usize = 8;
     const TOKENS: usize = 256;
     const CHANNELS: usize = 1024;
-    // The deviation of the logarithm of the channels' scales, for keys and for values.
-    const SPREADS: [f32; 2] = [0.6, 0.3];
+    // The deviation of the logarithm of the channels' scales, for keys and for values. With these the exponents of a
+    // 256 KiB chunk have the entropy measured in SmolLM2's state, which allows a ratio of 1.46.
+    const SPREADS: [f32; 2] = [0.93, 0.6];
     let mut rng = SmallRng::seed_from_u64(0);
     let mut normal = || rng.sample::<f32, _>(StandardNormal);
     let mut state = Vec::new();

@@ -3,8 +3,9 @@
 use anyhow::Result;
 use clap::value_parser;
 use kvkeep::{Client, Config};
+use kvkeep_units::parse_size;
 
-use crate::{BodyKind, Cluster, Machine, Topology, Visit};
+use crate::{BodyKind, Cluster, Machine, Spec, Topology, Visit};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "As deployed")]
@@ -30,6 +31,9 @@ pub struct Deployment {
     /// `random`, `bfloat16` for generated attention state, or a file of real state [default: bfloat16 if deployed]
     #[arg(long, value_name = "KIND")]
     bodies: Option<BodyKind>,
+    /// The cache that the clients of each worker machine share [default: none]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub local_cache_size: Option<u64>,
 }
 
 fn parse_speed(text: &str) -> Result<u64, String> {
@@ -40,11 +44,27 @@ fn parse_speed(text: &str) -> Result<u64, String> {
 }
 
 impl Deployment {
+    /// The flags that can't apply to a running cluster.
+    pub const NEED_OWN_CLUSTER: [&str; 6] =
+        ["deployed", "link", "node_link", "worker_link", "disks_per_node", "local_cache_size"];
+
     /// `None` for loopback.
     pub fn topology(&self) -> Option<Topology> {
         let Self { link, node_link, worker_link, .. } = *self;
         let wanted = self.deployed || link.or(node_link).or(worker_link).is_some();
         wanted.then_some(Topology { workers: self.machines.into(), link, node_link, worker_link })
+    }
+
+    /// A cluster of default size, which has TLS if it is deployed.
+    pub fn spec(&self, tenant: &str) -> Spec {
+        let (topology, disks_per_node) = (self.topology(), self.disks_per_node.into());
+        Spec { topology, disks_per_node, tenants: Vec::from_iter(topology.map(|_| tenant.into())), ..Spec::default() }
+    }
+
+    /// The client of this number, on its machine if the cluster is deployed.
+    pub fn worker(&self, config: Config, cluster: Option<&Cluster>, number: usize) -> Result<Worker> {
+        anyhow::ensure!(self.local_cache_size.is_none(), "this version has no local cache");
+        Worker::new(config, cluster.and_then(|cluster| cluster.machine_of(number)))
     }
 
     pub fn bodies(&self) -> BodyKind {
@@ -69,6 +89,10 @@ impl Worker {
     pub fn new(config: Config, machine: Option<&Machine>) -> Result<Self> {
         let _visit = machine.map(Machine::visit).transpose()?;
         Ok(Self { client: Client::new(config)?, machine: machine.cloned() })
+    }
+
+    pub fn map(self, change: impl FnOnce(Client) -> Client) -> Self {
+        Self { client: change(self.client), ..self }
     }
 
     /// A call may dial or start threads, and those belong to the machine that the calling thread is on.

@@ -23,6 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+use serde_json::json;
 
 const OWN_NAMESPACE: &str = "/proc/thread-self/ns/net";
 /// Both ends of every link have this hardware address, so that no machine needs ARP, whose table the whole host shares.
@@ -55,17 +56,27 @@ pub struct Visit {
     _of_one_thread: PhantomData<*const ()>,
 }
 
-/// What a machine has done since it was made.
-#[derive(Clone, Copy, Debug, Default)]
+/// Each is a machine, and the name of its device.
+type Ends = [(Machine, String); 2];
+
+#[derive(Clone, Debug)]
+struct Link {
+    ends: Ends,
+    bits: u64,
+}
+
+/// What has crossed a network. Bytes include headers, and not what a full link dropped.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Counters {
-    pub received_bytes: u64,
-    pub sent_bytes: u64,
+    pub bytes_to_workers: u64,
+    pub bytes_to_nodes: u64,
+    /// By the workers.
     pub connections_opened: u64,
     pub segments_sent: u64,
     pub segments_resent: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Network {
     pub masters: Vec<Machine>,
     pub nodes: Vec<Machine>,
@@ -75,6 +86,7 @@ pub struct Network {
     /// The nodes' router, which is the core itself unless there is a link between them.
     pub rack: Machine,
     topology: Topology,
+    shaped: Vec<Link>,
 }
 
 impl Machine {
@@ -123,30 +135,14 @@ impl Machine {
         Ok(())
     }
 
-    pub fn counters(&self) -> Result<Counters> {
+    /// One of the kernel's tables in `/proc/net`.
+    pub fn read(&self, table: &str) -> Result<String> {
         let _visit = self.visit()?;
-        let [devices, snmp] = ["dev", "snmp"].map(|file| fs::read_to_string(format!("/proc/thread-self/net/{file}")));
-        let (devices, snmp) = (devices?, snmp?);
-        let device = devices.lines().find_map(|line| line.trim_start().strip_prefix("uplink:")).unwrap_or_default();
-        let column = |index| device.split_whitespace().nth(index)?.parse().ok();
-        let tcp = |name| {
-            let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
-            lines.next()?.zip(lines.next()?).find(|(label, _)| *label == name)?.1.parse().ok()
-        };
-        let read = || {
-            Some(Counters {
-                received_bytes: column(0)?,
-                sent_bytes: column(8)?,
-                connections_opened: tcp("ActiveOpens")?,
-                segments_sent: tcp("OutSegs")?,
-                segments_resent: tcp("RetransSegs")?,
-            })
-        };
-        read().context("unexpected /proc format")
+        Ok(fs::read_to_string(format!("/proc/thread-self/net/{table}"))?)
     }
 
     /// Joins a machine, or a router with all of `addresses` behind it, to this router. The port is named after them.
-    fn attach(&self, other: &Machine, addresses: &str, speed: Option<u64>) -> Result<()> {
+    fn attach(&self, other: &Machine, addresses: &str) -> Result<Ends> {
         let (port, path) = (addresses.split('/').next().unwrap_or_default(), other.path());
         let lines = format!(
             "link add name {port} {ETHERNET} type veth peer name uplink {ETHERNET} netns {path}\n\
@@ -154,19 +150,20 @@ impl Machine {
         );
         self.configure("ip", &lines)?;
         other.configure("ip", "link set lo up\nlink set uplink arp off up\nroute add default dev uplink\n")?;
-        let Some(bits) = speed else { return Ok(()) };
+        Ok([(self.clone(), port.to_owned()), (other.clone(), "uplink".to_owned())])
+    }
+}
+
+impl Link {
+    fn shape(&self) -> Result<()> {
         // A switch's buffer holds a few milliseconds. A burst under the kernel's 64 KiB packets would split them.
-        let (burst, limit) = ((bits / 8 / 1000).max(128 << 10), (bits / 8 / 200).max(1 << 20));
-        let shape = |device| format!("qdisc add dev {device} root tbf rate {bits}bit burst {burst} limit {limit}\n");
-        self.configure("tc", &shape(port))?;
-        other.configure("tc", &shape("uplink"))
+        let (burst, limit) = ((self.bits / 8 / 1000).max(128 << 10), (self.bits / 8 / 200).max(1 << 20));
+        self.at_each_end("add", &format!("tbf rate {}bit burst {burst} limit {limit}", self.bits))
     }
 
-    fn add_machine(&self, first: Ipv4Addr, number: usize, speed: Option<u64>) -> Result<Machine> {
-        let machine = Self::new(Ipv4Addr::from_bits(first.to_bits() + u32::try_from(number)?))?;
-        self.attach(&machine, &format!("{}/32", machine.ip), speed)?;
-        machine.configure("ip", &format!("address add {}/32 dev uplink\n", machine.ip))?;
-        Ok(machine)
+    fn at_each_end(&self, verb: &str, queue: &str) -> Result<()> {
+        let line = |device| format!("qdisc {verb} dev {device} root {queue}\n");
+        self.ends.iter().try_for_each(|(machine, device)| machine.configure("tc", &line(device)))
     }
 }
 
@@ -182,23 +179,70 @@ impl Network {
         let core = Machine::router()?;
         core.configure("ip", &format!("link set lo up\naddress add {CORE}/32 dev lo\n"))?;
         let rack = if topology.link.is_some() { Machine::router()? } else { core.clone() };
+        let (master_count, node_count) = (masters, nodes);
+        let (masters, nodes, workers, shaped) = Default::default();
+        let mut network = Self { masters, nodes, workers, core: core.clone(), rack: rack.clone(), topology, shaped };
         if topology.link.is_some() {
-            core.attach(&rack, "10.3.0.0/16", topology.link)?;
+            network.limit(core.attach(&rack, "10.3.0.0/16")?, topology.link)?;
         }
-        let on_core = |first, count, speed| -> Result<Vec<_>> {
-            (0..count).map(|number| core.add_machine(first, number, speed)).collect()
+        let mut on_core = |first, count, speed| -> Result<Vec<_>> {
+            (0..count).map(|number| network.add_machine(&core, first, number, speed)).collect()
         };
-        let (masters, workers) =
-            (on_core(MASTERS, masters, None)?, on_core(WORKERS, topology.workers, topology.worker_link)?);
-        let mut network = Self { masters, nodes: Vec::new(), workers, core, rack, topology };
-        (0..nodes).try_for_each(|_| network.add_node().map(drop))?;
+        let masters = on_core(MASTERS, master_count, None)?;
+        let workers = on_core(WORKERS, topology.workers, topology.worker_link)?;
+        (network.masters, network.workers) = (masters, workers);
+        (0..node_count).try_for_each(|_| network.add_node().map(drop))?;
         Ok(network)
     }
 
     pub fn add_node(&mut self) -> Result<Machine> {
-        let machine = self.rack.add_machine(NODES, self.nodes.len(), self.topology.node_link)?;
+        let machine = self.add_machine(&self.rack.clone(), NODES, self.nodes.len(), self.topology.node_link)?;
         self.nodes.push(machine.clone());
         Ok(machine)
+    }
+
+    fn add_machine(&mut self, router: &Machine, first: Ipv4Addr, number: usize, speed: Option<u64>) -> Result<Machine> {
+        let machine = Machine::new(Ipv4Addr::from_bits(first.to_bits() + u32::try_from(number)?))?;
+        self.limit(router.attach(&machine, &format!("{}/32", machine.ip))?, speed)?;
+        machine.configure("ip", &format!("address add {}/32 dev uplink\n", machine.ip))?;
+        Ok(machine)
+    }
+
+    fn limit(&mut self, ends: Ends, speed: Option<u64>) -> Result<()> {
+        let Some(link) = speed.map(|bits| Link { ends, bits }) else { return Ok(()) };
+        link.shape()?;
+        self.shaped.push(link);
+        Ok(())
+    }
+
+    /// Lifts every link's limit meanwhile, to fill a cache quickly.
+    pub fn without_limits<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.shaped.iter().try_for_each(|link| link.at_each_end("del", ""))?;
+        let result = work();
+        self.shaped.iter().try_for_each(Link::shape).and(result)
+    }
+
+    pub fn counters(&self) -> Result<Counters> {
+        let sum = |machines: &[Machine], file, read: fn(&str) -> Option<u64>| -> Result<u64> {
+            machines.iter().map(|machine| read(&machine.read(file)?).context("unexpected /proc format")).sum()
+        };
+        let received = |table: &str| table.split_once("uplink:")?.1.split_whitespace().next()?.parse().ok();
+        let everyone = [&self.workers[..], &self.nodes].concat();
+        Ok(Counters {
+            bytes_to_workers: sum(&self.workers, "dev", received)?,
+            bytes_to_nodes: sum(&self.nodes, "dev", received)?,
+            connections_opened: sum(&self.workers, "snmp", |table| tcp_counter(table, "ActiveOpens"))?,
+            segments_sent: sum(&everyone, "snmp", |table| tcp_counter(table, "OutSegs"))?,
+            segments_resent: sum(&everyone, "snmp", |table| tcp_counter(table, "RetransSegs"))?,
+        })
+    }
+
+    /// For a program that starts servers of its own: each machine's address and namespace.
+    pub fn describe(&self) -> serde_json::Value {
+        let list = |machines: &[Machine]| {
+            Vec::from_iter(machines.iter().map(|one| json!({"ip": one.ip, "namespace": one.path()})))
+        };
+        json!({"masters": list(&self.masters), "nodes": list(&self.nodes), "workers": list(&self.workers)})
     }
 
     /// Clients are dealt to the worker machines in turn.
@@ -216,10 +260,6 @@ impl Network {
 }
 
 impl Counters {
-    pub fn of(machines: &[Machine]) -> Result<Self> {
-        machines.iter().try_fold(Self::default(), |sum, one| Ok(sum.zip(one.counters()?, u64::wrapping_add)))
-    }
-
     pub fn since(self, earlier: Self) -> Self {
         self.zip(earlier, u64::saturating_sub)
     }
@@ -230,11 +270,16 @@ impl Counters {
 
     fn zip(self, other: Self, join: fn(u64, u64) -> u64) -> Self {
         Self {
-            received_bytes: join(self.received_bytes, other.received_bytes),
-            sent_bytes: join(self.sent_bytes, other.sent_bytes),
+            bytes_to_workers: join(self.bytes_to_workers, other.bytes_to_workers),
+            bytes_to_nodes: join(self.bytes_to_nodes, other.bytes_to_nodes),
             connections_opened: join(self.connections_opened, other.connections_opened),
             segments_sent: join(self.segments_sent, other.segments_sent),
             segments_resent: join(self.segments_resent, other.segments_resent),
         }
     }
+}
+
+fn tcp_counter(snmp: &str, name: &str) -> Option<u64> {
+    let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    lines.next()?.zip(lines.next()?).find(|(label, _)| *label == name)?.1.parse().ok()
 }

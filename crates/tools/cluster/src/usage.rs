@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 
-use crate::Process;
+use crate::{Cluster, Counters, Network, Process};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Resources {
@@ -28,6 +28,35 @@ impl Resources {
             peak_bytes: field(&status, "VmHWM:")? << 10,
             descriptors: fs::read_dir(format!("/proc/{pid}/fd"))?.count() as u64,
         })
+    }
+}
+
+/// What this process's clients and a cluster's servers have used.
+#[derive(Clone, Copy, Default, serde::Serialize)]
+pub struct Cost {
+    pub client_cpu_seconds: f64,
+    pub server_cpu_seconds: f64,
+    pub network: Option<Counters>,
+}
+
+impl Cost {
+    pub fn so_far(cluster: Option<&Cluster>) -> Result<Self> {
+        let servers = cluster.into_iter().flat_map(|cluster| cluster.masters.iter().chain(&cluster.nodes));
+        let network = cluster.and_then(|cluster| cluster.network.as_ref());
+        Ok(Self {
+            client_cpu_seconds: cpu_seconds(&[std::process::id()])?,
+            server_cpu_seconds: cpu_seconds(&Vec::from_iter(servers.filter_map(Process::pid)))?,
+            network: network.map(Network::counters).transpose()?,
+        })
+    }
+
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            client_cpu_seconds: self.client_cpu_seconds - earlier.client_cpu_seconds,
+            // A process that was killed takes its time with it.
+            server_cpu_seconds: (self.server_cpu_seconds - earlier.server_cpu_seconds).max(0.0),
+            network: self.network.zip(earlier.network).map(|(now, earlier)| now.since(earlier)),
+        }
     }
 }
 

@@ -27,9 +27,6 @@ use crate::{
     workload::{Operation, Workload},
 };
 
-const ONLY_FOR_OWN_CLUSTER: [&str; 8] =
-    ["dir", "nodes", "ram_cache", "deployed", "link", "node_link", "worker_link", "disks_per_node"];
-
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// Object sizes.
@@ -60,7 +57,8 @@ pub struct Args {
     #[arg(long, value_parser = parse_size, default_value = "256MiB")]
     ram_cache: u64,
     /// Measure this running cluster instead. CPU time then covers only the clients.
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ONLY_FOR_OWN_CLUSTER)]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ["dir", "nodes", "ram_cache"])]
+    #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
     masters: Vec<Address>,
     /// The deadline of one batch.
     #[arg(long, value_parser = parse_duration, default_value = "30s")]
@@ -119,9 +117,7 @@ impl Args {
             scratch: self.dir.clone(),
             node_args,
             tenants: Vec::from_iter(self.uses_tls().then(|| self.tenant.clone())),
-            disks_per_node: self.deployment.disks_per_node.into(),
-            topology: self.deployment.topology(),
-            ..Spec::default()
+            ..self.deployment.spec(&self.tenant)
         })
     }
 }

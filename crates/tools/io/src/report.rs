@@ -31,7 +31,7 @@ pub struct Row {
     p99_ms: f64,
     client_cpu_seconds_per_gb: f64,
     server_cpu_seconds_per_gb: f64,
-    /// If deployed: what crossed the workers' links, both ways and with headers, for each byte of a body.
+    /// If deployed: what crossed the links, both ways and with headers, for each byte of a body.
     wire_bytes_per_byte: Option<f64>,
     /// If deployed: by the clients, after the first round.
     connections_opened: Option<u64>,
@@ -59,7 +59,7 @@ impl Row {
         let network = |rounds: &[Round]| rounds.iter().filter_map(|round| round.cost.network).reduce(Counters::plus);
         Self {
             wire_bytes_per_byte: network(&rounds)
-                .map(|all| (all.received_bytes + all.sent_bytes) as f64 / 1e9 / gigabytes),
+                .map(|all| (all.bytes_to_workers + all.bytes_to_nodes) as f64 / 1e9 / gigabytes),
             connections_opened: network(&rounds[1..]).map(|all| all.connections_opened),
             operation,
             size,
@@ -114,7 +114,7 @@ impl Report {
     pub fn footing(&self) -> String {
         format!(
             "\nThe limit is the lower of TCP's and the disk's. Latency is per batch. CPU is clients + servers.\n\
-             Wire is the bytes on the workers' links for each byte of a body.\n\
+             Wire is the bytes on the links for each byte of a body.\n\
              {} wrong bytes, {} failed, load average {:.1}",
             self.wrong_bytes(),
             self.failed(),

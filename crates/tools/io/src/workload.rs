@@ -2,13 +2,13 @@
 
 use std::{
     ops::Range,
-    process, thread,
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::ensure;
 use kvkeep::{Answer, Config, Status};
-use kvkeep_cluster::{Bodies, Cluster, Counters, Process, Value, Worker, usage};
+use kvkeep_cluster::{Bodies, Cluster, Value, Worker, usage::Cost};
 use memmap2::{Advice, MmapMut};
 use serde::Serialize;
 
@@ -35,35 +35,6 @@ pub struct Round {
     pub cost: Cost,
     pub failures: Vec<Answer>,
     pub wrong_bytes: u64,
-}
-
-/// What the clients and the servers have used.
-#[derive(Clone, Copy, Default)]
-pub struct Cost {
-    pub client_cpu_seconds: f64,
-    pub server_cpu_seconds: f64,
-    /// Of the worker machines, if deployed.
-    pub network: Option<Counters>,
-}
-
-impl Cost {
-    fn so_far(cluster: Option<&Cluster>) -> anyhow::Result<Self> {
-        let servers = cluster.into_iter().flat_map(|cluster| cluster.masters.iter().chain(&cluster.nodes));
-        let network = cluster.and_then(|cluster| cluster.network.as_ref());
-        Ok(Self {
-            client_cpu_seconds: usage::cpu_seconds(&[process::id()])?,
-            server_cpu_seconds: usage::cpu_seconds(&Vec::from_iter(servers.filter_map(Process::pid)))?,
-            network: network.map(|network| Counters::of(&network.workers)).transpose()?,
-        })
-    }
-
-    fn since(self, earlier: Self) -> Self {
-        Self {
-            client_cpu_seconds: self.client_cpu_seconds - earlier.client_cpu_seconds,
-            server_cpu_seconds: self.server_cpu_seconds - earlier.server_cpu_seconds,
-            network: self.network.zip(earlier.network).map(|(now, earlier)| now.since(earlier)),
-        }
-    }
 }
 
 /// One client, and its part in the current round.
@@ -105,7 +76,7 @@ impl<'a> Workload<'a> {
             // Only a hint. Engines' buffers are pinned, and so already mapped.
             let _ = memory.advise(Advice::HugePage);
             memory.fill(0);
-            let worker = Worker::new(config.clone(), cluster.and_then(|cluster| cluster.machine_of(number)))?;
+            let worker = args.deployment.worker(config.clone(), cluster, number)?;
             anyhow::Ok(Lane { worker, bodies, memory, keys: Vec::new(), answers: Vec::new() })
         };
         let lanes = (0..args.most_clients()).map(lane).collect::<Result<_, _>>()?;

@@ -56,7 +56,7 @@ mod tests {
     use super::*;
 
     fn requests(chains: &[&[u64]]) -> Vec<Request> {
-        chains.iter().map(|chain| Request { at: Default::default(), blocks: chain.to_vec(), tenant: 0 }).collect()
+        chains.iter().map(|chain| Request { blocks: chain.to_vec(), ..Request::default() }).collect()
     }
 
     #[test]

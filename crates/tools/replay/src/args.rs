@@ -4,6 +4,7 @@ use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use clap::value_parser;
+use kvkeep_cluster::Deployment;
 use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::Address;
 use kvkeep_traffic::{Generator, Kind, Request, Shape, read_trace};
@@ -14,6 +15,8 @@ use crate::{fault::Fault, sizes::SizeMix};
 const GENERATED_FOR: Duration = Duration::from_secs(30);
 /// Each request is held in memory with its outcome: about 3 GB at this many.
 const MAX_GENERATED: usize = 10_000_000;
+/// A model of 8 billion parameters makes 128 KiB of state a token, and one GPU reads about 16,000 tokens a second.
+const DEPLOYED_COMPUTE_RATE: u64 = 2_000_000_000;
 const TRAFFIC: &str = "Traffic";
 const OWN_CLUSTER: &str = "Its own cluster, without --masters";
 const EXISTING: &str = "A running cluster";
@@ -38,6 +41,16 @@ pub struct Args {
     /// For the buffers of requests in flight. Saves may hold half, and beyond that are shed, as an engine's would be
     #[arg(long, default_value = "4GiB", value_parser = parse_size)]
     pub memory: u64,
+    /// Bytes of state a second that a request computes, between its load and its save. 0 takes no time
+    /// [default: 2GB if deployed, or else 0]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    pub compute_rate: Option<u64>,
+    /// Send every turn of a session to the same client. Otherwise requests go to the clients in turn
+    #[arg(long)]
+    pub affinity: bool,
+    /// Repeat at other speeds, to find the capacity: the most traffic at which the on-time share stays above 95%
+    #[arg(long, conflicts_with = "masters")]
+    pub sweep: bool,
 
     /// JSON lines with `timestamp` in ms and `hash_ids`. Without it, traffic is generated
     #[arg(long, value_name = "FILE", help_heading = TRAFFIC)]
@@ -54,6 +67,9 @@ pub struct Args {
     /// How long to replay before measuring
     #[arg(long, default_value = "0s", value_parser = parse_duration, help_heading = TRAFFIC)]
     pub warmup: Duration,
+    /// Before the warm-up, fill the cache with this many requests, back to back and with no limit on the links
+    #[arg(long, default_value_t = 0, value_name = "REQUESTS", help_heading = TRAFFIC)]
+    pub prefill: u32,
     /// Longer prompts are cut to this many blocks
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u16).range(1..), help_heading = TRAFFIC)]
     pub max_blocks: u16,
@@ -96,9 +112,15 @@ pub struct Args {
     /// Where its files go until the run ends [default: the temporary directory]
     #[arg(long, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub dir: Option<PathBuf>,
+    /// Measure the store that this program starts on the same machines, in place of kvkeep. See benchmarks/peer.py
+    #[arg(long, value_name = "WORD", conflicts_with = "masters", help_heading = OWN_CLUSTER)]
+    pub peer: Vec<OsString>,
+    #[command(flatten)]
+    pub deployment: Deployment,
 
     /// Replay against these masters. The blocks that it saves evict others
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', help_heading = EXISTING)]
+    #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
     pub masters: Vec<Address>,
     #[arg(long, env = "KVKEEP_TENANT", default_value = "replay", help_heading = EXISTING)]
     pub tenant: String,
@@ -114,16 +136,24 @@ fn parse_positive(text: &str) -> Result<f64, String> {
 }
 
 impl Args {
-    /// The requests, each at the time that it is due.
+    pub(crate) fn time_to_compute(&self, bytes: usize) -> Duration {
+        let rate = self.compute_rate.or(self.deployment.topology().map(|_| DEPLOYED_COMPUTE_RATE));
+        rate.filter(|&rate| rate > 0).map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate as f64))
+    }
+
+    /// The requests, each at the time that it is due. Those of the prefill are all due at once.
     pub(crate) fn requests(&self) -> anyhow::Result<Vec<Request>> {
         let lone = self.master_count < 3 && self.fault.is_some_and(Fault::hits_primary);
         ensure!(!lone, "a failover needs at least 3 masters");
+        let can_strike_peer = self.fault.is_none_or(Fault::hits_primary);
+        ensure!(self.peer.is_empty() || can_strike_peer, "with --peer, a fault must strike the primary");
         let max_blocks = self.max_blocks.into();
         let (source, duration): (Box<dyn Iterator<Item = Request>>, _) = match &self.trace {
             Some(path) => (Box::new(read_trace(path)?.into_iter()), self.duration.unwrap_or(Duration::MAX)),
             None => {
                 let duration = self.duration.unwrap_or(GENERATED_FOR);
-                let count = self.warmup.saturating_add(duration).as_secs_f64() * self.rate * self.speed;
+                let count = self.warmup.saturating_add(duration).as_secs_f64() * self.rate * self.speed
+                    + f64::from(self.prefill);
                 ensure!(count <= MAX_GENERATED as f64, "that is over {MAX_GENERATED} requests: shorten the run");
                 let (sessions, requests_per_second) = (self.sessions, self.rate);
                 let shape = Shape { sessions, requests_per_second, max_blocks, ..Shape::new(self.traffic, self.seed) };
@@ -131,13 +161,19 @@ impl Args {
             }
         };
         let end = self.warmup.saturating_add(duration).min(Duration::from_secs(u32::MAX.into()));
-        let schedule = |mut request: Request| {
-            request.at =
-                Duration::try_from_secs_f64(request.at.as_secs_f64() / self.speed).ok().filter(|at| *at <= end)?;
+        let mut start = Duration::ZERO;
+        let schedule = |(number, mut request): (usize, Request)| {
+            if number < self.prefill as usize {
+                start = request.at;
+            }
+            request.at = Duration::try_from_secs_f64((request.at - start).as_secs_f64() / self.speed)
+                .ok()
+                .filter(|at| *at <= end)?;
             request.blocks.truncate(max_blocks);
             Some(request)
         };
-        let requests: Vec<_> = source.map_while(schedule).filter(|request| !request.blocks.is_empty()).collect();
+        let requests: Vec<_> =
+            source.filter(|request| !request.blocks.is_empty()).enumerate().map_while(schedule).collect();
         let longest = requests.iter().map(|request| self.block_size.bytes_of(&request.blocks)).max().unwrap_or(0);
         ensure!(longest <= self.memory, "the longest prompt is {longest} bytes: raise --memory or lower --max-blocks");
         Ok(requests)

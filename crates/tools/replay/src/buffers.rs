@@ -2,33 +2,62 @@
 
 use std::{
     collections::HashMap,
+    fs::File,
+    io,
     ops::{Deref, DerefMut},
     sync::{Condvar, Mutex},
 };
 
 use kvkeep_cluster::MARKER;
+use memmap2::{Advice, MmapMut, MmapOptions};
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::sizes::SizeMix;
 
 const PAGE: usize = 4096;
 
-pub struct Pool {
+/// Address space for a pool. Only what is used takes memory.
+pub struct Arena {
+    pub memory: MmapMut,
+    /// By which another process can map it.
+    pub file: Option<File>,
+}
+
+impl Arena {
+    #[allow(unsafe_code)]
+    pub fn new(limit: usize, sizes: &SizeMix, shared: bool) -> io::Result<Self> {
+        let length = limit.saturating_mul(sizes.sizes().count());
+        if !shared {
+            let memory = MmapOptions::new().len(length).no_reserve_swap().map_anon()?;
+            // Only a hint. Engines' buffers are pinned, and so already mapped.
+            let _ = memory.advise(Advice::HugePage);
+            return Ok(Self { memory, file: None });
+        }
+        let file = File::from(memfd_create("buffers", MemfdFlags::CLOEXEC)?);
+        file.set_len(length as u64)?;
+        // SAFETY: the other process touches a buffer only during a call that this one has lent it to.
+        Ok(Self { memory: unsafe { MmapMut::map_mut(&file) }?, file: Some(file) })
+    }
+}
+
+pub struct Pool<'m> {
     limit: usize,
-    state: Mutex<State>,
+    state: Mutex<State<'m>>,
     returned: Condvar,
 }
 
 #[derive(Default)]
-struct State {
+struct State<'m> {
+    unused: &'m mut [u8],
     lent: usize,
     /// By size. Each list is bounded by the limit, since a buffer is made only when its list is empty.
-    idle: HashMap<usize, Vec<Box<[u8]>>>,
+    idle: HashMap<usize, Vec<&'m mut [u8]>>,
 }
 
-impl Pool {
+impl<'m> Pool<'m> {
     /// Touches a quarter of the memory now, so that few page faults are timed as loads.
-    pub fn new(limit: usize, sizes: &SizeMix) -> Self {
-        let pool = Self { limit, state: Mutex::default(), returned: Condvar::new() };
+    pub fn new(unused: &'m mut [u8], limit: usize, sizes: &SizeMix) -> Self {
+        let pool = Self { limit, state: Mutex::new(State { unused, ..State::default() }), returned: Condvar::new() };
         let mut total = 0;
         let warm = (0..16_384).map(|block| sizes.size_of(block)).take_while(|size| {
             total += size;
@@ -39,19 +68,23 @@ impl Pool {
     }
 
     /// Waits for room. Every page of every buffer is spoiled, so what an earlier load left can't pass for a hit.
-    pub fn take(&self, sizes: &[usize]) -> Loan<'_> {
+    pub fn take(&self, sizes: &[usize]) -> Loan<'_, 'm> {
         let wanted: usize = sizes.iter().sum();
         let full = |state: &mut State| state.lent > 0 && state.lent + wanted > self.limit;
         let mut state = self.returned.wait_while(self.state.lock().unwrap(), full).unwrap();
         state.lent += wanted;
-        let reused: Vec<_> = sizes.iter().map(|size| state.idle.get_mut(size).and_then(Vec::pop)).collect();
-        drop(state);
-        let prepare = |(reused, &size): (Option<Box<[u8]>>, _)| {
-            let mut buffer = reused.unwrap_or_else(|| vec![0; size].into());
-            buffer.chunks_mut(PAGE).for_each(|page| page.iter_mut().take(8).for_each(|byte| *byte = MARKER));
-            buffer
+        let one = |&size: &usize| {
+            let reused = state.idle.get_mut(&size).and_then(Vec::pop);
+            reused
+                .or_else(|| state.unused.split_off_mut(..size))
+                .expect("the arena has room for the limit in each size")
         };
-        Loan { pool: self, buffers: reused.into_iter().zip(sizes).map(prepare).collect() }
+        let mut buffers: Vec<_> = sizes.iter().map(one).collect();
+        drop(state);
+        for page in buffers.iter_mut().flat_map(|buffer| buffer.chunks_mut(PAGE)) {
+            page.iter_mut().take(8).for_each(|byte| *byte = MARKER);
+        }
+        Loan { pool: self, buffers }
     }
 
     pub fn limit(&self) -> usize {
@@ -59,12 +92,12 @@ impl Pool {
     }
 }
 
-pub struct Loan<'a> {
-    pool: &'a Pool,
-    buffers: Vec<Box<[u8]>>,
+pub struct Loan<'a, 'm> {
+    pool: &'a Pool<'m>,
+    buffers: Vec<&'m mut [u8]>,
 }
 
-impl Loan<'_> {
+impl Loan<'_, '_> {
     /// Gives the first `count` buffers back.
     pub fn give_back(&mut self, count: usize) {
         let mut state = self.pool.state.lock().unwrap();
@@ -76,21 +109,21 @@ impl Loan<'_> {
     }
 }
 
-impl Deref for Loan<'_> {
-    type Target = [Box<[u8]>];
+impl<'m> Deref for Loan<'_, 'm> {
+    type Target = [&'m mut [u8]];
 
     fn deref(&self) -> &Self::Target {
         &self.buffers
     }
 }
 
-impl DerefMut for Loan<'_> {
+impl DerefMut for Loan<'_, '_> {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.buffers
     }
 }
 
-impl Drop for Loan<'_> {
+impl Drop for Loan<'_, '_> {
     fn drop(&mut self) {
         self.give_back(self.buffers.len());
     }

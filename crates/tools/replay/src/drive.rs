@@ -10,88 +10,83 @@ use std::{
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
-use kvkeep::{Client, Operation, Status};
-use kvkeep_cluster::{Cluster, Value, interrupted};
+use kvkeep::Status;
+use kvkeep_cluster::{Bodies, Value, interrupted};
 use kvkeep_traffic::Request;
 
-use crate::{Args, buffers::Pool, fault::Fault, score::Outcome, victim::Victim};
+use crate::{Args, buffers::Pool, score::Outcome, store::Store};
 
 /// Lets the workers' threads start before the first request is due.
 const LEAD_IN: Duration = Duration::from_millis(200);
 /// The longest sleep between two looks at whether the replay has been called off.
 const NAP: Duration = Duration::from_millis(200);
 
-pub struct Pass {
-    /// One for each request, in order.
-    pub outcomes: Vec<Outcome>,
-    /// When the fault was sent, and by when it had taken hold.
-    pub struck: Option<(Duration, Duration)>,
-}
-
 pub struct Replay<'a> {
     args: &'a Args,
-    requests: &'a [Request],
-    clients: Vec<Client>,
-    pool: Pool,
-    victim: Option<Victim>,
+    stores: Vec<Box<dyn Store>>,
+    pool: Pool<'a>,
+    bodies: &'a Bodies,
     /// Part of every key, so that nothing which an earlier run left can hit.
     run: u64,
-    next: AtomicUsize,
     saving_bytes: AtomicUsize,
     failed: AtomicBool,
     start: Instant,
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(args: &'a Args, requests: &'a [Request], clients: Vec<Client>, victim: Option<Victim>) -> Self {
-        let pool = Pool::new(args.memory as usize, &args.block_size);
-        let (run, start) = (rand::random(), Instant::now() + LEAD_IN);
-        let (next, saving_bytes, failed) = Default::default();
-        Self { args, requests, clients, pool, victim, run, next, saving_bytes, failed, start }
+    pub fn new(args: &'a Args, stores: Vec<Box<dyn Store>>, pool: Pool<'a>, bodies: &'a Bodies) -> Self {
+        let (saving_bytes, failed) = Default::default();
+        Self { args, stores, pool, bodies, run: rand::random(), saving_bytes, failed, start: Instant::now() }
     }
 
-    pub fn run(&self, strike: Option<(Duration, Fault, &mut Cluster)>, label: &str) -> anyhow::Result<Pass> {
-        let progress = ProgressBar::new(self.requests.len() as u64).with_prefix(label.to_owned());
-        progress.set_style(ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} requests {msg}")?);
-        let mut outcomes = vec![Outcome::default(); self.requests.len()];
-        let struck = thread::scope(|scope| {
-            let work = || self.work(&progress).inspect_err(|_| self.failed.store(true, Relaxed));
-            let workers: Vec<_> = (0..self.args.workers).map(|_| scope.spawn(work)).collect();
-            let struck = strike.map(|(at, fault, cluster)| self.strike(at, fault, cluster, &progress)).transpose();
+    /// Serves the requests back to back, with one in flight for each client.
+    pub fn prefill(&self, requests: &[Request], label: &str) -> anyhow::Result<Vec<Outcome>> {
+        let (outcomes, ()) = self.play(requests, self.stores.len(), label, || Ok(()))?;
+        // As if all of it had been over by the time that the replay starts.
+        let never = Duration::ZERO;
+        let past =
+            |outcome| Outcome { load_began: never, load_ended: never, save_began: never, save_ended: never, ..outcome };
+        Ok(outcomes.into_iter().map(past).collect())
+    }
+
+    /// Starts the clock again.
+    pub fn wind(&mut self) {
+        self.start = Instant::now() + LEAD_IN;
+    }
+
+    /// One outcome for each request, in order, and the result of what this thread did meanwhile.
+    pub fn play<T>(
+        &self,
+        requests: &[Request],
+        workers: usize,
+        label: &str,
+        meanwhile: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<(Vec<Outcome>, T)> {
+        let progress = ProgressBar::new(requests.len() as u64).with_prefix(label.to_owned());
+        progress.set_style(ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} requests")?);
+        let (mut outcomes, next) = (vec![Outcome::default(); requests.len()], AtomicUsize::new(0));
+        let result = thread::scope(|scope| {
+            let work = || self.work(requests, &next, &progress).inspect_err(|_| self.failed.store(true, Relaxed));
+            let workers: Vec<_> = (0..workers).map(|_| scope.spawn(work)).collect();
+            let result = meanwhile();
             for worker in workers {
                 for (index, outcome) in worker.join().expect("a worker panicked")? {
                     outcomes[index] = outcome;
                 }
             }
-            struck
+            result
         });
         progress.finish_and_clear();
         ensure!(!interrupted(), "interrupted");
-        Ok(Pass { outcomes, struck: struck? })
+        Ok((outcomes, result?))
     }
 
-    fn strike(
-        &self,
-        at: Duration,
-        fault: Fault,
-        cluster: &mut Cluster,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<(Duration, Duration)> {
-        ensure!(self.sleep_until(at), "interrupted");
-        let victim = fault.victim(cluster)?;
-        let sent = self.now();
-        fault.strike(victim, self.args.slow_bandwidth)?;
-        let held = self.now();
-        progress.set_message(format!("({fault})"));
-        Ok((sent, held))
-    }
-
-    fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         self.start.elapsed()
     }
 
     /// False if the replay was called off.
-    fn sleep_until(&self, at: Duration) -> bool {
+    pub fn sleep_until(&self, at: Duration) -> bool {
         while !interrupted() && !self.failed.load(Relaxed) {
             match (self.start + at).checked_duration_since(Instant::now()) {
                 Some(left) => thread::sleep(left.min(NAP)),
@@ -101,13 +96,19 @@ impl<'a> Replay<'a> {
         false
     }
 
-    fn work(&self, progress: &ProgressBar) -> anyhow::Result<Vec<(usize, Outcome)>> {
+    fn work(
+        &self,
+        requests: &[Request],
+        next: &AtomicUsize,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Vec<(usize, Outcome)>> {
         let mut done = Vec::new();
         loop {
-            let index = self.next.fetch_add(1, Relaxed);
-            match self.requests.get(index) {
+            let index = next.fetch_add(1, Relaxed);
+            match requests.get(index) {
                 Some(request) if self.sleep_until(request.at) => {
-                    done.push((index, self.serve(request, &self.clients[index % self.clients.len()])?));
+                    let client = if self.args.affinity { request.session as usize } else { index } % self.stores.len();
+                    done.push((index, self.serve(request, &*self.stores[client])?));
                     progress.inc(1);
                 }
                 _ => return Ok(done),
@@ -115,44 +116,49 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn serve(&self, request: &Request, client: &Client) -> anyhow::Result<Outcome> {
+    fn serve(&self, request: &Request, store: &dyn Store) -> anyhow::Result<Outcome> {
         let key = |&block: &u64| (u128::from(self.run) << 64 | u128::from(block)).to_be_bytes();
         let keys: Vec<_> = request.blocks.iter().map(key).collect();
         let sizes: Vec<_> = request.blocks.iter().map(|&block| self.args.block_size.size_of(block)).collect();
         let mut buffers = self.pool.take(&sizes);
-        let mut outcome =
-            Outcome { due: request.at, load_began: self.now(), blocks: keys.len() as u64, ..Outcome::default() };
+        let mut outcome = Outcome {
+            due: request.at,
+            load_began: self.now(),
+            blocks: keys.len() as u64,
+            bytes: sizes.iter().sum::<usize>() as u64,
+            ..Outcome::default()
+        };
 
-        let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(&keys));
-        let loaded = client.run(Operation::load_prefix(&keys, buffers.iter_mut().map(|buffer| &mut buffer[..])))?;
-        outcome.load_ended = self.now();
-        let hits = loaded.leading_hits();
-        outcome.cut_short = loaded.answers?.get(hits).is_some_and(|gap| gap.status == Status::Unavailable);
+        let loaded = store.load(&keys, &mut buffers)?;
+        let hits = loaded.hits;
+        outcome.load_ended = loaded.ended.saturating_duration_since(self.start);
+        (outcome.cut_short, outcome.needed_victim) = (loaded.cut_short, loaded.needed_victim);
         outcome.hit_blocks = hits as u64;
         for (key, buffer) in keys.iter().zip(&buffers[..hits]) {
             outcome.hit_bytes += buffer.len() as u64;
-            outcome.wrong_bytes += Value::new(key, 0).wrong_bytes(buffer);
+            outcome.wrong_bytes += self.bodies.wrong_bytes(Value::new(key, 0), buffer);
         }
         buffers.give_back(hits);
-        if let Some(victim) = &self.victim {
-            outcome.needed_victim =
-                victim.served(client, &keys, hits)? || outcome.cut_short || held.get(hits) == Some(&true);
-        }
 
         let unsaved: usize = sizes[hits..].iter().sum();
         let already_saving = self.saving_bytes.fetch_add(unsaved, Relaxed);
         if already_saving > 0 && already_saving + unsaved > self.pool.limit() / 2 {
             outcome.shed_blocks = buffers.len() as u64;
         } else if unsaved > 0 {
-            keys[hits..].iter().zip(buffers.iter_mut()).for_each(|(key, buffer)| Value::new(key, 0).fill(buffer));
+            keys[hits..]
+                .iter()
+                .zip(buffers.iter_mut())
+                .for_each(|(key, buffer)| self.bodies.fill(Value::new(key, 0), buffer));
+            self.sleep_until(outcome.load_ended + self.args.time_to_compute(unsaved));
             outcome.save_began = self.now();
-            let answers = client.save_prefix(&keys, buffers.iter().map(|buffer| &buffer[..]))?;
+            let statuses = store.save(&keys, &buffers)?;
             outcome.save_ended = self.now();
-            for (answer, &size) in answers.iter().zip(&sizes[hits..]) {
-                let saved = u64::from(answer.status == Status::Saved);
+            for (status, &size) in statuses.into_iter().zip(&sizes[hits..]) {
+                let saved = u64::from(status == Status::Saved);
                 outcome.saved_blocks += saved;
                 outcome.saved_bytes += saved * size as u64;
-                outcome.unavailable_blocks += u64::from(answer.status == Status::Unavailable);
+                outcome.unavailable_blocks += u64::from(status == Status::Unavailable);
+                outcome.declined_blocks += u64::from(status == Status::Declined);
             }
         }
         self.saving_bytes.fetch_sub(unsaved, Relaxed);

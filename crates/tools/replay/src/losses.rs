@@ -92,7 +92,7 @@ mod tests {
             Outcome { cut_short: true, ..load(50) },
             Outcome { hit_blocks: 1, hit_bytes: 40, load_ended: at(900), ..load(60) },
         ];
-        let requests = outcomes.map(|outcome| Request { at: outcome.due, blocks: vec![7], tenant: 0 });
+        let requests = outcomes.map(|outcome| Request { at: outcome.due, blocks: vec![7], ..Request::default() });
         let expected =
             Losses { not_yet_offered: 1, being_saved: 2, evicted: 4, not_saved: 8, cut_short: 16, late: 40, gained: 8 };
         assert_eq!(Losses::of(&requests, &outcomes, &[0, 1, 2, 4, 8, 16, 32], 1), expected);

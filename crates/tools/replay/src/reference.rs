@@ -39,7 +39,7 @@ mod tests {
     #[test]
     fn only_leading_blocks_hit_and_tails_go_first() {
         let chains: [&[u64]; 4] = [&[1, 2, 3], &[4], &[1, 2, 3], &[9, 2]];
-        let requests = chains.map(|chain| Request { at: Default::default(), blocks: chain.to_vec(), tenant: 0 });
+        let requests = chains.map(|chain| Request { blocks: chain.to_vec(), ..Request::default() });
         assert_eq!(lru_hits(&requests, &"10".parse().unwrap(), 30), [0, 0, 20, 0]);
     }
 }

@@ -2,7 +2,9 @@
 
 use std::io::{self, Write};
 
+use anyhow::ensure;
 use indicatif::{HumanBytes, HumanCount};
+use kvkeep_cluster::usage::Cost;
 use serde::Serialize;
 
 use crate::{
@@ -30,6 +32,8 @@ pub struct Report {
     pub wrong_bytes: u64,
     pub overlaps: Option<usize>,
     pub servers: Option<Servers>,
+    /// After the warm-up, with the making and checking of bodies among the clients' CPU time.
+    pub cost: Cost,
     /// With the LRU cache as the yardstick.
     pub by_second: Vec<Second>,
 }
@@ -44,7 +48,7 @@ pub struct FaultReport {
     pub by_need_without_fault: Option<ByNeed>,
 }
 
-fn percent(ratio: Option<f64>) -> String {
+pub fn percent(ratio: Option<f64>) -> String {
     ratio.map_or("n/a".into(), |ratio| format!("{:.1}%", ratio * 100.0))
 }
 
@@ -53,6 +57,13 @@ fn after(milliseconds: Option<f64>) -> String {
 }
 
 impl Report {
+    /// Fails if a promise was broken.
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.wrong_bytes == 0, "{} bytes were wrong", self.wrong_bytes);
+        ensure!(self.overlaps.unwrap_or(0) == 0, "the cluster's records overlap");
+        Ok(())
+    }
+
     pub fn print(&self, json: bool) -> anyhow::Result<()> {
         let mut out = io::stdout().lock();
         if json {
@@ -77,11 +88,12 @@ impl Report {
             let (get, put) = (after(resumed.first_get_ms), after(resumed.first_put_ms));
             rows.push(("fault", format!("{kind} at {at_seconds:.1} s; first good get {get}, first good put {put}")));
         }
-        let [saved, unavailable, shed] =
-            [totals.saved_blocks, totals.unavailable_blocks, totals.shed_blocks].map(HumanCount);
+        let [saved, unavailable, declined, shed] =
+            [totals.saved_blocks, totals.unavailable_blocks, totals.declined_blocks, totals.shed_blocks]
+                .map(HumanCount);
         rows.extend([
             ("hit rate", format!("{} of {} blocks", percent(totals.hit_rate), HumanCount(totals.blocks))),
-            ("saves", format!("{saved} blocks saved, {unavailable} unavailable, {shed} shed")),
+            ("saves", format!("{saved} blocks saved, {unavailable} unavailable, {declined} declined, {shed} shed")),
             ("throughput", format!("{:.2} GB/s loaded, {:.2} GB/s saved", totals.load_gb_per_s, totals.save_gb_per_s)),
             ("load time", format!("p50 {load_p50_ms:.1} ms, p99 {load_p99_ms:.1} ms, max {load_max_ms:.1} ms")),
             ("on-time share", share(&self.on_time_share, "a fault-free LRU would hit")),
@@ -98,6 +110,11 @@ impl Report {
                 }));
             }
         }
+        rows.extend(self.cost.network.map(|network| {
+            let [down, up] =
+                [network.bytes_to_workers, network.bytes_to_nodes].map(|bytes| bytes as f64 / 1e9 / seconds);
+            ("links", format!("{down:.2} GB/s to the workers, {up:.2} GB/s to the nodes"))
+        }));
         rows.extend(self.overlaps.map(|overlaps| ("overlaps", overlaps.to_string())));
         rows.push(("wrong bytes", format!("{} in {} checked", self.wrong_bytes, HumanBytes(totals.hit_bytes))));
         rows

@@ -16,12 +16,14 @@ pub struct Outcome {
     pub save_began: Duration,
     pub save_ended: Duration,
     pub blocks: u64,
+    pub bytes: u64,
     pub hit_blocks: u64,
     pub hit_bytes: u64,
     pub wrong_bytes: u64,
     pub saved_blocks: u64,
     pub saved_bytes: u64,
     pub unavailable_blocks: u64,
+    pub declined_blocks: u64,
     /// Not offered, because too many saves were already under way.
     pub shed_blocks: u64,
     /// The prefix ended at a block that was unavailable, rather than at a miss.
@@ -141,7 +143,11 @@ pub struct Totals {
     pub on_time_bytes: u64,
     pub saved_blocks: u64,
     pub unavailable_blocks: u64,
+    pub declined_blocks: u64,
     pub shed_blocks: u64,
+    /// Whole prompts, cached or not, over the time in which they were due.
+    pub offered_gb_per_s: f64,
+    pub on_time_gb_per_s: f64,
     pub load_gb_per_s: f64,
     pub save_gb_per_s: f64,
     /// Over all requests, those that hit nothing included.
@@ -160,6 +166,7 @@ impl Totals {
         let sum = |field: fn(&Outcome) -> u64| outcomes.iter().map(field).sum::<u64>();
         let end = outcomes.iter().map(|outcome| outcome.load_ended.max(outcome.save_ended)).max().unwrap_or_default();
         let seconds = (end - outcomes[0].due).as_secs_f64();
+        let due_for = (outcomes[outcomes.len() - 1].due - outcomes[0].due).as_secs_f64();
         let times = Times::of(outcomes).expect("there are outcomes");
         let (blocks, hit_blocks, hit_bytes) = (sum(|o| o.blocks), sum(|o| o.hit_blocks), sum(|o| o.hit_bytes));
         Self {
@@ -172,6 +179,9 @@ impl Totals {
             on_time_bytes: sum(Outcome::on_time_bytes),
             saved_blocks: sum(|o| o.saved_blocks),
             unavailable_blocks: sum(|o| o.unavailable_blocks),
+            declined_blocks: sum(|o| o.declined_blocks),
+            offered_gb_per_s: sum(|o| o.bytes) as f64 / 1e9 / due_for,
+            on_time_gb_per_s: sum(Outcome::on_time_bytes) as f64 / 1e9 / due_for,
             shed_blocks: sum(|o| o.shed_blocks),
             load_gb_per_s: hit_bytes as f64 / 1e9 / seconds,
             save_gb_per_s: sum(|o| o.saved_bytes) as f64 / 1e9 / seconds,

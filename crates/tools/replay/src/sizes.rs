@@ -26,6 +26,10 @@ impl SizeMix {
         unreachable!("the point is below the total weight")
     }
 
+    pub fn sizes(&self) -> impl Iterator<Item = usize> {
+        self.classes.iter().map(|&(size, _)| size)
+    }
+
     pub fn bytes_of(&self, blocks: &[u64]) -> u64 {
         blocks.iter().map(|&block| self.size_of(block) as u64).sum()
     }

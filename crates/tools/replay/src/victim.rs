@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Mutex};
 use kvkeep::Client;
 use kvkeep_protocol::Address;
 
-type Key = [u8; 16];
+use crate::store::Key;
 
 pub struct Victim {
     address: Address,

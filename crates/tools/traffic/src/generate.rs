@@ -24,6 +24,8 @@ pub enum Kind {
     Retrieval,
     /// Sixty-four tenants of uneven size, each with one of the other kinds and its own pace.
     ManyTenant,
+    /// One tenant. Half of its sessions are chat, three in ten retrieval and the rest agents.
+    Mixed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +78,7 @@ impl Iterator for Generator {
         let Reverse((due, index)) = self.due.pop()?;
         let session = &mut self.sessions[index];
         let turn = self.world.take_turn(session);
-        let request = Request { at: self.now, blocks: turn.blocks, tenant: session.tenant };
+        let request = Request { at: self.now, blocks: turn.blocks, tenant: session.tenant, session: session.number };
         if turn.is_last {
             *session = self.world.start_session();
         }

@@ -10,7 +10,7 @@ pub use generate::{Generator, Kind, Shape};
 pub use trace::{TraceError, parse_trace, read_trace};
 
 /// One prompt: load its longest cached prefix, then save the rest.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Request {
     /// When it is due, after the first request of a trace or the start of generated traffic. Never decreases.
     pub at: Duration,
@@ -18,4 +18,6 @@ pub struct Request {
     pub blocks: Vec<u64>,
     /// Zero unless the traffic has many tenants.
     pub tenant: u32,
+    /// Equal in the turns of one conversation.
+    pub session: u64,
 }

@@ -20,6 +20,7 @@ enum User {
 }
 
 pub struct Session {
+    pub number: u64,
     pub tenant: u32,
     user: User,
     /// The whole blocks of the prompt so far.
@@ -41,16 +42,26 @@ pub struct World {
     shape: Shape,
     rng: SmallRng,
     requests: u64,
+    sessions: u64,
 }
 
 impl World {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, rng: SmallRng::seed_from_u64(shape.seed), requests: 0 }
+        Self { shape, rng: SmallRng::seed_from_u64(shape.seed), requests: 0, sessions: 0 }
     }
 
     pub fn start_session(&mut self) -> Session {
-        let (tenant, user) = match self.shape.kind {
-            Kind::Chat => (0, User::Chat),
+        self.sessions += 1;
+        let kind = match self.shape.kind {
+            Kind::Mixed => match self.rng.random_range(0..10) {
+                0..5 => Kind::Chat,
+                5..8 => Kind::Retrieval,
+                _ => Kind::Agent,
+            },
+            kind => kind,
+        };
+        let (tenant, user) = match kind {
+            Kind::Chat | Kind::Mixed => (0, User::Chat),
             Kind::Agent => (0, User::Agent),
             // One period in four has a batch job that reads documents which nobody asks about again.
             Kind::Retrieval if self.period() % 4 == 2 && self.rng.random_bool(0.4) => (0, User::Scan),
@@ -61,7 +72,7 @@ impl World {
                 (tenant as u32, users[tenant as usize % users.len()])
             }
         };
-        let mut session = Session { tenant, user, history: Vec::new(), shared: 0, turns: 0 };
+        let mut session = Session { number: self.sessions, tenant, user, history: Vec::new(), shared: 0, turns: 0 };
         match user {
             User::Chat => self.add_popular(&mut session, 20, 1.4, 1..5),
             User::Agent => self.add_popular(&mut session, 30, 1.0, 8..33),

@@ -58,7 +58,14 @@ pub fn parse_trace(name: &str, mut input: impl BufRead) -> Result<Vec<Request>, 
         let parsed = parse_line(&bytes).map_err(|problem| TraceError::BadLine { name: name.into(), line, problem })?;
         if let Some((stamp, blocks)) = parsed {
             let at = stamp.saturating_sub(*start.get_or_insert(stamp));
-            requests.push(Request { at: requests.last().map_or(at, |last| last.at.max(at)), blocks, tenant: 0 });
+            // A trace names no sessions. The first block is a system prompt, and the second mostly one user's own.
+            let session = blocks.iter().take(2).next_back().copied().unwrap_or(0);
+            requests.push(Request {
+                at: requests.last().map_or(at, |last| last.at.max(at)),
+                blocks,
+                tenant: 0,
+                session,
+            });
         }
     }
     if requests.is_empty() { Err(TraceError::Empty { name: name.into() }) } else { Ok(requests) }
@@ -100,7 +107,7 @@ mod tests {
     #[test]
     fn a_trace_saved_on_windows_reads_the_same() {
         let clean = parse(&format!("{FIRST}\n{SECOND}\n")).unwrap();
-        assert_eq!(clean[1], Request { at: Duration::from_secs(1), blocks: vec![0, 2], tenant: 0 });
+        assert_eq!(clean[1], Request { at: Duration::from_secs(1), blocks: vec![0, 2], tenant: 0, session: 2 });
         assert_eq!(parse(&format!("\u{feff}{FIRST}\r\n\r\n \t\r\n{SECOND}")).unwrap(), clean);
     }
 

@@ -1,0 +1,148 @@
+//! One pass over the requests: on the user's cluster, on a new one, or on a peer.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use kvkeep::Config;
+use kvkeep_cluster::{Bodies, Cluster, Spec, overlaps, usage::Cost};
+use kvkeep_net::Admin;
+use kvkeep_protocol::admin::{ClusterStatus, NamespaceState};
+use kvkeep_traffic::Request;
+
+use crate::{
+    Args,
+    buffers::{Arena, Pool},
+    drive::Replay,
+    fault::Fault,
+    peer::Peer,
+    score::Outcome,
+    servers::Servers,
+    store::{Kvkeep, Store},
+    victim::Victim,
+};
+
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Measured {
+    /// One for each request, in order.
+    pub outcomes: Vec<Outcome>,
+    /// When the fault was sent, and by when it had taken hold.
+    pub struck: Option<(Duration, Duration)>,
+    pub capacity: u64,
+    /// Checked only on a cluster of our own, since another's dump may be huge.
+    pub overlaps: Option<usize>,
+    pub servers: Option<Servers>,
+    pub cost: Cost,
+}
+
+pub fn measure(
+    args: &Args,
+    bodies: &Bodies,
+    requests: &[Request],
+    warmup: usize,
+    fault: Option<Fault>,
+    label: &str,
+) -> Result<Measured> {
+    let mut arena = Arena::new(args.memory as usize, &args.block_size, !args.peer.is_empty())?;
+    let mut cluster = args.masters.is_empty().then(|| Cluster::plan(spec(args))).transpose()?;
+    let (mut peer, mut before) = (None, None);
+    match &mut cluster {
+        Some(planned) if !args.peer.is_empty() => peer = Some(Peer::start(args, planned, &arena)?),
+        Some(cluster) => {
+            cluster.start_all()?;
+            cluster.wait_ready()?;
+            before = Some(cluster.status()?);
+        }
+        None => {}
+    }
+    let capacity = args.capacity.map_or_else(|| capacity(args, before.as_ref()), Ok)?;
+    ensure!(capacity > 0, "the cluster has no open disk");
+
+    let stores = match &peer {
+        Some(peer) => (0..args.clients.into()).map(|client| peer.store(client)).collect(),
+        None => connect(args, cluster.as_ref())?,
+    };
+    let pool = Pool::new(&mut arena.memory, args.memory as usize, &args.block_size);
+    let mut replay = Replay::new(args, stores, pool, bodies);
+    let (early, timed) = requests.split_at(args.prefill as usize);
+    let prefill = || replay.prefill(early, "filling");
+    let mut outcomes = match cluster.as_ref().and_then(|cluster| cluster.network.as_ref()) {
+        Some(network) => network.without_limits(prefill)?,
+        None => prefill()?,
+    };
+
+    replay.wind();
+    let (first, last) = (requests[warmup].at, requests[requests.len() - 1].at);
+    let (later, (cost, struck)) = replay.play(timed, args.workers.into(), label, || {
+        replay.sleep_until(first);
+        let cost = Cost::so_far(cluster.as_ref())?;
+        let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
+        ensure!(replay.sleep_until((first + last) / 2), "interrupted");
+        let mut sent = replay.now();
+        if let Some(peer) = &mut peer {
+            peer.strike(fault)?;
+        } else {
+            let victim = fault.victim(cluster)?;
+            sent = replay.now();
+            fault.strike(victim, args.slow_bandwidth)?;
+        }
+        Ok((cost, Some((sent, replay.now()))))
+    })?;
+    outcomes.extend(later);
+    let cost = Cost::so_far(cluster.as_ref())?.since(cost);
+
+    let (mut checked, mut servers) = (None, None);
+    if let Some((cluster, before)) = cluster.as_mut().zip(before) {
+        cluster.check_alive()?;
+        checked = Some(overlaps(&cluster.dump()?).len());
+        servers = Some(Servers::since(&before, cluster)?);
+    }
+    Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost })
+}
+
+fn spec(args: &Args) -> Spec {
+    Spec {
+        masters: args.master_count.into(),
+        nodes: args.nodes.into(),
+        disk_size: args.disk_size,
+        scratch: args.dir.clone(),
+        master_args: args.master_arg.clone(),
+        node_args: args.node_arg.clone(),
+        ..args.deployment.spec(&args.tenant)
+    }
+}
+
+/// `own` is the status of a cluster that the replay started.
+fn capacity(args: &Args, own: Option<&ClusterStatus>) -> Result<u64> {
+    let open = |status: &ClusterStatus| {
+        ensure!(status.primary.is_some(), "the cluster has no primary");
+        Ok(status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open).map(|disk| disk.capacity).sum())
+    };
+    match own {
+        Some(status) => open(status),
+        None if args.masters.is_empty() => {
+            Ok(args.disk_size * u64::from(args.nodes) * u64::from(args.deployment.disks_per_node))
+        }
+        None => {
+            let status = Admin::connect(&args.security.security(), &args.masters)?.status(ADMIN_TIMEOUT);
+            open(&status.context("cannot learn the cluster's size, which --capacity can state instead")?)
+        }
+    }
+}
+
+fn connect(args: &Args, cluster: Option<&Cluster>) -> Result<Vec<Box<dyn Store>>> {
+    let config = cluster.map_or_else(
+        || Config { credentials: args.security.credentials.clone(), ..Config::new(args.masters.clone(), &args.tenant) },
+        |cluster| cluster.client_config(&args.tenant),
+    );
+    let strikes_node = args.fault.is_some_and(|fault| !fault.hits_primary());
+    let victim =
+        cluster.filter(|_| strikes_node).map(|cluster| Arc::new(Victim::new(cluster.nodes[0].address.clone())));
+    let connect = |number| {
+        let worker = args.deployment.worker(config.clone(), cluster, number)?;
+        // Connecting to the masters is not part of any load.
+        worker.client()?.with_timeout(ADMIN_TIMEOUT).match_prefix(&["connect"])?;
+        Ok(Box::new(Kvkeep::new(args, worker, victim.clone())) as Box<dyn Store>)
+    };
+    (0..args.clients.into()).map(connect).collect()
+}

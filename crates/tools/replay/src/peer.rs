@@ -1,0 +1,117 @@
+//! Another store, behind a program of its own, under the same traffic, clock and checks as kvkeep.
+//!
+//! The program reads one JSON line that describes the machines, starts its servers on them, and prints a JSON list of
+//! Unix sockets, one for each worker machine. Each later line names a fault, and is answered once that has taken hold.
+//! It stops when its input ends.
+//!
+//! A connection to a socket carries one call: a line `{"call": "load" | "save", "keys", "offsets", "sizes"}`, whose
+//! buffers are in the shared memory. The answer has a boolean for each key, and a load's stops at the first miss.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    os::{fd::AsRawFd, unix::net::UnixStream},
+    path::PathBuf,
+    process::{self, Child, ChildStdout, Command, Stdio},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, ensure};
+use kvkeep::Status;
+use kvkeep_cluster::{Cluster, Network};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use crate::{
+    Args,
+    buffers::Arena,
+    fault::Fault,
+    store::{Key, Loaded, Store},
+};
+
+pub struct Peer {
+    child: Child,
+    output: BufReader<ChildStdout>,
+    sockets: Vec<PathBuf>,
+    memory_address: usize,
+}
+
+impl Peer {
+    /// On the machines, and in the directory, of a cluster that is never started.
+    pub fn start(args: &Args, planned: &Cluster, arena: &Arena) -> Result<Self> {
+        let machines = planned.network.as_ref().map(Network::describe).context("--peer needs --deployed")?;
+        let memory = arena.file.as_ref().expect("a peer's arena is shared").as_raw_fd();
+        let child =
+            Command::new(&args.peer[0]).args(&args.peer[1..]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut child = child.with_context(|| format!("cannot run {}", args.peer[0].display()))?;
+        let output = BufReader::new(child.stdout.take().expect("it is piped"));
+        let mut peer = Self { child, output, sockets: Vec::new(), memory_address: arena.memory.as_ptr().addr() };
+        peer.sockets = peer.ask(&json!({
+            "machines": machines,
+            "dir": planned.dir(),
+            "memory": format!("/proc/{}/fd/{memory}", process::id()),
+            "node_size": args.disk_size * u64::from(args.deployment.disks_per_node),
+            "local_cache_size": args.deployment.local_cache_size,
+            "largest_block": args.block_size.sizes().max(),
+            "fault": args.fault,
+        }))?;
+        ensure!(!peer.sockets.is_empty(), "the peer has no socket");
+        Ok(peer)
+    }
+
+    pub fn store(&self, client: usize) -> Box<dyn Store> {
+        Box::new(Remote { socket: self.sockets[client % self.sockets.len()].clone(), base: self.memory_address })
+    }
+
+    pub fn strike(&mut self, fault: Fault) -> Result<()> {
+        self.ask(&json!(fault))
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, request: &serde_json::Value) -> Result<T> {
+        exchange(self.child.stdin.as_ref().expect("it is piped"), &mut self.output, request)
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        // This closes its input first.
+        let _ = self.child.wait();
+    }
+}
+
+fn exchange<T: DeserializeOwned>(mut to: impl Write, mut from: impl BufRead, request: &serde_json::Value) -> Result<T> {
+    to.write_all(format!("{request}\n").as_bytes())?;
+    let mut line = String::new();
+    from.read_line(&mut line)?;
+    serde_json::from_str(&line).context("the peer gave no proper answer")
+}
+
+struct Remote {
+    socket: PathBuf,
+    base: usize,
+}
+
+impl Remote {
+    fn call(&self, call: &str, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<bool>> {
+        let keys = Vec::from_iter(keys.iter().map(|key| format!("{:032x}", u128::from_be_bytes(*key))));
+        let offsets = Vec::from_iter(buffers.iter().map(|buffer| buffer.as_ptr().addr() - self.base));
+        let sizes = Vec::from_iter(buffers.iter().map(|buffer| buffer.len()));
+        let socket = UnixStream::connect(&self.socket).context("cannot reach the peer")?;
+        let request = json!({"call": call, "keys": keys, "offsets": offsets, "sizes": sizes});
+        let done: Vec<bool> = exchange(&socket, BufReader::new(&socket), &request)?;
+        ensure!(done.len() <= buffers.len(), "the peer answered for too many keys");
+        Ok(done)
+    }
+}
+
+impl Store for Remote {
+    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
+        let done = self.call("load", keys, buffers)?;
+        let hits = done.iter().take_while(|&&hit| hit).count();
+        Ok(Loaded { hits, ended: Instant::now(), cut_short: hits < done.len(), needed_victim: false })
+    }
+
+    fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
+        let done = self.call("save", &keys[keys.len() - buffers.len()..], buffers)?;
+        Ok(done.into_iter().map(|saved| if saved { Status::Saved } else { Status::Unavailable }).collect())
+    }
+}
