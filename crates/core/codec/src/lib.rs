@@ -1,29 +1,33 @@
-//! Lossless compression of one chunk of floating-point tensors.
+//! Lossless compression of one chunk of floating-point tensors, at about the speed of a memory copy.
 //!
-//! A chunk is stored as it is unless its encoding is strictly shorter, so the stored length says which it is.
+//! Signs and mantissas are noise and are copied. Exponents cluster, and take under 3 bits each. The codec needs no
+//! knowledge of a tensor's type or layout, and every input comes back bit for bit.
+//!
+//! A chunk is stored as it is unless its encoding is strictly shorter, so the stored length says which it is. An
+//! encoding is a version byte and then, for each 8 KiB block, its kind, its 16-bit length and its body.
+//! `docs/compression.md` specifies the format, and `tests/golden` pins it.
+
+mod block;
+mod float;
+mod slices;
+mod vector;
+
+use block::{BLOCK_BYTES, Scratch, Upcoming};
+use float::Float;
+use slices::{Gather, Scatter};
+pub use vector::Codec;
 
 /// The longest chunk.
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 
-/// The format byte, and the lowest of the 15 exponents that have a 4-bit code.
-const HEADER_BYTES: usize = 2;
-const FORMAT: u8 = 0;
-const ESCAPE: u8 = 15;
+const VERSION: u8 = 1;
+const BLOCK_HEADER_BYTES: usize = 3;
 
-/// How a chunk will be encoded.
-#[derive(Clone, Copy, Debug)]
-pub struct Plan {
-    chunk_len: usize,
-    encoded_len: usize,
-    lowest: u8,
-}
+/// The type of a chunk's values is guessed from the first `SAMPLE_BYTES` of every `SAMPLE_STRIDE`.
+const SAMPLE_BYTES: usize = 512;
+const SAMPLE_STRIDE: usize = 32 << 10;
 
-impl Plan {
-    /// The exact stored length: the chunk's own if it is stored as it is, and less otherwise.
-    pub fn encoded_len(&self) -> usize {
-        self.encoded_len
-    }
-}
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// The chunk's bytes are not those that were planned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,98 +39,178 @@ pub struct Changed;
 #[error("an encoded chunk is damaged")]
 pub struct Damaged;
 
-/// Each 16-bit value as its sign and mantissa, and its exponent.
-fn fields(chunk: &[u8]) -> impl Iterator<Item = [u8; 2]> {
-    chunk.as_chunks().0.iter().map(|&value| u16::from_le_bytes(value).rotate_left(1).to_le_bytes())
+/// How a block is stored.
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Plain,
+    Zeros,
+    Coded(Float),
 }
 
-/// Decides how to store a chunk.
-pub fn plan(chunk: &[u8]) -> Plan {
-    let as_it_is = Plan { chunk_len: chunk.len(), encoded_len: chunk.len(), lowest: 0 };
-    let mut counts = [0; 256];
-    fields(chunk).take(512).for_each(|[_, exponent]| counts[usize::from(exponent)] += 1);
-    let covered = counts.windows(ESCAPE.into()).map(|window| window.iter().sum::<usize>());
-    let (covered, lowest) = covered.zip(0..=u8::MAX).max().expect("there are windows");
-    if covered < 256 || !chunk.len().is_multiple_of(4) {
-        return as_it_is;
-    }
-    let escapes = fields(chunk).filter(|[_, exponent]| exponent.wrapping_sub(lowest) >= ESCAPE).count();
-    Plan { encoded_len: chunk.len().min(HEADER_BYTES + chunk.len() / 4 * 3 + escapes), lowest, ..as_it_is }
-}
-
-/// Fills `out`, of [`Plan::encoded_len`] bytes, with the chunk's stored form.
-pub fn encode(plan: &Plan, chunk: &[u8], out: &mut [u8]) -> Result<(), Changed> {
-    assert_eq!((chunk.len(), out.len()), (plan.chunk_len, plan.encoded_len));
-    if out.len() == chunk.len() {
-        out.copy_from_slice(chunk);
-        return Ok(());
-    }
-    let (header, body) = out.split_at_mut(HEADER_BYTES);
-    header.copy_from_slice(&[FORMAT, plan.lowest]);
-    let (pairs, escapes) = body.split_at_mut(chunk.len() / 4 * 3);
-    let mut escapes = escapes.iter_mut();
-    for (pair, values) in pairs.chunks_exact_mut(3).zip(chunk.chunks_exact(4)) {
-        pair[2] = 0;
-        for (i, [rest, exponent]) in fields(values).enumerate() {
-            let code = exponent.wrapping_sub(plan.lowest).min(ESCAPE);
-            pair[i] = rest;
-            pair[2] |= code << (4 * i);
-            if code == ESCAPE {
-                *escapes.next().ok_or(Changed)? = exponent;
-            }
+impl Kind {
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Plain => 0,
+            Self::Zeros => 1,
+            Self::Coded(float) => float as u8,
         }
     }
-    if escapes.len() == 0 { Ok(()) } else { Err(Changed) }
+
+    fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Plain, Self::Zeros].into_iter().chain(Float::ALL.map(Self::Coded)).find(|kind| kind.to_byte() == byte)
+    }
+}
+
+/// How a chunk will be stored.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    chunk_len: usize,
+    encoded_len: usize,
+    /// Each block's kind, and the length of its body.
+    blocks: [(Kind, u16); MAX_CHUNK_BYTES / BLOCK_BYTES],
+}
+
+impl Plan {
+    /// The exact stored length: the chunk's own if it is stored as it is, and less otherwise.
+    pub fn encoded_len(&self) -> usize {
+        self.encoded_len
+    }
+}
+
+/// Decides how to store a chunk. It reads only a small sample of a chunk that does not look like tensors.
+///
+/// # Panics
+/// If the chunk is longer than [`MAX_CHUNK_BYTES`].
+pub fn plan(chunk: &[u8]) -> Plan {
+    plan_slices(&[chunk])
+}
+
+/// Fills `out` with the chunk's stored form. If the bytes have changed since `plan`, it encodes the new ones or fails.
+///
+/// # Panics
+/// If the length of `chunk` or of `out` is not as planned.
+pub fn encode(plan: &Plan, chunk: &[u8], out: &mut [u8]) -> Result<(), Changed> {
+    encode_slices(plan, &[chunk], out)
 }
 
 /// Restores the chunk of `out.len()` bytes from its stored form, which is a copy if the lengths are equal.
+///
+/// Any input is safe. Even on failure, `out` receives only bytes that were derived from `encoded`.
 pub fn decode(encoded: &[u8], out: &mut [u8]) -> Result<(), Damaged> {
-    if encoded.len() == out.len() {
-        out.copy_from_slice(encoded);
-        return Ok(());
-    }
-    let ([FORMAT, lowest, body @ ..], 0) = (encoded, out.len() % 4) else { return Err(Damaged) };
-    let (pairs, escapes) = body.split_at_checked(out.len() / 4 * 3).ok_or(Damaged)?;
-    let mut escapes = escapes.iter();
-    for (pair, values) in pairs.chunks_exact(3).zip(out.chunks_exact_mut(4)) {
-        for (i, value) in values.as_chunks_mut().0.iter_mut().enumerate() {
-            let exponent = match pair[2] >> (4 * i) & 15 {
-                ESCAPE => *escapes.next().ok_or(Damaged)?,
-                code => lowest.wrapping_add(code),
-            };
-            *value = u16::from_le_bytes([pair[i], exponent]).rotate_right(1).to_le_bytes();
-        }
-    }
-    if escapes.len() == 0 { Ok(()) } else { Err(Damaged) }
+    decode_slices(encoded, &mut [out])
 }
 
 /// [`plan`] for a chunk that is the concatenation of `slices`.
 pub fn plan_slices(slices: &[&[u8]]) -> Plan {
-    plan(&slices.concat())
+    Codec::fastest().plan(slices)
 }
 
 /// [`encode`] for a chunk that is the concatenation of `slices`.
 pub fn encode_slices(plan: &Plan, slices: &[&[u8]], out: &mut [u8]) -> Result<(), Changed> {
-    encode(plan, &slices.concat(), out)
+    Codec::fastest().encode(plan, slices, out)
 }
 
 /// [`decode`] for a chunk that is the concatenation of `out`.
 pub fn decode_slices(encoded: &[u8], out: &mut [&mut [u8]]) -> Result<(), Damaged> {
-    let mut chunk = vec![0; out.iter().map(|slice| slice.len()).sum()];
-    decode(encoded, &mut chunk)?;
-    let mut rest = &chunk[..];
-    for slice in out {
-        slice.copy_from_slice(rest.split_off(..slice.len()).expect("the lengths add up"));
-    }
-    Ok(())
+    Codec::fastest().decode(encoded, out)
 }
 
-#[test]
-fn a_chunk_shrinks_and_comes_back() {
-    let chunk: Vec<u8> = (0..9000u16).flat_map(|i| (0x3c00 + i % 2100).to_le_bytes()).collect();
-    let plan = plan(&chunk);
-    let (mut encoded, mut back) = (vec![0; plan.encoded_len()], vec![0; chunk.len()]);
-    encode(&plan, &chunk, &mut encoded).unwrap();
-    decode(&encoded, &mut back).unwrap();
-    assert!(encoded.len() < chunk.len() && back == chunk);
+/// The lengths of the pieces of at most `step` bytes that make up `total`.
+fn pieces(total: usize, step: usize) -> impl Iterator<Item = usize> {
+    (0..total).step_by(step).map(move |start| step.min(total - start))
+}
+
+impl Codec {
+    /// [`plan_slices`] on this instruction set.
+    pub fn plan(&self, slices: &[&[u8]]) -> Plan {
+        let chunk_len = slices.iter().map(|slice| slice.len()).sum();
+        assert!(chunk_len <= MAX_CHUNK_BYTES, "a chunk of {chunk_len} bytes");
+        let mut plan = Plan { chunk_len, encoded_len: chunk_len, blocks: [(Kind::Plain, 0); _] };
+        let Some(float) = self.guess_type(slices, chunk_len) else { return plan };
+
+        let mut input = Gather::new(slices);
+        let mut encoded_len = size_of_val(&VERSION);
+        for (planned, len) in plan.blocks.iter_mut().zip(pieces(chunk_len, BLOCK_BYTES)) {
+            let block = input.take(len);
+            let (kind, body_len) = if block == &ZEROS[..len] {
+                (Kind::Zeros, 0)
+            } else {
+                let coded_len = self.measure_block(float, block);
+                if coded_len < len { (Kind::Coded(float), coded_len) } else { (Kind::Plain, len) }
+            };
+            *planned = (kind, body_len as u16);
+            encoded_len += BLOCK_HEADER_BYTES + body_len;
+        }
+        plan.encoded_len = encoded_len.min(chunk_len);
+        plan
+    }
+
+    /// The type as which a sample of the chunk shrinks most, if it shrinks at all.
+    fn guess_type(&self, slices: &[&[u8]], chunk_len: usize) -> Option<Float> {
+        let mut input = Gather::new(slices);
+        let mut saved = [0; Float::ALL.len()];
+        for stride in pieces(chunk_len, SAMPLE_STRIDE) {
+            let sample = input.take(stride.min(SAMPLE_BYTES));
+            for (saved, float) in saved.iter_mut().zip(Float::ALL) {
+                *saved += sample.len().saturating_sub(self.measure_block(float, sample));
+            }
+            input.skip(stride.saturating_sub(SAMPLE_BYTES));
+        }
+        let (float, saved) = Float::ALL.into_iter().zip(saved).max_by_key(|&(_, saved)| saved)?;
+        (saved > 0).then_some(float)
+    }
+
+    /// [`encode_slices`] on this instruction set.
+    pub fn encode(&self, plan: &Plan, slices: &[&[u8]], mut out: &mut [u8]) -> Result<(), Changed> {
+        let chunk_len = slices.iter().map(|slice| slice.len()).sum();
+        assert_eq!((chunk_len, out.len()), (plan.chunk_len, plan.encoded_len), "the lengths are not as planned");
+        let mut input = Gather::new(slices);
+        if out.len() == chunk_len {
+            input.copy_to(out);
+            return Ok(());
+        }
+
+        let mut next = |len| out.split_off_mut(..len).expect("the plan adds up");
+        next(1)[0] = VERSION;
+        let mut scratch = Scratch::new();
+        for (&(kind, body_len), len) in plan.blocks.iter().zip(pieces(chunk_len, BLOCK_BYTES)) {
+            let [low, high] = body_len.to_le_bytes();
+            next(BLOCK_HEADER_BYTES).copy_from_slice(&[kind.to_byte(), low, high]);
+            let body = next(body_len.into());
+            scratch.upcoming = Upcoming::new(input.after(len));
+            match kind {
+                Kind::Plain => input.copy_to(body),
+                Kind::Zeros => (input.take(len) == &ZEROS[..len]).then_some(()).ok_or(Changed)?,
+                Kind::Coded(float) => self.encode_block(float, input.take(len), body, &mut scratch).ok_or(Changed)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// [`decode_slices`] on this instruction set.
+    pub fn decode(&self, encoded: &[u8], out: &mut [&mut [u8]]) -> Result<(), Damaged> {
+        let chunk_len = out.iter().map(|slice| slice.len()).sum();
+        let mut output = Scatter::new(out);
+        if encoded.len() == chunk_len {
+            output.copy_from(encoded);
+            return Ok(());
+        }
+
+        let mut rest = encoded.strip_prefix(&[VERSION]).filter(|_| encoded.len() < chunk_len).ok_or(Damaged)?;
+        let mut scratch = Scratch::new();
+        for len in pieces(chunk_len, BLOCK_BYTES) {
+            let Some(&[kind, low, high]) = rest.split_off(..BLOCK_HEADER_BYTES) else { return Err(Damaged) };
+            let body = rest.split_off(..u16::from_le_bytes([low, high]).into()).ok_or(Damaged)?;
+            scratch.upcoming = Upcoming::new(output.after(len));
+            match Kind::from_byte(kind) {
+                Some(Kind::Plain) if body.len() == len => output.copy_from(body),
+                Some(Kind::Zeros) if body.is_empty() => output.copy_from(&ZEROS[..len]),
+                Some(Kind::Coded(float)) => {
+                    output.fill(len, |block| self.decode_block(float, body, block, &mut scratch)).ok_or(Damaged)?;
+                }
+                _ => return Err(Damaged),
+            }
+        }
+        if rest.is_empty() { Ok(()) } else { Err(Damaged) }
+    }
 }

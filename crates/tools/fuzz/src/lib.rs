@@ -3,6 +3,7 @@
 //! Invariant: whatever the input, a target neither panics nor holds more than [`MEMORY_CAP`]. Targets repair checksums
 //! first, so that mutations reach the code behind them.
 
+mod chunks;
 mod disks;
 mod memory;
 mod mutate;
@@ -20,8 +21,15 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 6] =
-    [wire::FRAMES, wire::HANDSHAKE, records::ENTRIES, records::SNAPSHOTS, disks::MASTER_FOLDER, disks::NODE_DISK];
+pub const TARGETS: [Target; 7] = [
+    wire::FRAMES,
+    wire::HANDSHAKE,
+    records::ENTRIES,
+    records::SNAPSHOTS,
+    disks::MASTER_FOLDER,
+    disks::NODE_DISK,
+    chunks::CHUNKS,
+];
 
 pub fn target(name: &str) -> &'static Target {
     TARGETS.iter().find(|target| target.name == name).expect("the name of a fuzz target")

@@ -57,3 +57,8 @@ fn master_folder() {
 fn node_disk() {
     fuzz("node-disk", 10_000);
 }
+
+#[test]
+fn chunks() {
+    fuzz("chunks", 50_000);
+}

@@ -1,0 +1,175 @@
+//! The operations that the codec needs on 64 bytes at once, and the choice among instruction sets.
+//!
+//! Each instruction set's vector type is private to its module. It runs only through that module's `CODEC`, which
+//! [`Codec::supported`] hands out only if the CPU has every feature that it names. That makes the intrinsics sound.
+
+#![allow(unsafe_code)]
+
+use std::sync::LazyLock;
+
+use crate::block::Scratch;
+use crate::float::Float;
+
+pub const LANES: usize = 64;
+
+/// 64 unsigned bytes. Arithmetic wraps. Bit `i` of a mask stands for lane `i`.
+pub trait Vector: Copy {
+    fn load(bytes: &[u8; LANES]) -> Self;
+    fn store(self, out: &mut [u8; LANES]);
+    /// Hints that this address will be used soon. It need not be valid.
+    fn prefetch(_address: *const u8) {}
+    fn splat(byte: u8) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    fn max(self, other: Self) -> Self;
+    fn shift_left(self, bits: u32) -> Self;
+    fn shift_right(self, bits: u32) -> Self;
+    /// Lanes 32 to 63, and then 0 to 31.
+    fn swap_halves(self) -> Self;
+    fn sum(self) -> usize;
+    /// The table's entry for each lane, which is under 16.
+    fn lookup(self, table: &[u8; 16]) -> Self;
+    /// The even and the odd bytes of `self` followed by `next`.
+    fn unzip(self, next: Self) -> (Self, Self);
+    /// The inverse of [`Vector::unzip`].
+    fn zip(self, odd: Self) -> (Self, Self);
+    /// The lanes that are `bound` or more, which is at most 128.
+    fn at_least(self, bound: u8) -> u64;
+    /// The lanes that have this bit set.
+    fn bit(self, bit: u32) -> u64;
+    /// Sets this bit in the lanes of `mask`.
+    fn set_bit(self, bit: u32, mask: u64) -> Self;
+    /// Packs the lanes of `mask` at the front of `out`, and leaves anything in the rest of it.
+    fn compress(self, mask: u64, out: &mut [u8; LANES]);
+    /// Spreads the front of `packed` over the lanes of `mask`. The other lanes are zero.
+    fn expand(packed: &[u8; LANES], mask: u64) -> Self;
+}
+
+type Transform = unsafe fn(Float, &[u8], &mut [u8], &mut Scratch) -> Option<()>;
+
+/// The codec as compiled for one instruction set. All give the same bytes.
+pub struct Codec {
+    name: &'static str,
+    measure: unsafe fn(Float, &[u8]) -> usize,
+    encode: Transform,
+    decode: Transform,
+}
+
+/// Defines `CODEC` for a vector type, with one copy of each loop for each type of value.
+macro_rules! compile {
+    ($name:literal, $vector:ty $(, $feature:tt)*) => {
+        pub static CODEC: super::Codec = {
+            use crate::block::{self, Scratch};
+            use crate::float::Float;
+
+            $(#[target_feature(enable = $feature)])*
+            fn measure(float: Float, block: &[u8]) -> usize {
+                specialise!(block::measure::<$vector>, float, block)
+            }
+            $(#[target_feature(enable = $feature)])*
+            fn encode(float: Float, block: &[u8], body: &mut [u8], scratch: &mut Scratch) -> Option<()> {
+                specialise!(block::encode::<$vector>, float, block, body, scratch)
+            }
+            $(#[target_feature(enable = $feature)])*
+            fn decode(float: Float, body: &[u8], block: &mut [u8], scratch: &mut Scratch) -> Option<()> {
+                specialise!(block::decode::<$vector>, float, body, block, scratch)
+            }
+            super::Codec { name: $name, measure, encode, decode }
+        };
+
+        pub fn is_supported() -> bool {
+            true $(&& is_feature_detected!($feature))*
+        }
+    };
+}
+
+macro_rules! specialise {
+    ($function:expr, $float:ident, $($argument:ident),*) => {
+        match $float {
+            Float::Bf16 => $function(Float::Bf16, $($argument),*),
+            Float::F16 => $function(Float::F16, $($argument),*),
+            Float::F32 => $function(Float::F32, $($argument),*),
+            Float::E4m3 => $function(Float::E4m3, $($argument),*),
+            Float::E5m2 => $function(Float::E5m2, $($argument),*),
+        }
+    };
+}
+
+/// Defines methods that apply an intrinsic to each pair of registers of two vectors.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+macro_rules! lanewise {
+    ($registers:tt $($method:ident = $intrinsic:ident),* $(,)?) => {
+        $(lanewise!(@one $registers $method $intrinsic);)*
+    };
+    (@one [$($register:tt)*] $method:ident $intrinsic:ident) => {
+        #[inline(always)]
+        fn $method(self, other: Self) -> Self {
+            unsafe { Self($($intrinsic(self.$register, other.$register)),*) }
+        }
+    };
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+#[cfg(all(target_arch = "aarch64", target_endian = "little"))]
+mod neon;
+mod portable;
+mod shuffles;
+
+impl Codec {
+    /// Those that this CPU can run, fastest first.
+    pub fn supported() -> impl Iterator<Item = &'static Self> {
+        let all = [
+            #[cfg(target_arch = "x86_64")]
+            (&avx512::CODEC, avx512::is_supported()),
+            #[cfg(target_arch = "x86_64")]
+            (&avx2::CODEC, avx2::is_supported()),
+            #[cfg(all(target_arch = "aarch64", target_endian = "little"))]
+            (&neon::CODEC, neon::is_supported()),
+            (&portable::CODEC, portable::is_supported()),
+        ];
+        all.into_iter().filter_map(|(codec, supported)| supported.then_some(codec))
+    }
+
+    pub fn fastest() -> &'static Self {
+        static FASTEST: LazyLock<&Codec> = LazyLock::new(|| Codec::supported().next().expect("one is portable"));
+        &FASTEST
+    }
+
+    /// The instruction set's name.
+    pub fn name(&self) -> &'static str {
+        self.name
+    }
+
+    pub(crate) fn measure_block(&self, float: Float, block: &[u8]) -> usize {
+        // SAFETY: the CPU has this codec's features, or `supported` would not have given it out.
+        unsafe { (self.measure)(float, block) }
+    }
+
+    pub(crate) fn encode_block(
+        &self,
+        float: Float,
+        block: &[u8],
+        body: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> Option<()> {
+        // SAFETY: as in `measure_block`.
+        unsafe { (self.encode)(float, block, body, scratch) }
+    }
+
+    pub(crate) fn decode_block(
+        &self,
+        float: Float,
+        body: &[u8],
+        block: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> Option<()> {
+        // SAFETY: as in `measure_block`.
+        unsafe { (self.decode)(float, body, block, scratch) }
+    }
+}
