@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     data::{ChunkHeader, DataRequest, Grant, Read, Refusal, Write, WriteReply},
     limits::CHUNK_BYTES,
     mount::{self, Mount, MountRefusal, NodeMessage, NodeOrder},
-    objects::{Committed, Found, Lookup, Peeked, Removed, Reply, Request, Written},
+    objects::{Committed, Found, Lookup, Removed, Reply, Request, Written},
 };
 
 use crate::support::*;
@@ -67,10 +67,7 @@ fn a_master_gives_nothing_away_for_anothers_digest_and_object_id() {
     let (site, acme, location) = victim();
     let (rival, key, object) = (RawTenant::new(&site, "rival"), location.key, location.object);
     let lookup = Lookup { keys: vec![key], prefix: false, probe: false };
-    assert_eq!(rival.ask(Request::Lookup(lookup.clone())), Reply::Found(vec![Found::Miss]));
-    assert!(
-        matches!(rival.ask(Request::Peek(lookup)), Reply::Peeked(Some(Peeked { found, .. })) if found == [Found::Miss])
-    );
+    assert_eq!(rival.ask(Request::Lookup(lookup)), Reply::Found(vec![Found::Miss]));
     assert_eq!(rival.ask(Request::Remove { key, object: None }), Reply::Removed(Removed::Miss));
     let theirs =
         Written { key, object, namespace: location.copies[0].namespace, generation: location.copies[0].generation };

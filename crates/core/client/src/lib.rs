@@ -11,7 +11,6 @@ mod lag;
 mod load;
 mod machine;
 mod masters;
-mod peek;
 mod remove;
 mod save;
 mod slot;

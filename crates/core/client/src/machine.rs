@@ -127,15 +127,16 @@ impl Machine {
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
             FromMaster::Reply(sending, reply) => {
-                let Some(answered) = self.cx.masters.replied(now, connection, sending, reply) else { return };
-                let Some(active) = self.calls.get_mut(&answered.call) else { return };
-                let handled = match answered.reply {
-                    Reply::Invalid(why) => Err(CallError::Refused(why)),
-                    reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
-                };
-                match handled {
-                    Ok(()) => self.advance(answered.call),
-                    Err(error) => self.give_up(answered.call, None, Some(error)),
+                for answered in self.cx.masters.replied(now, connection, sending, reply) {
+                    let Some(active) = self.calls.get_mut(&answered.call) else { continue };
+                    let handled = match answered.reply {
+                        Reply::Invalid(why) => Err(CallError::Refused(why)),
+                        reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
+                    };
+                    match handled {
+                        Ok(()) => self.advance(answered.call),
+                        Err(error) => self.give_up(answered.call, None, Some(error)),
+                    }
                 }
             }
             FromMaster::Node(..) | FromMaster::Admin(..) => {}
@@ -180,6 +181,7 @@ impl Machine {
 
     /// What the driver must do now, in order.
     pub fn take_effects(&mut self) -> Vec<Effect> {
+        self.cx.masters.flush(self.cx.now, &mut self.cx.effects);
         self.cx.streams.dispatch(self.cx.now, &mut self.cx.effects);
         std::mem::take(&mut self.cx.effects)
     }

@@ -1,8 +1,10 @@
-//! Gets each request to the primary, whoever that is by now, and gets lookups answered without one.
+//! Gets each request to the primary, whoever that is by now, and each lookup answered by a majority of masters.
 //!
-//! Every sending has its own request id, so a reply is only ever taken for the sending that it answers.
+//! Every sending to the primary has its own request id, so a reply is only ever taken for the sending that it answers.
 
-use std::{collections::BTreeMap, time::Duration};
+mod lookups;
+
+use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
     ConnectionId, Epoch, KeyDigest, ObjectId, RequestId, Time,
@@ -12,48 +14,32 @@ use kvkeep_protocol::{
     probe,
 };
 
+use self::lookups::Lookups;
 use crate::{
     CallId, Effect,
-    peek::Tally,
-    timing::{Backoff, Typical, earliest},
+    timing::{Backoff, earliest},
 };
-
-/// The least silence from the primary after which lookups also go to the standbys.
-const MIN_SILENCE: Duration = Duration::from_millis(20);
-/// A primary that answers everything else is given this long for one lookup.
-const MAX_LOOKUP_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Masters {
     finder: PrimaryFinder,
     primary: Option<(ConnectionId, Epoch)>,
+    lookups: Lookups,
     /// By the id that the call knows, which is never sent.
     asks: BTreeMap<RequestId, Ask>,
     /// From the id of each sending that may still be answered to its ask.
     sendings: BTreeMap<RequestId, RequestId>,
     last_id: u64,
-    round_trip: Typical,
-    /// Since when the primary has owed an answer and said nothing. A busy primary keeps answering something, so
-    /// saturation does not look like silence and draws no extra load.
-    silent_since: Option<Time>,
     wake_at: Option<Time>,
 }
 
 struct Ask {
     call: CallId,
     request: Request,
-    sent: Option<(RequestId, Time)>,
+    sending: Option<RequestId>,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
     backoff: Backoff,
-    peek: Option<Peek>,
-}
-
-struct Peek {
-    id: RequestId,
-    again_at: Time,
-    rounds: u32,
-    tally: Tally,
 }
 
 pub(crate) struct Answered {
@@ -73,26 +59,26 @@ impl Masters {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.wake_at
+        earliest([self.wake_at, self.lookups.wake_at()])
     }
 
     pub fn announced(&mut self, now: Time, connection: ConnectionId, announce: Announce, out: &mut Vec<Effect>) {
         self.finder.announced(connection, announce);
-        self.follow_primary(now, out);
+        self.follow_primary(now, connection, out);
     }
 
     pub fn closed(&mut self, now: Time, connection: ConnectionId, out: &mut Vec<Effect>) {
         self.finder.closed(connection);
-        self.follow_primary(now, out);
+        self.follow_primary(now, connection, out);
     }
 
-    fn follow_primary(&mut self, now: Time, out: &mut Vec<Effect>) {
+    fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
+        self.lookups.reconsider(now, changed);
         if self.primary != self.finder.primary() {
             self.primary = self.finder.primary();
-            self.silent_since = None;
             for ask in self.asks.values_mut() {
                 ask.backoff = Backoff::default();
-                if let Some((sending, _)) = ask.sent.take() {
+                if let Some(sending) = ask.sending.take() {
                     probe::reached("client: resent to a new primary");
                     self.sendings.remove(&sending);
                     ask.resent = true;
@@ -102,11 +88,21 @@ impl Masters {
         self.drive_all(now, out);
     }
 
+    /// A lookup leaves at the next [`Self::flush`].
     pub fn ask(&mut self, now: Time, call: CallId, request: Request, out: &mut Vec<Effect>) -> RequestId {
         let id = next_id(&mut self.last_id);
-        self.asks.insert(id, Ask { call, request, sent: None, resent: false, backoff: Backoff::default(), peek: None });
-        self.drive(now, id, out);
+        if let Request::Lookup(lookup) = request {
+            self.lookups.begin(id, call, lookup);
+        } else {
+            self.asks.insert(id, Ask { call, request, sending: None, resent: false, backoff: Backoff::default() });
+            self.drive(now, id, out);
+        }
         id
+    }
+
+    /// Call after every batch of inputs.
+    pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
+        self.lookups.flush(now, &self.finder, &mut self.last_id, out);
     }
 
     /// Sent once at most: reservations also end with their connection, their epoch and their deadline.
@@ -121,49 +117,27 @@ impl Masters {
     }
 
     pub fn forget(&mut self, id: RequestId) {
-        let Some(ask) = self.asks.remove(&id) else { return };
-        for sending in [ask.sent.map(|(sending, _)| sending), ask.peek.map(|peek| peek.id)].into_iter().flatten() {
-            self.sendings.remove(&sending);
+        match self.asks.remove(&id) {
+            Some(ask) => _ = ask.sending.and_then(|sending| self.sendings.remove(&sending)),
+            None => _ = self.lookups.forget(id),
         }
     }
 
-    pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
-        if self.primary.is_some_and(|(primary, _)| primary == from) {
-            self.silent_since = None;
-        }
-        let id = *self.sendings.get(&sending)?;
-        let ask = self.asks.get_mut(&id)?;
-        let reply = match (&mut ask.peek, &ask.request, reply) {
-            (Some(peek), Request::Lookup(lookup), reply) if peek.id == sending => {
-                let Reply::Peeked(Some(view)) = reply else { return None };
-                let (_, announce) = self.finder.masters().find(|(connection, _)| *connection == from)?;
-                let found = peek.tally.add(&announce.sender, view, lookup)?;
-                probe::reached("client: a majority answered a lookup");
-                metrics::counter!("kvkeep_client_majority_lookups_total").increment(1);
-                Reply::Found(found)
-            }
-            (_, _, reply @ (Reply::NotPrimary | Reply::Overloaded)) => {
-                self.sendings.remove(&sending);
-                ask.sent = None;
-                ask.resent |= reply == Reply::NotPrimary;
-                ask.backoff.wait(now);
-                let is_deposed = reply == Reply::NotPrimary;
-                self.wake_at = earliest([self.wake_at, ask.backoff.pending(now)]);
-                if is_deposed {
-                    self.silent_since = Some(Time::default());
-                }
-                return None;
-            }
-            (_, request, reply) => {
-                if let (Request::Lookup(_), Some((_, sent_at))) = (request, ask.sent) {
-                    self.round_trip.observe(now - sent_at);
-                }
-                reply
-            }
+    /// One reply may settle several lookups.
+    pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Vec<Answered> {
+        let Some(id) = self.sendings.remove(&sending) else {
+            return self.lookups.replied(from, self.primary.map(|(primary, _)| primary), sending, reply);
         };
-        let answered = Answered { call: ask.call, id, reply, resent: ask.resent };
-        self.forget(id);
-        Some(answered)
+        let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
+        if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
+            return vec![Answered { call: ask.call, id, reply, resent: ask.resent }];
+        }
+        ask.sending = None;
+        ask.resent |= reply == Reply::NotPrimary;
+        ask.backoff.wait(now);
+        self.wake_at = earliest([self.wake_at, ask.backoff.pending(now)]);
+        self.asks.insert(id, ask);
+        Vec::new()
     }
 
     pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
@@ -179,43 +153,15 @@ impl Masters {
         }
     }
 
-    /// Sends what is due for one ask, and notes when to look at it again.
+    /// Sends one ask if it is due, and otherwise notes when it will be.
     fn drive(&mut self, now: Time, id: RequestId, out: &mut Vec<Effect>) {
         let Some(ask) = self.asks.get_mut(&id) else { return };
-        if let (None, None, Some((primary, _))) = (ask.sent, ask.backoff.pending(now), self.primary) {
-            let sending = next_id(&mut self.last_id);
+        if let (None, None, Some((primary, _))) = (ask.sending, ask.backoff.pending(now), self.primary) {
+            let sending = *ask.sending.insert(next_id(&mut self.last_id));
             self.sendings.insert(sending, id);
-            ask.sent = Some((sending, now));
             out.push(Effect::Send(primary, ToMaster::Request(sending, ask.request.clone())));
         }
         self.wake_at = earliest([self.wake_at, ask.backoff.pending(now)]);
-
-        let Request::Lookup(lookup) = &ask.request else { return };
-        let patience = MIN_SILENCE.max(self.round_trip.0 * 4);
-        let peek_at = match (&ask.peek, self.primary, ask.sent) {
-            (Some(peek), ..) => peek.again_at,
-            (None, None, _) => now,
-            (None, Some(_), Some((_, sent_at))) => {
-                (*self.silent_since.get_or_insert(now) + patience).min(sent_at + MAX_LOOKUP_WAIT.max(patience))
-            }
-            (None, Some(_), None) => return,
-        };
-        if peek_at > now {
-            self.wake_at = earliest([self.wake_at, Some(peek_at)]);
-        } else if self.finder.masters().nth(1).is_some() {
-            let sending = next_id(&mut self.last_id);
-            let rounds = ask.peek.take().map_or(0, |earlier| {
-                self.sendings.remove(&earlier.id);
-                earlier.rounds + 1
-            });
-            let again_at = now + patience * (1 << rounds.min(4));
-            ask.peek = Some(Peek { id: sending, again_at, rounds, tally: Tally::default() });
-            self.sendings.insert(sending, id);
-            self.wake_at = earliest([self.wake_at, Some(again_at)]);
-            for (connection, _) in self.finder.masters() {
-                out.push(Effect::Send(connection, ToMaster::Request(sending, Request::Peek(lookup.clone()))));
-            }
-        }
     }
 }
 

@@ -133,10 +133,3 @@ pub struct Status {
     /// What an operator should know.
     pub problems: Vec<Problem>,
 }
-
-/// Masters with equal views are voters of one membership, so more than half of `voters` of them are a majority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct QuorumView {
-    pub membership_index: LogIndex,
-    pub voters: usize,
-}

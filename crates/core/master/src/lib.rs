@@ -10,8 +10,8 @@ mod config;
 mod effect;
 mod job;
 mod log;
+mod lookups;
 mod office;
-mod peek;
 mod primary;
 mod requests;
 mod retention;
@@ -20,7 +20,7 @@ mod snapshot;
 mod status;
 mod turn;
 
-use std::{collections::BTreeMap, io, mem, vec};
+use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
 
 use kvkeep_catalog::{Ahead, Catalog, Change, Command, Image};
 use kvkeep_consensus::{Consensus, PeerMessage, Restored, SnapshotMeta, Stored, TransferDone};
@@ -28,14 +28,16 @@ use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
 };
+use parking_lot::RwLockReadGuard;
 
 pub use config::{Aside, Config, Errand};
 pub use effect::{Effect, Frames, Grants};
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
+pub use lookups::Lookups;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{office::Office, peek::Peek, primary::Primary, secrets::derive, turn::Outbox};
+use crate::{office::Office, retention::Retention, secrets::derive, turn::Outbox};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const WARMED_KEYS: usize = 64;
@@ -43,14 +45,15 @@ const WARMED_KEYS: usize = 64;
 pub struct Master {
     config: Config,
     consensus: Consensus,
-    state: State,
+    /// Holds the catalog.
+    lookups: Lookups,
+    retention: Retention,
     office: Office,
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
     /// Whether what [`Announce`] says may have changed.
     news: bool,
-    peeks: Vec<Peek>,
     /// A snapshot whose ranks are still being gathered.
     snapshot: Option<(SnapshotMeta, Image)>,
     /// Room for applying an entry.
@@ -66,17 +69,18 @@ impl Master {
     /// `seed` must be secret, and fresh at each start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, unix_s: u32) -> Self {
         let consensus = Consensus::new(config.consensus.clone(), restored, derive(&seed, "consensus"), now);
+        let State { catalog, retention } = State::new(&seed, config.aside.clone());
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
             news: true,
-            state: State::new(&seed, config.aside.clone()),
+            lookups: Lookups::new(catalog),
+            retention,
             config,
             consensus,
             office: Office::Standby,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
-            peeks: Vec::new(),
             snapshot: None,
             commands: Vec::new(),
             ahead: Ahead::default(),
@@ -91,8 +95,13 @@ impl Master {
         &self.consensus
     }
 
-    pub fn catalog(&self) -> &Catalog {
-        &self.state.catalog
+    pub fn catalog(&self) -> impl Deref<Target = Catalog> {
+        RwLockReadGuard::map(self.lookups.read(), |applied| &applied.catalog)
+    }
+
+    /// For answering lookups on other threads than this master's.
+    pub fn lookups(&self) -> Lookups {
+        self.lookups.clone()
     }
 
     /// What every connection was last told.
@@ -157,15 +166,16 @@ impl Master {
         now: Time,
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
+        let reads = self.lookups.take_reads();
+        self.as_primary(now, |primary, turn| primary.used(turn, &reads));
         self.drain_consensus(now, watch)?;
         self.advance_snapshot(snapshot::LOTS_PER_FLUSH);
         self.as_primary(now, |primary, turn| primary.flush(turn));
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.as_primary(now, Primary::answer_lookups);
-        self.state.retention.pass_on(now);
-        peek::answer_all(&mut self.peeks, &self.consensus, &self.state.catalog, self.unix_s, &mut self.out);
+        self.retention.pass_on(now);
+        self.lookups.publish(&self.consensus, self.office.role(), self.unix_s);
         if mem::take(&mut self.news) {
             self.announce();
         }

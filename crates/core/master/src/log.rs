@@ -2,11 +2,13 @@
 
 use std::{io, mem};
 
-use kvkeep_catalog::{Change, Command, Name};
+use kvkeep_catalog::{Catalog, Change, Command, Name};
 use kvkeep_consensus::Output;
 use kvkeep_protocol::{Epoch, Time};
 
-use crate::{Effect, LoadJob, Master, WARMED_KEYS, office::Office, primary::Primary, secrets::derive};
+use crate::{
+    Effect, LoadJob, Master, WARMED_KEYS, lookups::Role, office::Office, primary::Primary, secrets::derive, turn::Turn,
+};
 
 impl Master {
     /// Returns whether the log was given anything.
@@ -49,8 +51,8 @@ impl Master {
     }
 
     fn compact(&mut self) {
-        while let Some(moves) = self.state.catalog.compact() {
-            self.state.retention.moved(&moves);
+        while let Some(moves) = { self.lookups.write().catalog.compact() } {
+            self.retention.moved(&moves);
             if let Office::Primary(primary) = &mut self.office {
                 primary.moved(&moves);
             }
@@ -74,7 +76,7 @@ impl Master {
     }
 
     fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
-        self.state.catalog.warm_for(commands, &mut self.ahead);
+        self.lookups.read().catalog.warm_for(commands, &mut self.ahead);
         if let Office::Primary(primary) = &self.office {
             let saved = commands.iter().filter_map(|command| match command {
                 Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
@@ -82,34 +84,44 @@ impl Master {
             });
             primary.warm_for(saved, &self.ahead);
         }
-        commands.iter().for_each(|command| self.apply(now, position, command));
+        let lookups = self.lookups.clone();
+        let applied = &mut *lookups.write();
+        commands.iter().for_each(|command| self.apply(now, &mut applied.catalog, position, command));
+        // A lookup must never see a new mount's records through the old mount's state.
+        if let (Role::Primary { .. }, Some(role)) = (&applied.role, self.office.role()) {
+            applied.role = role;
+        }
         commands.clear();
     }
 
-    fn apply(&mut self, now: Time, position: u64, command: &Command) {
+    fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {
         // The primary noted each use when it happened.
         if let (&Command::Used { tenant, ref chain, pin }, Office::Standby | Office::Promoting { .. }) =
             (command, &self.office)
         {
-            self.state.retention.told(&self.state.catalog, tenant, chain, pin);
+            self.retention.told(catalog, tenant, chain, pin);
         }
         let mut changes = mem::take(&mut self.changes);
-        self.state.catalog.apply(position, command, &mut changes);
+        catalog.apply(position, command, &mut changes);
         for change in &changes {
             if let Change::Removed(gone) = change {
                 self.out.count_drop(gone.cause);
             }
-            self.state.retention.observe(now, &self.state.catalog, change);
-            match (change, &self.office) {
-                (&Change::Promoted { reign }, &Office::Promoting { reign: ours }) if reign == ours => {
-                    tracing::info!(epoch = %self.state.catalog.epoch(), "promoted to primary");
+            self.retention.observe(now, catalog, change);
+            match (change, &mut self.office) {
+                (&Change::Promoted { reign }, &mut Office::Promoting { reign: ours }) if reign == ours => {
+                    tracing::info!(epoch = %catalog.epoch(), "promoted to primary");
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
                     let secret = derive(&self.seed, &format!("reign {reign}"));
-                    self.office = Office::Primary(Box::new(Primary::new(now, &self.state.catalog, secret)));
+                    self.office = Office::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;
                 }
                 (Change::Inserted { .. }, _) => {}
-                (change, _) => _ = self.as_primary(now, |primary, turn| primary.observe(turn, change)),
+                (change, Office::Primary(primary)) => {
+                    let Self { unix_s, config, retention, out, .. } = self;
+                    primary.observe(&mut Turn { now, unix_s: *unix_s, config, catalog, retention, out }, change);
+                }
+                _ => {}
             }
         }
         changes.clear();

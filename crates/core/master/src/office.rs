@@ -7,7 +7,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{Master, State, primary::Primary, turn::Turn};
+use crate::{Master, lookups::Role, primary::Primary, turn::Turn};
 
 pub(crate) enum Office {
     Standby,
@@ -18,10 +18,17 @@ pub(crate) enum Office {
     Primary(Box<Primary>),
 }
 
+impl Office {
+    /// What lookups may know of the primary, if this is one.
+    pub fn role(&mut self) -> Option<Role> {
+        if let Self::Primary(primary) = self { Some(primary.role()) } else { None }
+    }
+}
+
 impl Master {
     pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Turn) -> T) -> Option<T> {
         let Office::Primary(primary) = &mut self.office else { return None };
-        let State { catalog, retention } = &mut self.state;
+        let (catalog, retention) = (&self.lookups.read().catalog, &mut self.retention);
         Some(act(
             primary,
             &mut Turn { now, unix_s: self.unix_s, config: &self.config, catalog, retention, out: &mut self.out },
@@ -38,6 +45,7 @@ impl Master {
     pub(crate) fn resign(&mut self, now: Time) {
         self.as_primary(now, Primary::resign);
         self.office = Office::Standby;
+        self.lookups.write().role = Role::Abstaining;
         self.news = true;
     }
 
@@ -45,7 +53,7 @@ impl Master {
         let status = self.consensus.status();
         let announce = Announce {
             cluster: status.cluster,
-            leads: matches!(self.office, Office::Primary(_)).then(|| self.state.catalog.epoch()),
+            leads: matches!(self.office, Office::Primary(_)).then(|| self.catalog().epoch()),
             sender: self.config.consensus.me.clone(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
         };

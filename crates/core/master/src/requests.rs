@@ -1,5 +1,7 @@
 //! Who may ask for what. Each message is judged by its connection's principal, never by what it says of itself.
 
+use std::time::Duration;
+
 use kvkeep_consensus::Refused;
 use kvkeep_protocol::{
     ConnectionId, Principal, RequestId, TenantId, Time,
@@ -10,7 +12,7 @@ use kvkeep_protocol::{
     objects::{Reply, Request},
 };
 
-use crate::{Master, office::Office, peek::Peek, primary::Primary, turn::Caller};
+use crate::{Master, office::Office, primary::Primary, turn::Caller};
 
 impl Master {
     pub fn receive(&mut self, now: Time, connection: ConnectionId, message: ToMaster) {
@@ -46,8 +48,9 @@ impl Master {
     fn request(&mut self, now: Time, caller: Caller, tenant: TenantId, request: Request) {
         if request.batch_len() > MAX_BATCH {
             self.out.reply(caller, Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
-        } else if let Request::Peek(lookup) = request {
-            self.peeks.push(Peek { caller, tenant, lookup });
+        } else if let Request::Lookup(lookup) = request {
+            let reply = self.lookups.try_answer(tenant, &lookup, Duration::ZERO);
+            self.out.reply(caller, reply.expect("only this thread writes"));
         } else {
             let answered = !matches!(request, Request::Abort(_) | Request::Slow(_));
             if self.as_primary(now, |primary, turn| primary.request(turn, caller, tenant, request)).is_none()

@@ -97,17 +97,19 @@ impl Master {
         if self.snapshot.take().is_some() {
             self.consensus.snapshot_failed();
         }
-        mem::replace(&mut self.state, state)
+        let catalog = mem::replace(&mut self.lookups.write().catalog, state.catalog);
+        State { catalog, retention: mem::replace(&mut self.retention, state.retention) }
     }
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
-        self.state.retention.begin_ranks(Ranks::of_slots(self.state.catalog.slot_limit()));
-        self.snapshot = Some((meta, self.state.catalog.image_with(self.config.run_all)));
+        let catalog = &self.lookups.read().catalog;
+        self.retention.begin_ranks(Ranks::of_slots(catalog.slot_limit()));
+        self.snapshot = Some((meta, catalog.image_with(self.config.run_all)));
     }
 
     pub(crate) fn advance_snapshot(&mut self, lots: usize) {
         if self.snapshot.is_some()
-            && let Some(ranks) = self.state.retention.gather_ranks(lots)
+            && let Some(ranks) = self.retention.gather_ranks(lots)
             && let Some((meta, image)) = self.snapshot.take()
         {
             self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks }));

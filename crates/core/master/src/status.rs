@@ -50,7 +50,7 @@ impl Master {
     }
 
     pub fn status(&self) -> ClusterStatus {
-        let (group, catalog) = (self.consensus.status(), &self.state.catalog);
+        let (group, catalog) = (self.consensus.status(), &*self.catalog());
         let primary = if let Office::Primary(primary) = &self.office { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
         let mut namespaces = Vec::new();
@@ -88,7 +88,7 @@ impl Master {
                     quota: tenant.quota,
                 })
                 .collect(),
-            totals: self.out.totals,
+            totals: self.lookups.add_totals(self.out.totals),
         }
     }
 }

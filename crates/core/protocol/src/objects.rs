@@ -2,16 +2,16 @@
 //!
 //! A master never holds a request back for a namespace. It says "later", and the client asks again within its deadline.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Address, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Linearizable, at the primary. Answered by [`Reply::Found`].
+    /// At any master. Answered by [`Reply::View`], or by [`Reply::Found`] if that master is a majority by itself.
     Lookup(Lookup),
-    /// A lookup at any master, for when the primary is slow or gone. Answered by [`Reply::Peeked`].
-    Peek(Lookup),
     /// Answered by [`Reply::Reserved`].
     Reserve(Reserve),
     /// Every copy is durable. Answered by [`Reply::Committed`]. Safe to send again, to any primary.
@@ -29,7 +29,7 @@ impl Request {
     /// How many keys it names.
     pub fn batch_len(&self) -> usize {
         match self {
-            Self::Lookup(lookup) | Self::Peek(lookup) => lookup.keys.len(),
+            Self::Lookup(lookup) => lookup.keys.len(),
             Self::Reserve(reserve) => reserve.objects.len(),
             Self::Commit(objects) => objects.len(),
             Self::Abort(objects) => objects.len(),
@@ -44,8 +44,7 @@ pub enum Reply {
     /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
     /// may be [`Found::EXPECTED`].
     Found(Vec<Found>),
-    /// `None` if this master's word counts toward no majority.
-    Peeked(Option<Peeked>),
+    View(View),
     Reserved(Vec<Reserved>),
     Committed(Vec<Committed>),
     Removed(Removed),
@@ -79,8 +78,8 @@ pub enum Found {
 }
 
 impl Found {
-    /// Ends a prefix at a key that is a miss now, but has a put under way, or was just missed by a worker that is
-    /// likely to save it. A client may ask again shortly, or read no further than the miss.
+    /// Ends a prefix at a key that is a miss now, but has a put under way.
+    /// A client may ask again shortly, or read no further than the miss.
     pub const EXPECTED: [Self; 2] = [Self::Miss, Self::Later];
 }
 
@@ -99,13 +98,42 @@ pub struct CopyAt {
     pub generation: ExtentGeneration,
 }
 
-/// One master's own view. A key's answer is linearizable when more than half of `voters` distinct masters, with the
-/// same `membership`, all say `Miss` or all say `Hit` with the same object. A key with an unapplied entry is `Later`.
+/// One master's own answer to a lookup. Counting only replies to requests sent after the lookup began, it is
+/// linearizable in either of two cases:
+///
+/// - It is a primary's, and a majority of its voters were in its term. Then no later primary had been elected, and this
+///   one applies each entry before it tells anyone that the entry has committed.
+/// - It is the most `applied` of the answers from a majority of standbys in one membership. Some member of any majority
+///   holds each committed entry, and would not have answered had it yet to apply one that bears on these keys.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Peeked {
+pub struct View {
+    pub seat: Seat,
+    /// As in [`Reply::Found`]. `None` if the master can't vouch for these keys.
+    pub found: Option<Vec<Found>>,
+}
+
+/// Where a master stands in its group.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Seat {
+    /// A hash of its name, so that a master dialled under two addresses counts once.
+    pub master: u64,
+    /// Its Raft term. Zero while it is recovering, since it may have forgotten a later one.
+    pub term: u64,
+    pub leads: bool,
+    /// It has applied the log at least this far.
+    pub applied: u64,
+    /// The position in the log at which its voters were set.
     pub membership: u64,
-    pub voters: u8,
-    pub found: Vec<Found>,
+    /// The voters, and during a change also those from before it.
+    pub voters: Arc<Vec<Vec<u64>>>,
+}
+
+impl Seat {
+    /// Whether the masters that pass the test are a majority of each set of voters.
+    pub fn is_majority(&self, test: impl Fn(u64) -> bool) -> bool {
+        let carries = |voters: &Vec<u64>| voters.iter().filter(|&&voter| test(voter)).count() > voters.len() / 2;
+        !self.voters.is_empty() && self.voters.iter().all(carries)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

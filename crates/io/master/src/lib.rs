@@ -135,6 +135,7 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
+    let lookups = driver.master.lookups();
     crew::spawn_core(&threads, share.min(4), move || driver.run())?;
 
     let asked = events.clone();
@@ -143,7 +144,8 @@ async fn serve(
         asked.urgent(Event::Status(asker));
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
-    let listener = Listener { endpoint, events: events.clone(), shards, peer_runtime, places: Semaphore::new(places) };
+    let listener =
+        Listener { endpoint, events: events.clone(), shards, lookups, peer_runtime, places: Semaphore::new(places) };
     Ok(listener.run(TcpListener::from_std(socket)?).await)
 }
 

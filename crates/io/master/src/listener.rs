@@ -3,6 +3,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use kvkeep_master::Lookups;
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{ConnectionId, Principal};
 use tokio::{
@@ -21,6 +22,7 @@ pub struct Listener {
     pub endpoint: Endpoint,
     pub events: Events,
     pub shards: Shards,
+    pub lookups: Lookups,
     /// Where other masters' connections are read.
     pub peer_runtime: Handle,
     pub places: Semaphore,
@@ -64,7 +66,9 @@ impl Listener {
             Principal::Master(from) => self.peer_runtime.spawn(peers::receive(connection, from, accepted, events)),
             _ => {
                 let (shard, runtime) = self.shards.of(connection);
-                runtime.spawn(Reader { connection, shard: shard.clone(), events }.serve(accepted))
+                runtime.spawn(
+                    Reader { connection, shard: shard.clone(), events, lookups: self.lookups.clone() }.serve(accepted),
+                )
             }
         };
         if let Ok(Err(error)) = served.await {

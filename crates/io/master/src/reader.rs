@@ -3,8 +3,9 @@
 //! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
 //! peer can make the master hold more than a bounded amount for it.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc, time::Instant};
 
+use kvkeep_master::Lookups;
 use kvkeep_net::{Accepted, FrameSender, Link};
 use kvkeep_protocol::{
     ConnectionId, Principal,
@@ -27,6 +28,7 @@ pub struct Reader {
     pub connection: ConnectionId,
     pub shard: Arc<Shard>,
     pub events: Events,
+    pub lookups: Lookups,
 }
 
 impl Reader {
@@ -49,7 +51,29 @@ impl Reader {
         // The work queued since the last marker, in each lane and as urgent.
         let (mut in_lane, mut urgent) = ([0; 2], 0);
         loop {
-            let (lane, work) = reader.next_with(|message, bytes| self.queue(peer, sender, message, bytes)).await?;
+            let sort = |message, bytes: &[u8]| match (message, &*peer) {
+                (ToMaster::Request(id, Request::Lookup(lookup)), &Principal::Tenant(tenant)) => {
+                    Err((id, tenant, lookup))
+                }
+                (message, _) => Ok(self.queue(peer, sender, message, bytes)),
+            };
+            let (lane, work) = match reader.next_with(sort).await? {
+                Ok(queued) => queued,
+                Err((id, tenant, lookup)) => {
+                    let began = Instant::now();
+                    let reply = loop {
+                        match self.lookups.try_answer(tenant, &lookup, began.elapsed()) {
+                            Some(reply) => break reply,
+                            None => tokio::task::yield_now().await,
+                        }
+                    };
+                    sender.send(&FromMaster::Reply(id, reply));
+                    if sender.queued_bytes() > MAX_UNREAD_BYTES {
+                        timeout(UNREAD_LIMIT, sender.flushed()).await?;
+                    }
+                    continue;
+                }
+            };
             let queued = lane.map_or(&mut urgent, |lane| &mut in_lane[lane as usize]);
             *queued += work;
             if *queued >= WINDOW_WORK {
@@ -73,7 +97,7 @@ impl Reader {
                 self.events.urgent(Event::Node(self.connection, Box::new(message)));
                 return (None, work);
             }
-            ToMaster::Request(id, Request::Lookup(_) | Request::Peek(_)) => (Lane::Lookups, Some(id)),
+            ToMaster::Request(id, Request::Lookup(_)) => (Lane::Lookups, Some(id)),
             ToMaster::Request(id, Request::Reserve(_)) => (Lane::Others, Some(id)),
             // Shedding a commit or an abort would throw away work that is nearly done.
             _ => (Lane::Others, None),
@@ -102,7 +126,7 @@ impl Reader {
 /// What a message costs the core thread, in keys looked up.
 fn work(message: &ToMaster) -> u32 {
     let keys = match message {
-        ToMaster::Request(_, Request::Lookup(lookup) | Request::Peek(lookup)) => lookup.keys.len(),
+        ToMaster::Request(_, Request::Lookup(lookup)) => lookup.keys.len(),
         ToMaster::Request(_, Request::Reserve(reserve)) => 24 * reserve.objects.len(),
         ToMaster::Request(_, request @ (Request::Commit(_) | Request::Abort(_))) => 24 * request.batch_len(),
         ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 4,

@@ -126,7 +126,10 @@ impl Worker {
     pub fn replied(&mut self, now: Instant, request: RequestId, reply: Reply) {
         let Some(call) = self.pending.remove(&request) else { return };
         match (&call.step, reply) {
-            (Step::Lookup(numbers), Reply::Found(found)) => self.found(now, &call, numbers.clone(), &found),
+            (
+                Step::Lookup(numbers),
+                Reply::Found(found) | Reply::View(kvkeep_protocol::objects::View { found: Some(found), .. }),
+            ) => self.found(now, &call, numbers.clone(), &found),
             (Step::Reserve { chain, numbers }, Reply::Reserved(reserved)) if numbers.len() == reserved.len() => {
                 self.reserved(now, &call, chain, numbers, reserved);
             }

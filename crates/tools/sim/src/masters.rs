@@ -18,7 +18,7 @@ use kvkeep_protocol::{
     control::FromMaster,
     data::Grant,
     mount::NodeOrder,
-    objects::{Found, Reply, Reserved},
+    objects::{Found, Reply, Reserved, Seat, View},
 };
 use rand::Rng;
 
@@ -235,7 +235,10 @@ impl World {
             FromMaster::Node(namespace, NodeOrder::Fence { .. }) if !is_open(master, *namespace) => {
                 _ = opened.remove(namespace)
             }
-            FromMaster::Reply(_, Reply::Found(found)) => {
+            FromMaster::Reply(
+                _,
+                Reply::Found(found) | Reply::View(View { seat: Seat { leads: true, .. }, found: Some(found) }),
+            ) => {
                 for found in found {
                     if let Found::Hit(stored) = found {
                         used.extend(stored.copies.iter().map(|copy| copy.namespace));

@@ -4,7 +4,11 @@ use kvkeep_client_core::{
     Status::{Hit, Miss},
     *,
 };
-use kvkeep_protocol::objects::*;
+use kvkeep_protocol::{
+    Address, ConnectionId, Epoch,
+    control::{Announce, FromMaster},
+    objects::*,
+};
 
 use crate::stage::*;
 
@@ -12,74 +16,130 @@ fn exists(stage: &mut Stage) -> CallId {
     stage.start(Call::Exists { keys: keys(1), prefix: false })
 }
 
-fn view(membership: u64, found: Found) -> Reply {
-    Reply::Peeked(Some(Peeked { membership, voters: 3, found: vec![found] }))
-}
-
-#[test]
-fn a_majority_answers_for_a_frozen_primary() {
+/// Three masters that know of each other. Master 0 leads.
+fn group() -> Stage {
     let mut stage = Stage::new();
-    let call = exists(&mut stage);
-    stage.wait_ms(19);
-    assert_eq!(stage.sent.len(), 1);
-    stage.wait_ms(1);
-    stage.sent.retain(|sent| sent.master != 0);
-    stage.answer(view(1, hit(1, 10, &[1])));
-    assert_eq!(stage.result(call), None);
-    stage.answer(view(1, hit(1, 10, &[1])));
-    assert_eq!(stage.statuses(call), [Hit]);
+    let masters: Vec<Address> = (0..3).map(|master| format!("master{master}:1").as_str().into()).collect();
+    for (master, sender) in (0..).zip(masters.clone()) {
+        let leads = (master == 0).then_some(Epoch(1));
+        let announce = Announce { cluster: None, leads, sender, masters: masters.clone() };
+        stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announce));
+    }
+    stage
+}
 
-    exists(&mut stage);
-    assert_eq!(stage.sent.len(), 4, "the next lookup does not wait for the primary again");
+fn seat(master: u64) -> Seat {
+    Seat { master, term: 1, leads: master == 0, applied: 9, membership: 1, voters: vec![vec![0, 1, 2]].into() }
+}
+
+/// Answers the oldest request on this connection.
+fn answer(stage: &mut Stage, connection: u64, seat: Seat, found: Option<Found>) {
+    let sent = stage.sent.remove(stage.sent.iter().position(|sent| sent.master == connection).unwrap());
+    stage.reply(&sent, Reply::View(View { seat, found: found.map(|found| vec![found]) }));
+}
+
+/// The connection and the number of keys of each request that waits.
+fn asked(stage: &Stage) -> Vec<(u64, usize)> {
+    stage.sent.iter().map(|sent| (sent.master, sent.request.batch_len())).collect()
 }
 
 #[test]
-fn views_that_are_no_majority_decide_nothing() {
-    let agreed = || view(1, hit(1, 10, &[1]));
-    let seconds = [view(1, hit(2, 10, &[1])), view(2, hit(1, 10, &[1])), view(1, Found::Later), Reply::Peeked(None)];
-    for second in seconds {
-        let mut stage = Stage::new();
-        stage.disconnect(0);
+fn the_primary_and_one_witness_answer_in_one_round_trip() {
+    let mut stage = group();
+    let call = exists(&mut stage);
+    assert_eq!(asked(&stage), [(0, 1), (1, 0), (2, 0)]);
+    answer(&mut stage, 0, seat(0), Some(Found::Miss));
+    assert_eq!(stage.result(call), None);
+    answer(&mut stage, 2, seat(2), None);
+    assert_eq!(stage.statuses(call), [Miss]);
+
+    let late = stage.next();
+    let call = exists(&mut stage);
+    assert_eq!(asked(&stage), [(0, 1), (2, 0)]);
+    answer(&mut stage, 0, seat(0), Some(Found::Miss));
+    stage.reply(&late, Reply::View(View { seat: seat(1), found: None }));
+    assert_eq!(stage.result(call), None, "a witness vouches only for lookups that began before it was asked");
+}
+
+#[test]
+fn a_witness_that_is_in_another_term_or_is_no_voter_bears_nothing_out() {
+    let joint = Seat { voters: vec![vec![0, 1, 2], vec![0, 2]].into(), ..seat(0) };
+    let (later, recovering) = (Seat { term: 2, ..seat(1) }, Seat { term: 0, ..seat(1) });
+    for (primary, witness) in [(seat(0), later), (seat(0), recovering), (seat(0), seat(7)), (joint, seat(1))] {
+        let mut stage = group();
         let call = exists(&mut stage);
-        stage.answer(agreed());
-        stage.answer(second);
+        answer(&mut stage, 0, primary, Some(Found::Miss));
+        answer(&mut stage, 1, witness, None);
         assert_eq!(stage.result(call), None);
     }
 }
 
 #[test]
-fn one_master_under_two_names_counts_once() {
-    let mut stage = Stage::new();
-    stage.disconnect(0);
-    stage.announce(2, 1, None);
-    let call = exists(&mut stage);
-    stage.answer(view(1, Found::Miss));
-    stage.answer(view(1, Found::Miss));
-    assert_eq!(stage.result(call), None);
+fn concurrent_lookups_share_a_witness() {
+    let mut stage = group();
+    let calls: Vec<_> = (0..10).map(|_| exists(&mut stage)).collect();
+    answer(&mut stage, 0, seat(0), Some(Found::Miss));
+    answer(&mut stage, 1, seat(1), None);
+    stage.sent.drain(..stage.sent.len() - 7);
+    assert_eq!(asked(&stage), [[(0, 1); 6].as_slice(), &[(1, 0)]].concat());
+    (0..6).for_each(|_| answer(&mut stage, 0, seat(0), Some(Found::Miss)));
+    answer(&mut stage, 1, seat(1), None);
+    calls[4..].iter().for_each(|&call| assert_eq!(stage.statuses(call), [Miss]));
 }
 
 #[test]
-fn a_busy_primary_draws_no_peeks() {
-    let mut stage = Stage::new();
-    for _ in 0..30 {
-        exists(&mut stage);
+fn the_newest_of_a_majority_answers_for_a_frozen_primary() {
+    for newer in [1, 2] {
+        let mut stage = group();
+        let call = stage.start(Call::Locate { key: 0.into() });
+        stage.sent.clear();
+        stage.wait_ms(20);
+        assert_eq!(asked(&stage), [(1, 1), (2, 1)]);
+        // One standby has yet to hear that the copy moved.
+        for master in [1, 2] {
+            assert_eq!(stage.result(call), None);
+            let (applied, node) = if master == newer { (12, 5) } else { (9, 4) };
+            answer(&mut stage, master, Seat { applied, ..seat(master) }, Some(hit(1, 10, &[node])));
+        }
+        assert!(matches!(stage.result(call), Some(Ok(Outcome::Located(at))) if at.copies[0].namespace == 5.into()));
+
+        let call = exists(&mut stage);
+        assert_eq!(asked(&stage), [(0, 1), (1, 1), (2, 1)], "the next lookup does not wait for the primary");
+        [1, 2].into_iter().for_each(|master| answer(&mut stage, master, seat(master), Some(hit(1, 10, &[5]))));
+        assert_eq!(stage.statuses(call), [Hit]);
     }
-    for _ in 0..30 {
-        stage.wait_ms(10);
-        assert!(matches!(stage.answer(Reply::Found(vec![Found::Miss])), Request::Lookup(_)));
-    }
-    assert!(stage.sent.is_empty());
 }
 
 #[test]
-fn a_new_epoch_gets_the_request_at_once_and_the_old_reply_is_ignored() {
-    let mut stage = Stage::new();
+fn standbys_that_are_no_majority_decide_nothing() {
+    let miss = || Some(Found::Miss);
+    // Unsure of the key, in another membership, and the first again under another address.
+    for (second, found) in [(seat(2), None), (Seat { membership: 2, ..seat(2) }, miss()), (seat(1), miss())] {
+        let mut stage = group();
+        stage.disconnect(0);
+        let call = exists(&mut stage);
+        answer(&mut stage, 1, seat(1), miss());
+        answer(&mut stage, 2, second, found);
+        assert_eq!(stage.result(call), None);
+    }
+}
+
+#[test]
+fn slow_masters_are_asked_once_each() {
+    let mut stage = group();
+    exists(&mut stage);
+    stage.wait_ms(2000);
+    assert_eq!(asked(&stage), [(0, 1), (1, 0), (2, 0), (1, 1), (2, 1)]);
+}
+
+#[test]
+fn a_new_primary_gets_the_lookup_at_once() {
+    let mut stage = group();
     let call = exists(&mut stage);
-    let old = stage.next();
+    stage.sent.clear();
     stage.announce(2, 2, Some(2));
-    stage.reply(&old, Reply::Found(vec![hit(1, 10, &[1])]));
-    assert_eq!(stage.sent[0].master, 2);
-    stage.answer(Reply::Found(vec![Found::Miss]));
+    answer(&mut stage, 2, Seat { term: 2, leads: true, ..seat(2) }, Some(Found::Miss));
+    answer(&mut stage, 1, Seat { term: 2, ..seat(1) }, None);
     assert_eq!(stage.statuses(call), [Miss]);
 }
 

@@ -85,14 +85,16 @@ impl Consensus {
             return;
         };
         let position = Position { term: message.log_term, index: message.index };
+        // No standby may answer a lookup from an entry that the primary has yet to apply.
+        let commit = message.commit.min(self.applied);
         let body = match message.msg_type {
             MessageType::MsgRequestVote => Body::Vote { last: position },
             MessageType::MsgRequestVoteResponse if !message.reject => Body::VoteGranted,
-            MessageType::MsgHeartbeat => Body::Heartbeat { commit: message.commit },
+            MessageType::MsgHeartbeat => Body::Heartbeat { commit },
             MessageType::MsgHeartbeatResponse => Body::HeartbeatReply,
             MessageType::MsgAppend => {
                 let entries = message.entries.iter().map(Entry::from_raft).collect();
-                Body::Append { after: position, entries, commit: message.commit }
+                Body::Append { after: position, entries, commit }
             }
             MessageType::MsgAppendResponse if message.reject => {
                 Body::AppendRefused { after: message.index, hint: Position { index: message.reject_hint, ..position } }

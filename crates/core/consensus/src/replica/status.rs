@@ -1,14 +1,20 @@
 //! Questions that change nothing.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kvkeep_protocol::{
     Address, ClusterId,
     admin::{MasterStatus, Problem, Role},
+    objects::Seat,
 };
 
 use super::Consensus;
-use crate::{LogIndex, QuorumView, Status, entry::Payload, membership::Membership, message::Standing};
+use crate::{
+    Bytes, LogIndex, Status,
+    entry::Payload,
+    membership::{Membership, raft_id},
+    message::Standing,
+};
 
 impl Consensus {
     /// Known once the cluster's creation has committed, and always before the first `Apply` or `Elected`.
@@ -42,21 +48,30 @@ impl Consensus {
         all.into_iter().cloned().collect()
     }
 
-    /// The proposals in this master's log that have not been handed over.
-    pub fn unapplied(&self) -> impl Iterator<Item = (LogIndex, &[u8])> {
-        self.log().after(self.applied).filter_map(|(index, entry)| match &entry.payload {
-            Payload::Proposal(bytes) => Some((index, &bytes[..])),
-            _ => None,
-        })
-    }
-
-    /// `None` unless this master may be counted toward a majority that holds every committed entry.
-    pub fn quorum_view(&self) -> Option<QuorumView> {
+    /// The proposals in this master's log that have not been handed over. `None` unless it may be counted toward a
+    /// majority that holds every committed entry.
+    pub fn unapplied(&self) -> Option<impl Iterator<Item = &Bytes>> {
         let (membership_index, membership) = self.log().membership()?;
         let all_in_view = self.log().cold_through() <= self.applied && !self.snapshots.is_loading();
         let settled = !membership.is_joint() && membership_index <= self.applied && all_in_view;
-        (settled && !self.me.recovering && membership.is_voter(&self.config.me))
-            .then_some(QuorumView { membership_index, voters: membership.voters.len() })
+        let proposals = self.log().after(self.applied).filter_map(|(_, entry)| match &entry.payload {
+            Payload::Proposal(bytes) => Some(bytes),
+            _ => None,
+        });
+        (settled && !self.me.recovering && membership.is_voter(&self.config.me)).then_some(proposals)
+    }
+
+    /// What this master says of itself with each lookup.
+    pub fn seat(&self) -> Seat {
+        let sets = [&self.members.voters, &self.members.outgoing].into_iter().filter(|voters| !voters.is_empty());
+        Seat {
+            master: self.raft.id,
+            term: if self.me.recovering { 0 } else { self.raft.term },
+            leads: self.primary() == Some(&self.config.me),
+            applied: self.applied,
+            membership: self.membership_index(),
+            voters: Arc::new(sets.map(|voters| voters.iter().map(raft_id).collect()).collect()),
+        }
     }
 
     pub fn status(&self) -> Status {

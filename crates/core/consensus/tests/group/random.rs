@@ -10,7 +10,7 @@ use crate::world::{World, address};
 type Files = BTreeMap<String, Vec<u8>>;
 
 fn is_recovered(world: &World, master: usize) -> bool {
-    world.masters[master].process.as_ref().is_some_and(|process| process.consensus.quorum_view().is_some())
+    world.masters[master].process.as_ref().is_some_and(|process| process.consensus.unapplied().is_some())
 }
 
 fn damage(world: &mut World, mut files: Files) -> Files {

@@ -119,7 +119,7 @@ fn a_voter_whose_release_came_inside_a_snapshot_is_offered_a_rejoin() {
     world.consensus(world.primary().unwrap()).snapshot_now();
     world.run(100);
     world.masters[2].frozen = false;
-    world.wait_until("recovery", |world| world.consensus(2).quorum_view().is_some());
+    world.wait_until("recovery", |world| world.consensus(2).unapplied().is_some());
 }
 
 #[test]

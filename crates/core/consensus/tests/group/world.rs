@@ -235,7 +235,7 @@ impl World {
     fn all_count_and_have(&self, index: LogIndex) -> bool {
         let process = |master: usize| self.masters[master].process.as_ref();
         let Some(Process { consensus, .. }) = self.primary().and_then(process) else { return false };
-        consensus.quorum_view().is_some()
+        consensus.unapplied().is_some()
             && consensus.status().masters.iter().all(|master| {
                 matches!(master.role, Role::Primary | Role::Standby)
                     && process(number(&master.address)).is_some_and(|it| it.state.0 >= index)

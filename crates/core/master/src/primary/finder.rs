@@ -9,7 +9,7 @@ use crate::WARMED_KEYS;
 
 /// Keeps its room from one group to the next.
 #[derive(Default)]
-pub(super) struct Finder {
+pub(crate) struct Finder {
     keys: Vec<(TenantNumber, KeyDigest)>,
     spans: Vec<Range<usize>>,
     holdings: Holdings,

@@ -2,16 +2,13 @@
 //! it outlives its epoch.
 
 mod admin;
-mod answers;
 mod copies;
 mod eviction;
 mod finder;
-mod gaps;
 mod grants;
 mod handover;
 mod heat;
 mod leases;
-mod lookups;
 mod mounts;
 mod namespace;
 mod placement;
@@ -42,10 +39,8 @@ use kvkeep_protocol::{
 use self::{
     copies::Copies,
     eviction::Evictions,
-    finder::Finder,
     handover::Handover,
     heat::HeatMeter,
-    lookups::Lookups,
     mounts::Mounts,
     namespace::Namespaces,
     placement::Placements,
@@ -55,9 +50,16 @@ use self::{
     reserves::Reserving,
     sweeps::Sweeps,
 };
+pub(crate) use self::{
+    finder::Finder,
+    reservations::Saving,
+    sights::{Shown, Sights, find_readable},
+};
 use crate::{
     effect::Effect,
     job::{Finished, Outcome},
+    lookups::{self, Role},
+    retention::{Use, Uses},
     secrets::derive_word,
     turn::{Caller, Turn},
 };
@@ -76,10 +78,7 @@ pub(crate) struct Primary {
     runs: Runs,
     /// Requests to reserve, until a flush that has the eviction policy at hand.
     unreserved: Vec<Reserving>,
-    /// They are answered at the flush.
-    confirmed_lookups: Lookups,
     reservations: Reservations,
-    gaps: gaps::Gaps,
     finder: Finder,
     evictions: Evictions,
     copies: Copies,
@@ -120,9 +119,7 @@ impl Primary {
             placements: Placements::default(),
             runs: Runs::default(),
             unreserved: Vec::new(),
-            confirmed_lookups: Lookups::default(),
             reservations: Reservations::new(hash_seed),
-            gaps: gaps::Gaps::new(hash_seed),
             finder: Finder::default(),
             evictions: Evictions::default(),
             strain: Default::default(),
@@ -155,13 +152,36 @@ impl Primary {
         }
     }
 
+    pub fn role(&mut self) -> Role {
+        Role::Primary { sights: self.namespaces.sights(), saving: self.reservations.saving.clone() }
+    }
+
+    /// Tells the eviction policy what lookups have hit.
+    pub fn used(&mut self, turn: &mut Turn, reads: &lookups::Reads) {
+        let (mut uses, sampler) = (Uses::default(), self.heat.sampler());
+        reads.resolve(turn.catalog, |tenant, keys, slots| {
+            let (first_key, first_slot) = (uses.keys.len(), uses.slots.len());
+            for (&key, &slot) in keys.iter().zip(slots) {
+                let name = Name { tenant, key };
+                uses.slots.extend(turn.catalog.copies(name));
+                if let Some(bytes) = sampler.sample(turn.catalog.record(slot).size(), &mut turn.out.rng) {
+                    self.heat.saw(name, bytes);
+                }
+            }
+            uses.keys.extend(keys);
+            let (keys, slots) = (first_key..uses.keys.len(), first_slot..uses.slots.len());
+            uses.list.push(Use { tenant: Some(tenant), keys, slots, pin: false });
+        });
+        turn.retention.used(uses);
+    }
+
     pub fn closed(&mut self, connection: ConnectionId) {
         self.closed.insert(connection);
     }
 
     pub fn request(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, request: Request) {
         match request {
-            Request::Lookup(lookup) | Request::Peek(lookup) => self.look_up(turn, caller, tenant, lookup),
+            Request::Lookup(_) => unreachable!("any master answers lookups"),
             Request::Reserve(reserve) => self.reserve(turn, caller, tenant, reserve),
             Request::Commit(objects) => self.commit(turn, caller, tenant, objects),
             Request::Abort(objects) => {
@@ -184,7 +204,6 @@ impl Primary {
 
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
-            self.confirmed_lookups.append(waiting.lookups);
             let (mut others, mut reserves) = (waiting.others.into_iter().peekable(), Vec::new());
             while let Some(read) = others.next() {
                 self.serve(turn, read, &mut reserves);
@@ -238,16 +257,11 @@ impl Primary {
             self.namespaces.make_releases_due();
             self.placements.invalidate();
             self.runs.end();
-            self.gaps.next_round();
         }
     }
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, turn: &mut Turn) {
-        self.answer_lookups_beside(turn, Self::flush_all_else);
-    }
-
-    fn flush_all_else(&mut self, turn: &mut Turn) {
         let has_policy = turn.retention.is_at_hand() || self.unreserved.len() >= MAX_UNRESERVED;
         // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
         let is_busy = turn.retention.is_busy();

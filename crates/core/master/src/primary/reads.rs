@@ -8,16 +8,12 @@ use std::{
 
 use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
-use kvkeep_protocol::{
-    ConnectionId, KeyDigest, ObjectId, TenantId,
-    objects::{Lookup, Reply},
-    probe::{self, Guard},
-};
+use kvkeep_protocol::{ConnectionId, KeyDigest, ObjectId, TenantId, objects::Reply};
 
-use super::{Primary, lookups::Lookups, mounts::MountRequest, reserves::Reserving};
+use super::{Primary, mounts::MountRequest, reserves::Reserving};
 use crate::turn::{Caller, Turn};
 
-/// Keys of waiting lookups and puts. A third of a second at the fleet's peak, and 64 MB or so.
+/// Keys of waiting puts. A third of a second at the fleet's peak, and 64 MB or so.
 const MAX_WAITING_KEYS: usize = 1 << 20;
 /// What a request costs beside its keys.
 const KEYS_PER_REQUEST: usize = 4;
@@ -47,7 +43,6 @@ impl Read {
 /// The requests that share one quorum check.
 #[derive(Default)]
 pub(super) struct Waiting {
-    pub lookups: Lookups,
     pub others: Vec<Read>,
     weight: usize,
 }
@@ -97,17 +92,6 @@ impl Reads {
 }
 
 impl Primary {
-    pub(super) fn look_up(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, lookup: Lookup) {
-        if probe::broken(Guard::ReadBarrier) {
-            self.confirmed_lookups.push(turn, caller, tenant, lookup);
-        } else if self.reads.is_full() {
-            turn.out.reply(caller, Reply::Overloaded);
-        } else {
-            self.reads.unticketed.weight += KEYS_PER_REQUEST + lookup.keys.len();
-            self.reads.unticketed.lookups.push(turn, caller, tenant, lookup);
-        }
-    }
-
     pub(super) fn confirm_first(&mut self, turn: &mut Turn, read: Read) {
         match read {
             Read::Reserve(Reserving { caller, .. }) | Read::Holder(caller, _) if self.reads.is_full() => {

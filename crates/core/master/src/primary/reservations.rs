@@ -2,12 +2,13 @@
 //!
 //! Reservations are large, and thousands are live, so they lie apart from an index that stays in the CPU's cache.
 
-use std::{hash::BuildHasher, mem};
+use std::{collections::HashSet, hash::BuildHasher, mem, sync::Arc};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
 use kvkeep_protocol::{ConnectionId, Time, objects::Written, prefetch_whole};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::WARMED_KEYS;
@@ -41,7 +42,18 @@ impl Reservation {
     }
 }
 
+/// The keys that have a reservation, for lookups on other threads.
+#[derive(Clone)]
+pub(crate) struct Saving(Arc<Mutex<HashSet<Name, FixedState>>>);
+
+impl Saving {
+    pub fn has(&self, name: Name) -> bool {
+        self.0.lock().contains(&name)
+    }
+}
+
 pub(super) struct Reservations {
+    pub saving: Saving,
     all: Vec<Option<Reservation>>,
     vacant: Vec<u32>,
     /// Each one's hash, and its place in `all`.
@@ -56,7 +68,14 @@ fn widen(hash: u32) -> u64 {
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        Self { all: Vec::new(), vacant: Vec::new(), index: HashTable::new(), hasher: FixedState::with_seed(hash_seed) }
+        let saving = Saving(Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(hash_seed)))));
+        Self {
+            saving,
+            all: Vec::new(),
+            vacant: Vec::new(),
+            index: HashTable::new(),
+            hasher: FixedState::with_seed(hash_seed),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -99,6 +118,7 @@ impl Reservations {
     /// Its key must have none.
     pub fn insert(&mut self, reservation: Reservation) {
         let hash = self.hash(reservation.name());
+        self.saving.0.lock().insert(reservation.name());
         let at = self.vacant.pop().unwrap_or_else(|| {
             self.all.push(None);
             self.all.len() as u32 - 1
@@ -113,6 +133,7 @@ impl Reservations {
         let reservation = self.all[at].take_if(|held| is_over(held))?;
         self.index.find_entry(widen(hash), |&held| held == (hash, at as u32)).expect("it was just found").remove();
         self.vacant.push(at as u32);
+        self.saving.0.lock().remove(&name);
         Some(reservation)
     }
 

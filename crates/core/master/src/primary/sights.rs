@@ -12,7 +12,7 @@ use kvkeep_protocol::{
 
 /// How a namespace's records look to a client.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Shown {
+pub(crate) enum Shown {
     Visible,
     Soon,
     #[default]
@@ -23,14 +23,14 @@ pub(super) enum Shown {
 
 #[derive(Clone, Default)]
 #[repr(align(64))]
-pub(super) struct Sight {
+pub(crate) struct Sight {
     pub site: Site,
     pub shown: Shown,
 }
 
 /// By the catalog's numbers.
 #[derive(Clone, Default)]
-pub(super) struct Sights(pub Vec<Sight>);
+pub(crate) struct Sights(pub Vec<Sight>);
 
 impl Index<NamespaceNumber> for Sights {
     type Output = Sight;
@@ -42,29 +42,36 @@ impl Index<NamespaceNumber> for Sights {
 }
 
 impl Sights {
-    /// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
-    #[inline]
     pub fn find(&self, catalog: &Catalog, unix_s: u32, copies: &[Slot], readable: &mut Vec<Slot>) -> Result<(), Found> {
-        if copies.first().is_none_or(|&slot| catalog.record(slot).terms().expired(unix_s)) {
-            return Err(Found::Miss);
+        find_readable(catalog, unix_s, copies, |home| self[home].shown, readable)
+    }
+}
+
+/// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
+pub(crate) fn find_readable(
+    catalog: &Catalog,
+    unix_s: u32,
+    copies: &[Slot],
+    shown: impl Fn(NamespaceNumber) -> Shown,
+    readable: &mut Vec<Slot>,
+) -> Result<(), Found> {
+    if copies.first().is_none_or(|&slot| catalog.record(slot).terms().expired(unix_s)) {
+        return Err(Found::Miss);
+    }
+    let (earlier, mut soon, mut unmounted) = (readable.len(), false, None);
+    for &slot in copies {
+        let home = catalog.namespace_of(slot);
+        match shown(home) {
+            Shown::Visible => readable.push(slot),
+            Shown::Soon if probe::broken(Guard::Quarantine) => readable.push(slot),
+            Shown::Soon => soon = true,
+            Shown::Hidden => {}
+            Shown::Unmounted => unmounted = unmounted.or(Some(home)),
         }
-        let (earlier, mut soon, mut unmounted) = (readable.len(), false, None);
-        for &slot in copies {
-            let home = catalog.namespace_of(slot);
-            match self[home].shown {
-                Shown::Visible => readable.push(slot),
-                Shown::Soon if probe::broken(Guard::Quarantine) => readable.push(slot),
-                Shown::Soon => soon = true,
-                Shown::Hidden => {}
-                Shown::Unmounted => unmounted = unmounted.or(Some(home)),
-            }
-        }
-        match (readable.len() > earlier, soon) {
-            (true, _) => Ok(()),
-            (false, true) => Err(Found::Later),
-            (false, false) => {
-                Err(unmounted.map_or(Found::Hidden, |it| Found::Unmounted(catalog.namespace(it).mounted.id)))
-            }
-        }
+    }
+    match (readable.len() > earlier, soon) {
+        (true, _) => Ok(()),
+        (false, true) => Err(Found::Later),
+        (false, false) => Err(unmounted.map_or(Found::Hidden, |it| Found::Unmounted(catalog.namespace(it).mounted.id))),
     }
 }

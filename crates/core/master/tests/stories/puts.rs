@@ -144,7 +144,7 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
                 generation: copy.generation,
             }])),
             7 => request(Request::Remove { key, object: Some(copy.object) }),
-            8 => request(Request::Peek(Lookup { keys: vec![key], prefix: true, probe: false })),
+            8 => request(Request::Lookup(Lookup { keys: vec![key], prefix: true, probe: false })),
             _ => node(NodeMessage::Heartbeat(Health::Good)),
         };
         let mut bytes = borsh::to_vec(&message).unwrap();
@@ -202,7 +202,7 @@ fn an_abort_or_a_disconnect_that_overtakes_a_quorum_check_still_frees_the_key() 
 }
 
 #[test]
-fn a_prefix_that_misses_learns_whether_a_put_is_likely() {
+fn a_prefix_that_misses_learns_whether_a_put_is_under_way() {
     let mut stage = Stage::with_nodes(1);
     let look_up = |stage: &mut Stage, prefix, probe| {
         let lookup = Lookup { keys: vec![0.into()], prefix, probe };
@@ -212,8 +212,6 @@ fn a_prefix_that_misses_learns_whether_a_put_is_likely() {
     assert_eq!(look_up(&mut stage, true, true), [Found::Miss]);
     for _ in 0..2 {
         assert_eq!(look_up(&mut stage, true, false), [Found::Miss]);
-        assert_eq!(look_up(&mut stage, true, false), Found::EXPECTED);
-        stage.pass_ms(200);
     }
     let put = stage.wanted(0, SMALL);
     assert!(matches!(stage.reserve(CLIENT, &put), Reserved::Granted(_)));

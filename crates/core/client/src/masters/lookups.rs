@@ -1,0 +1,189 @@
+//! Linearizable lookups in one round trip.
+//!
+//! Lookups leave in rounds. The primary gets the keys, and enough standbys for a majority get one empty lookup for the
+//! whole round, which only asks for their term. If that settles nothing soon, every master gets the keys. [`View`] says
+//! which replies settle a lookup.
+//!
+//! Invariant: a reply counts only for lookups that began before its request was sent.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use kvkeep_protocol::{
+    ConnectionId, RequestId, Time,
+    control::{PrimaryFinder, ToMaster},
+    objects::{Found, Lookup, Reply, Request, Seat, View},
+    probe,
+};
+
+use super::{Answered, next_id};
+use crate::{CallId, Effect};
+
+/// How long a round waits before it asks every master. The wait doubles after that, four times at most.
+const PATIENCE: Duration = Duration::from_millis(20);
+/// With this many rounds under way, new lookups gather for the next. So the slower the masters, the larger the batches.
+const MAX_ROUNDS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    waiting: BTreeMap<RequestId, Pending>,
+    /// By the id of the round's empty lookup, which is above those of its others and below those of the next round.
+    rounds: BTreeMap<RequestId, Round>,
+    /// The standbys that last made a majority with the primary.
+    witnesses: Vec<ConnectionId>,
+    /// The standbys had to answer for this primary, and it has said nothing since.
+    silent: Option<ConnectionId>,
+}
+
+struct Round {
+    first: RequestId,
+    lookups: BTreeMap<RequestId, Pending>,
+    /// Where each master that has replied stood.
+    seats: Vec<(ConnectionId, Seat)>,
+    ask_all_at: Time,
+    times_asked_all: u32,
+}
+
+struct Pending {
+    call: CallId,
+    lookup: Lookup,
+    /// The masters that asking again would only burden: they have yet to reply, or replied as the primary.
+    asked: Vec<ConnectionId>,
+    answers: Vec<(Seat, Vec<Found>)>,
+}
+
+impl Lookups {
+    pub fn begin(&mut self, id: RequestId, call: CallId, lookup: Lookup) {
+        self.waiting.insert(id, Pending { call, lookup, asked: Vec::new(), answers: Vec::new() });
+    }
+
+    pub fn forget(&mut self, id: RequestId) -> Option<CallId> {
+        let Some((&name, round)) = self.rounds.range_mut(id..).next() else {
+            return self.waiting.remove(&id).map(|pending| pending.call);
+        };
+        let pending = round.lookups.remove(&id)?;
+        if round.lookups.is_empty() {
+            self.rounds.remove(&name);
+        }
+        Some(pending.call)
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.rounds.values().map(|round| round.ask_all_at).min()
+    }
+
+    /// That master has appeared, gone or changed its role.
+    pub fn reconsider(&mut self, now: Time, master: ConnectionId) {
+        self.witnesses.clear();
+        for round in self.rounds.values_mut() {
+            round.ask_all_at = now;
+            round.lookups.values_mut().for_each(|pending| pending.asked.retain(|&asked| asked != master));
+        }
+    }
+
+    pub fn flush(&mut self, now: Time, masters: &PrimaryFinder, last_id: &mut u64, out: &mut Vec<Effect>) {
+        if let Some(&first) = self.waiting.keys().next()
+            && self.rounds.values().filter(|round| round.times_asked_all == 0).count() < MAX_ROUNDS
+        {
+            let (name, lookups) = (next_id(last_id), mem::take(&mut self.waiting));
+            let mut round = Round { first, lookups, seats: Vec::new(), ask_all_at: now, times_asked_all: 0 };
+            if let Some((primary, _)) = masters.primary().filter(|&(primary, _)| self.silent != Some(primary)) {
+                round.ask(primary, out);
+                round.ask_all_at = now + PATIENCE;
+                for (standby, announce) in masters.masters().filter(|&(master, _)| master != primary) {
+                    if announce.masters.len() > 1 && (self.witnesses.is_empty() || self.witnesses.contains(&standby)) {
+                        let empty = Lookup { keys: Vec::new(), prefix: false, probe: true };
+                        out.push(Effect::Send(standby, ToMaster::Request(name, Request::Lookup(empty))));
+                    }
+                }
+            }
+            self.rounds.insert(name, round);
+        }
+        for round in self.rounds.values_mut().filter(|round| round.ask_all_at <= now) {
+            masters.masters().for_each(|(master, _)| round.ask(master, out));
+            round.ask_all_at = now + PATIENCE * (1 << round.times_asked_all.min(4));
+            round.times_asked_all += 1;
+        }
+    }
+
+    /// Gives the lookups that this reply settles. `primary` is whom the client takes for the primary.
+    pub fn replied(
+        &mut self,
+        from: ConnectionId,
+        primary: Option<ConnectionId>,
+        id: RequestId,
+        reply: Reply,
+    ) -> Vec<Answered> {
+        self.silent.take_if(|silent| *silent == from);
+        let Some((_, round)) = self.rounds.range_mut(id..).next().filter(|(_, round)| round.first <= id) else {
+            return Vec::new();
+        };
+        let settled = match reply {
+            Reply::View(view) => round.add(from, id, view),
+            reply => vec![(id, reply, None)],
+        };
+        let mut answered = Vec::new();
+        for (id, reply, witnesses) in settled {
+            match witnesses {
+                Some(witnesses) if witnesses.is_empty() => self.silent = primary,
+                Some(witnesses) => self.witnesses = witnesses,
+                None => {}
+            }
+            answered.extend(self.forget(id).map(|call| Answered { call, id, reply, resent: false }));
+        }
+        answered
+    }
+}
+
+/// A lookup and its answer. If that took a majority, also those that bore out the primary: none if it had no part.
+type Settled = (RequestId, Reply, Option<Vec<ConnectionId>>);
+
+impl Round {
+    fn ask(&mut self, master: ConnectionId, out: &mut Vec<Effect>) {
+        for (&id, pending) in self.lookups.iter_mut().filter(|(_, pending)| !pending.asked.contains(&master)) {
+            pending.asked.push(master);
+            out.push(Effect::Send(master, ToMaster::Request(id, Request::Lookup(pending.lookup.clone()))));
+        }
+    }
+
+    fn add(&mut self, from: ConnectionId, id: RequestId, View { seat, found }: View) -> Vec<Settled> {
+        if let Some(pending) = self.lookups.get_mut(&id) {
+            pending.asked.retain(|&asked| asked != from || seat.leads);
+            if let Some(found) = found {
+                pending.answers.retain(|(earlier, _)| earlier.master != seat.master);
+                pending.answers.push((seat.clone(), found));
+            }
+        }
+        // A new witness may bear out every answer that the primary has given.
+        let is_news = !self.seats.iter().any(|(_, known)| (known.master, known.term) == (seat.master, seat.term));
+        if is_news {
+            self.seats.push((from, seat));
+        }
+        let affected = self.lookups.range_mut(if is_news { self.first..=RequestId(u64::MAX) } else { id..=id });
+        affected.filter_map(|(&id, pending)| pending.settle(id, &self.seats)).collect()
+    }
+}
+
+impl Pending {
+    fn settle(&mut self, id: RequestId, seats: &[(ConnectionId, Seat)]) -> Option<Settled> {
+        let in_term_of = |primary: &Seat| {
+            let term = primary.term;
+            seats.iter().filter(move |(_, seat)| seat.term == term)
+        };
+        let is_borne_out = |(primary, _): &(Seat, _)| {
+            primary.leads && primary.is_majority(|voter| in_term_of(primary).any(|(_, seat)| seat.master == voter))
+        };
+        if let Some(at) = self.answers.iter().position(is_borne_out) {
+            let (primary, found) = self.answers.swap_remove(at);
+            return Some((id, Reply::Found(found), Some(in_term_of(&primary).map(|&(link, _)| link).collect())));
+        }
+        let standbys = || self.answers.iter().enumerate().filter(|(_, (seat, _))| !seat.leads);
+        let (at, (newest, _)) = standbys().max_by_key(|(_, (seat, _))| seat.applied)?;
+        let has_answered =
+            |voter| standbys().any(|(_, (seat, _))| (seat.master, seat.membership) == (voter, newest.membership));
+        newest.is_majority(has_answered).then(|| {
+            probe::reached("client: a majority answered a lookup");
+            metrics::counter!("kvkeep_client_majority_lookups_total").increment(1);
+            (id, Reply::Found(self.answers.swap_remove(at).1), Some(Vec::new()))
+        })
+    }
+}

@@ -1,0 +1,264 @@
+//! Lookups. Every master answers them from the state that it has applied, on any thread.
+//!
+//! A master can't tell by itself that its answer is current, so it says where it stands, and the client checks that
+//! against a majority: see [`View`].
+//!
+//! Invariant: whatever a master has said to a peer or a client is published here before the message leaves.
+
+use std::sync::{Arc, OnceLock};
+
+use kvkeep_catalog::{Catalog, Command, Name, Slot};
+use kvkeep_consensus::{Bytes, Consensus};
+use kvkeep_protocol::{
+    KeyDigest, TenantId,
+    admin::Totals,
+    limits::MAX_BATCH,
+    objects::{CopyAt, Found, Lookup, Reply, Seat, Stored, View},
+    probe::{self, Guard},
+};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use rustc_hash::FxHashSet;
+
+use crate::primary::{Finder, Saving, Shown, Sights, find_readable};
+
+/// A standby further behind than this answers nothing, rather than decode its backlog.
+const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
+/// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
+const MAX_UNNOTED_KEYS: usize = 1 << 15;
+
+/// A handle on a master's applied state, for the threads that serve its connections.
+#[derive(Clone)]
+pub struct Lookups(Arc<Shared>);
+
+struct Shared {
+    /// Only the master's own thread writes, for a few dozen commands at a time.
+    applied: RwLock<Applied>,
+    usage: Mutex<Usage>,
+}
+
+pub(crate) struct Applied {
+    pub catalog: Catalog,
+    pub role: Role,
+    seat: Seat,
+    unix_s: u32,
+}
+
+/// What a master knows beside its catalog.
+pub(crate) enum Role {
+    Primary { sights: Arc<Sights>, saving: Saving },
+    Standby(Unapplied),
+    Abstaining,
+}
+
+/// A standby's entries that may have committed without its knowing.
+pub(crate) struct Unapplied {
+    entries: Vec<Bytes>,
+    /// Decoded only if a lookup needs them, which is rare while there is a primary.
+    names: OnceLock<Option<FxHashSet<Name>>>,
+}
+
+/// What the primary's lookups have found.
+#[derive(Default)]
+struct Usage {
+    totals: Totals,
+    reads: Reads,
+}
+
+/// Chains of keys that were read, head first. One that missed at its head is empty.
+#[derive(Default)]
+pub(crate) struct Reads {
+    chains: Vec<(TenantId, usize)>,
+    keys: Vec<KeyDigest>,
+}
+
+impl Lookups {
+    pub(crate) fn new(catalog: Catalog) -> Self {
+        let applied = Applied { catalog, role: Role::Abstaining, seat: Seat::default(), unix_s: 0 };
+        Self(Arc::new(Shared { applied: RwLock::new(applied), usage: Mutex::default() }))
+    }
+
+    /// `None` while the master is applying the log. Ask again after other work: sleeping would make the master pay
+    /// for the wake-up. `waited` goes into the totals.
+    pub fn try_answer(&self, tenant: TenantId, lookup: &Lookup, waited: std::time::Duration) -> Option<Reply> {
+        if lookup.keys.len() > MAX_BATCH {
+            return Some(Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
+        }
+        let applied = self.0.applied.try_read()?;
+        let found = applied.find_all(tenant, lookup);
+        let seat = Seat { leads: matches!(applied.role, Role::Primary { .. }), ..applied.seat.clone() };
+        drop(applied);
+        match found {
+            Some(found) if seat.leads && !lookup.keys.is_empty() => {
+                self.0.usage.lock().count(tenant, lookup, &found, waited);
+                let needs_no_witness = seat.is_majority(|master| master == seat.master);
+                Some(match needs_no_witness || probe::broken(Guard::ReadBarrier) {
+                    true => Reply::Found(found),
+                    false => Reply::View(View { seat, found: Some(found) }),
+                })
+            }
+            found => Some(Reply::View(View { seat, found })),
+        }
+    }
+
+    pub(crate) fn read(&self) -> RwLockReadGuard<'_, Applied> {
+        self.0.applied.read()
+    }
+
+    pub(crate) fn write(&self) -> RwLockWriteGuard<'_, Applied> {
+        self.0.applied.write()
+    }
+
+    /// `primary` is given if this master is the primary.
+    pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Role>, unix_s: u32) {
+        let (seat, role) = (consensus.seat(), primary.unwrap_or_else(|| Role::of_standby(consensus)));
+        let applied = &mut *self.write();
+        (applied.seat, applied.role, applied.unix_s) = (seat, role, unix_s);
+    }
+
+    pub(crate) fn take_reads(&self) -> Reads {
+        std::mem::take(&mut self.0.usage.lock().reads)
+    }
+
+    /// These totals, with those of the lookups.
+    pub(crate) fn add_totals(&self, others: Totals) -> Totals {
+        let Totals { hits, misses, quarantined, hidden, lookup_micros, .. } = self.0.usage.lock().totals;
+        Totals { hits, misses, quarantined, hidden, lookup_micros, ..others }
+    }
+}
+
+impl Applied {
+    fn find_all(&self, tenant: TenantId, lookup: &Lookup) -> Option<Vec<Found>> {
+        let name = |key: &KeyDigest| Name { tenant, key: *key };
+        match &self.role {
+            Role::Abstaining => return None,
+            Role::Standby(unapplied) if lookup.keys.iter().any(|key| unapplied.may_change(name(key))) => return None,
+            _ => {}
+        }
+        let (mut finder, mut readable) = (Finder::default(), Vec::new());
+        finder.find_some(&self.catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
+        let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
+        for (at, key) in lookup.keys.iter().enumerate() {
+            found.push(self.find(held.copies(at), &mut readable));
+            match (found.last(), &self.role) {
+                (Some(Found::Hit(_)), _) => continue,
+                _ if !lookup.prefix => continue,
+                (Some(Found::Miss), Role::Primary { saving, .. }) if !lookup.probe && saving.has(name(key)) => {
+                    found.push(Found::EXPECTED[1].clone());
+                }
+                _ => {}
+            }
+            break;
+        }
+        Some(found)
+    }
+
+    fn find(&self, slots: &[Slot], readable: &mut Vec<Slot>) -> Found {
+        let catalog = &self.catalog;
+        let shown = |home| match (&self.role, &catalog.namespace(home).mounted) {
+            (Role::Primary { sights, .. }, _) => sights[home].shown,
+            // Only the primary knows which nodes are silent or not yet open. Such a node refuses the read itself.
+            (_, mounted) if mounted.is_confirmed() => Shown::Visible,
+            (_, mounted) if mounted.is_dormant() => Shown::Hidden,
+            _ => Shown::Soon,
+        };
+        readable.clear();
+        if let Err(otherwise) = find_readable(catalog, self.unix_s, slots, shown, readable) {
+            return otherwise;
+        }
+        let copy_at = |&slot: &Slot| {
+            let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
+            let generation = catalog.record(slot).generation;
+            CopyAt { namespace: mounted.id, address: mounted.disk.address.clone(), generation }
+        };
+        let record = catalog.record(readable[0]);
+        Found::Hit(Stored {
+            object: record.object,
+            size: record.size(),
+            copies: readable.iter().map(copy_at).collect(),
+        })
+    }
+}
+
+impl Role {
+    fn of_standby(consensus: &Consensus) -> Self {
+        let Some(unapplied) = consensus.unapplied() else { return Self::Abstaining };
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for entry in unapplied {
+            bytes += entry.len();
+            if bytes > MAX_UNAPPLIED_BYTES {
+                return Self::Abstaining;
+            }
+            entries.push(entry.clone());
+        }
+        Self::Standby(Unapplied { entries, names: OnceLock::new() })
+    }
+}
+
+impl Unapplied {
+    fn may_change(&self, name: Name) -> bool {
+        let decode = || {
+            let mut names = FxHashSet::default();
+            for entry in &self.entries {
+                for command in Command::decode_entry(entry).ok()? {
+                    command.names(|name| _ = names.insert(name));
+                    if let Command::AddCopy { name, .. } = command {
+                        names.insert(name);
+                    }
+                }
+            }
+            Some(names)
+        };
+        self.names.get_or_init(decode).as_ref().is_none_or(|names| names.contains(&name))
+    }
+}
+
+impl Usage {
+    fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], waited: std::time::Duration) {
+        let Self { totals, reads } = self;
+        totals.lookup_took(waited);
+        if lookup.probe {
+            return;
+        }
+        let hits = found.iter().take_while(|found| matches!(found, Found::Hit(_))).count();
+        if lookup.prefix {
+            reads.push(tenant, &lookup.keys[..hits]);
+        }
+        for (key, found) in lookup.keys.iter().zip(found).take(if lookup.prefix { hits + 1 } else { usize::MAX }) {
+            *match found {
+                Found::Hit(_) => &mut totals.hits,
+                Found::Miss => &mut totals.misses,
+                Found::Later => &mut totals.quarantined,
+                Found::Hidden | Found::Unmounted(_) => &mut totals.hidden,
+            } += 1;
+            if !lookup.prefix && matches!(found, Found::Hit(_)) {
+                reads.push(tenant, &[*key]);
+            }
+        }
+    }
+}
+
+impl Reads {
+    fn push(&mut self, tenant: TenantId, chain: &[KeyDigest]) {
+        if self.keys.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
+            self.chains.push((tenant, chain.len()));
+            self.keys.extend(chain);
+        }
+    }
+
+    /// Gives each chain with a slot for each of its keys, as far as they are still stored.
+    pub fn resolve(&self, catalog: &Catalog, mut visit: impl FnMut(TenantId, &[KeyDigest], &[Slot])) {
+        let mut keys = &self.keys[..];
+        let chain = |&(tenant, length): &_| (tenant, keys.split_off(..length).expect("each chain has its keys"));
+        let chains: Vec<_> = self.chains.iter().map(chain).collect();
+        let (mut rest, mut finder, mut slots) = (&chains[..], Finder::default(), Vec::new());
+        while !rest.is_empty() {
+            let count = finder.find_some(catalog, rest.iter().map(|&(tenant, keys)| (tenant, keys.iter().copied())));
+            for (&(tenant, keys), held) in rest.iter().zip(finder.held()) {
+                slots.clear();
+                slots.extend((0..keys.len()).map_while(|at| held.copies(at).first()));
+                visit(tenant, &keys[..slots.len()], &slots);
+            }
+            rest = &rest[count..];
+        }
+    }
+}
