@@ -1,4 +1,4 @@
-//! The `kvkeep` command. It is a library because the Python package installs the same command.
+//! The `kvkeep` command.
 
 mod check;
 mod credentials;

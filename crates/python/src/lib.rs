@@ -10,8 +10,6 @@ mod request;
 
 #[pyo3::pymodule]
 mod _native {
-    use std::ffi::OsString;
-
     use pyo3::{exceptions::PyValueError, prelude::*};
 
     #[pymodule_export]
@@ -34,11 +32,5 @@ mod _native {
     #[pyfunction]
     fn parse_size(text: &str) -> PyResult<u64> {
         kvkeep_units::parse_size(text).map_err(PyValueError::new_err)
-    }
-
-    /// Runs the `kvkeep` command, and returns its exit code.
-    #[pyfunction]
-    fn main(py: Python<'_>, argv: Vec<OsString>) -> u8 {
-        py.detach(|| kvkeep_cli::main(argv))
     }
 }
