@@ -1,5 +1,6 @@
 """The status page, in a real browser. Set SCREENSHOT to a path to keep a picture of it."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -16,6 +17,13 @@ from kvkeep._local_cluster import KVKEEP
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"]
+COUNT_ANNOUNCEMENTS = """
+    window.announcements = 0;
+    for (const live of document.querySelectorAll("[role=status], [role=alert], [aria-live]")) {
+        new MutationObserver(() => announcements++)
+            .observe(live, {subtree: true, childList: true, characterData: true});
+    }
+"""
 
 pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on PATH")
 expect.set_options(timeout=PATIENCE * 1000)
@@ -58,10 +66,11 @@ def expect_live_figures(page):
 
 def fail_over(cluster, page):
     old = cluster.primary()
-    expect(page.locator("#headline")).to_have_text(f"Primary {old.address}")
+    expect(page.locator("#headline")).to_have_text(f"Healthy. Primary {old.address}")
     old.kill()
     expect(page.locator("#masters li", has_text=old.address)).to_contain_text("unreachable")
-    expect(page.locator("#headline")).to_have_text(f"Primary {cluster.primary().address}")
+    expect(page.locator("#masters li", has_text=cluster.primary().address)).to_contain_text("primary")
+    expect(page.locator("#headline")).to_contain_text(f"master {old.address} is unreachable")
 
 
 def test_the_page_outlives_the_master_that_served_it(start, stack, page):
@@ -84,7 +93,9 @@ def test_the_page_outlives_the_master_that_served_it(start, stack, page):
         page.screenshot(path=picture, full_page=True)
 
     cluster.nodes[0].kill()
-    expect(page.locator("#namespaces tr").first).to_contain_text(re.compile(f"{cluster.nodes[0].address}.*silent"))
+    expect(page.locator("#namespaces tr").first).to_contain_text(
+        re.compile(f"(silent|dormant).*{cluster.nodes[0].address}")
+    )
     cluster.primary().kill()
     expect(page.locator("#headline")).to_contain_text("No primary")
 
@@ -99,9 +110,102 @@ def test_watch_follows_the_primary(start, stack, page):
     expect_live_figures(page)
     fail_over(cluster, page)
 
+    watch.kill()
+    expect(page.locator("#headline")).to_contain_text("kvkeep watch has ended")
+    expect(page.locator("#stale")).to_be_visible()
+    expect(page.locator(".badge.primary, .badge.open")).to_have_count(0)
 
-def test_a_host_label_stays_text(start, page):
-    cluster, label = start(nodes=1), "<img src=x onerror=alert(1)>"
+
+def test_the_headline_says_what_is_wrong_on_a_phone_too(start, page):
+    cluster = start(nodes=4, disk_size="16MiB")
+    page.set_viewport_size({"width": 320, "height": 568})
+    page.goto(f"http://{cluster.addresses[0]}/")
+    headline = page.locator("#headline")
+    expect(headline).to_have_class("badge healthy")
+    with contextlib.ExitStack() as frozen:
+        frozen.enter_context(cluster.nodes[0].frozen())
+        expect(headline).to_have_text(re.compile("^Degraded: 1 of 4 disks is (silent|dormant)"))
+        expect(page.locator("#problems")).to_contain_text(cluster.nodes[0].address)
+        for node in cluster.nodes[1:]:
+            frozen.enter_context(node.frozen())
+        expect(headline).to_have_text(re.compile("^Down: . of 4 disks"))
+        expect(page.locator("#namespace-counts")).to_have_text("0 of 4 serving")
+        expect(page.locator(".badge.open")).to_have_count(0)
+        expect(headline).to_be_in_viewport(ratio=1)
+        assert page.evaluate("document.documentElement.scrollWidth") <= 320
+        assert len(cluster.status()["problems"]) >= 4
+    expect(headline).to_have_class("badge healthy")
+
+
+def test_with_every_master_stopped_the_figures_are_stale_and_age(start, page):
+    cluster = start(masters=3, nodes=1)
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#masters .primary")).to_have_count(1)
+    expect(page.locator("#stale")).to_be_hidden()
+    with contextlib.ExitStack() as frozen:
+        for master in cluster.masters:
+            frozen.enter_context(master.frozen())
+        expect(page.locator("#headline")).to_have_text("Down: no master answers")
+        expect(page.locator("#masters .unreachable")).to_have_count(3)
+        expect(page.locator(".badge.open")).to_have_count(0)
+        page.evaluate(COUNT_ANNOUNCEMENTS)
+        seconds = int(re.search(r"stale: they are (\d+) s old", page.locator("#stale").inner_text())[1])
+        expect(page.locator("#stale")).not_to_contain_text(f" {seconds} s")
+        assert page.evaluate("announcements") == 0
+    expect(page.locator("#stale")).to_be_hidden()
+    assert page.evaluate("announcements") > 0
+
+
+def test_a_standbys_page_opens_on_the_primarys_view(start, page):
+    cluster = start(masters=3, nodes=2)
+    standby = next(master for master in cluster.masters if master is not cluster.primary())
+    page.add_init_script("""
+        window.seen = "";
+        new MutationObserver(() => seen += document.body?.textContent)
+            .observe(document, {subtree: true, childList: true, characterData: true});
+    """)
+    page.goto(f"http://{standby.address}/")
+    expect(page.locator("#namespaces .open")).to_have_count(2)
+    assert not re.search("No answer|read-only|stale", page.evaluate("seen"))
+
+
+def test_redraws_keep_a_selection_and_announce_nothing(start, stack, page):
+    cluster = start(nodes=2)
+    keep_busy(stack, cluster)
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#headline")).to_have_class("badge healthy")
+    page.evaluate(COUNT_ANNOUNCEMENTS)
+    row = page.locator("#namespaces tr").first
+    row.locator(".id").click()
+    for _ in range(3):
+        expect(row).not_to_have_text(row.text_content())
+    assert page.evaluate("String(getSelection())").strip() in [disk["id"] for disk in cluster.status()["namespaces"]]
+    assert page.evaluate("announcements") == 0
+
+    expect(row).to_contain_text(re.compile(r"\d\.\d% of 6\d\.\d MiB"))
+    expect(page.locator("#fullness")).to_have_text(re.compile(r"\d\.\d%"))
+    expect(page.locator("#compression")).to_have_text(re.compile(r"\d\.\d\d"))
+    expect(page.get_by_label("Traffic").locator("h2")).to_have_text([re.compile("last 10 s$")] * 4)
+
+
+@pytest.mark.parametrize("kind", ["slow", "unreachable"])
+def test_a_problem_that_names_a_disk_is_its_badge(start, page, kind):
+    def add_problem(route):
+        view = route.fetch().json()
+        disk = view["status"]["namespaces"][0]["id"]
+        view["status"]["problems"].append({"kind": f"disk_{kind}", "subject": disk, "message": "<b>Why</b>"})
+        route.fulfill(json=view)
+
+    page.route("**/status.json", add_problem)
+    page.goto(f"http://{start(nodes=2).addresses[0]}/")
+    expect(page.locator("#namespaces .badge")).to_have_text([kind, "open"])
+    expect(page.locator("#headline")).to_have_text(f"Degraded: 1 of 2 disks is {kind}")
+    expect(page.locator("#problems")).to_have_text("<b>Why</b>")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_long_host_label_stays_whole_and_stays_text(start, page):
+    cluster, label = start(nodes=1), "<img src=x onerror=alert(1)>" + "a" * 200 + "-07"
     node = cluster.nodes[0]
     node.kill()
     node.argv[node.argv.index("--host") + 1] = label
@@ -109,4 +213,5 @@ def test_a_host_label_stays_text(start, page):
     wait_for(lambda: cluster.status()["namespaces"][0]["host"] == label)
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#namespaces td").nth(1)).to_have_text(label)
+    assert page.locator("#namespaces td").nth(1).evaluate("cell => cell.scrollWidth <= cell.clientWidth")
     expect(page.locator("img")).to_have_count(0)

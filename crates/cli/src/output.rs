@@ -51,7 +51,8 @@ pub fn size(bytes: u64) -> String {
 
 /// Left-aligned columns. Cells may come from other machines, so control characters are shown escaped.
 pub fn table(rows: &[Vec<String>]) -> String {
-    let escape = |cell: &String| cell.chars().flat_map(|c| c.escape_debug()).collect::<String>();
+    let escape_one = |c: char| if "'\"".contains(c) { c.to_string() } else { c.escape_debug().to_string() };
+    let escape = |cell: &String| cell.chars().map(escape_one).collect::<String>();
     let rows: Vec<Vec<String>> = rows.iter().map(|row| row.iter().map(escape).collect()).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows.first().map_or(0, Vec::len)).map(width).collect();

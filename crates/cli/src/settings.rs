@@ -14,6 +14,14 @@ fn variable(flag: &str) -> String {
     format!("KVKEEP_{}", flag.to_uppercase().replace('-', "_"))
 }
 
+fn parse_switch(text: &str) -> Result<bool, &'static str> {
+    match text.trim().to_lowercase().as_str() {
+        "true" | "yes" | "on" | "1" => Ok(true),
+        "false" | "no" | "off" | "0" | "" => Ok(false),
+        _ => Err("expected true or false"),
+    }
+}
+
 /// Adds `--config` and the environment variables.
 pub fn extend(command: Command) -> Command {
     let config = Arg::new(CONFIG)
@@ -22,6 +30,7 @@ pub fn extend(command: Command) -> Command {
         .value_parser(value_parser!(PathBuf))
         .help("A TOML file of these settings, such as: listen = \"0.0.0.0:7100\"");
     let with_variable = |flag: Arg| match flag.get_long().map(variable) {
+        Some(name) if matches!(flag.get_action(), ArgAction::SetTrue) => flag.env(name).value_parser(parse_switch),
         Some(name) => flag.env(name),
         None => flag,
     };
@@ -63,7 +72,7 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
     let names = || settings.iter().filter_map(|flag| flag.get_long()).filter(|&name| name != CONFIG);
     let mut flags = Vec::new();
     for (key, value) in text.parse::<Table>()? {
-        let name = key.replace('_', "-");
+        let name = key.to_lowercase().replace('_', "-");
         let Some(flag) = settings.iter().find(|flag| name != CONFIG && flag.get_long() == Some(&name)) else {
             bail!("unknown setting {key:?}: expected one of {}", names().collect::<Vec<_>>().join(", "));
         };
@@ -71,7 +80,8 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
             continue;
         }
         if let ArgAction::SetTrue = flag.get_action() {
-            let on = value.as_bool().with_context(|| format!("the setting {key:?} is true or false"))?;
+            let on = text_of(&value).and_then(|text| parse_switch(&text).ok());
+            let on = on.with_context(|| format!("the setting {key:?} is true or false"))?;
             flags.extend(on.then(|| format!("--{name}").into()));
             continue;
         }
@@ -81,12 +91,19 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
             "the setting {key:?} takes one value"
         );
         for value in values {
-            flags.push(match value {
-                Value::String(text) => format!("--{name}={text}").into(),
-                Value::Integer(_) | Value::Float(_) | Value::Boolean(_) => format!("--{name}={value}").into(),
-                _ => bail!("the setting {key:?} takes text or a number"),
-            });
+            let text = text_of(value).with_context(|| format!("the setting {key:?} takes text or a number"))?;
+            flags.push(format!("--{name}={text}").into());
         }
     }
     Ok(flags)
+}
+
+fn text_of(value: &Value) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text.clone()),
+        // This way `2e8` is a whole number, where TOML's own form would end in `.0`.
+        Value::Float(number) => Some(number.to_string()),
+        Value::Integer(_) | Value::Boolean(_) => Some(value.to_string()),
+        _ => None,
+    }
 }

@@ -32,7 +32,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (status, trouble) = match args.connect.admin()?.status(args.timeout) {
-        Ok(status) if status.primary.is_some() => (status, None),
+        Ok(mut status) if status.primary.is_some() => {
+            kvkeep_telemetry::add_evident_problems(&mut status);
+            (status, None)
+        }
         Ok(status) => {
             let trouble = why_no_primary(&status.waiting_for);
             (status, Some(trouble))
@@ -65,30 +68,41 @@ fn render(status: &ClusterStatus) -> String {
     let mut parts = Vec::new();
     if let Some(cluster) = status.cluster {
         parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
+        let capacity = status.namespaces.iter().map(|disk| disk.capacity).sum();
+        let (used, ratio) = (status.used, compression(status.uncompressed, status.used));
+        let fullness = format!("{} of {} used ({})", size(used), size(capacity), percent(used, capacity));
+        parts[0] += &format!("\n{fullness}, compression {ratio}");
     }
     if !status.problems.is_empty() {
-        let lines: Vec<_> = status.problems.iter().map(|problem| format!("problem: {}", problem.message)).collect();
-        parts.push(lines.join("\n"));
+        let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
+        parts.push(output::table(&lines.collect::<Vec<_>>()));
     }
     let mut masters = vec![header("MASTER ROLE")];
     masters.extend(status.masters.iter().map(|master| {
         let role = format!("{:?}{}", master.role, if master.voter { "" } else { ", no vote" });
         vec![master.address.to_string(), role.to_lowercase()]
     }));
-    let mut disks = vec![header("NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY")];
+    let mut disks = vec![header("NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL")];
     disks.extend(status.namespaces.iter().map(|disk| {
         let names = [disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state(disk)];
-        [names, [disk.generation.to_string(), disk.objects.to_string(), size(disk.used), size(disk.capacity)]].concat()
+        let numbers = [disk.generation.to_string(), disk.objects.to_string(), size(disk.used), size(disk.capacity)];
+        names.into_iter().chain(numbers).chain([percent(disk.used, disk.capacity)]).collect()
     }));
-    let mut tenants = vec![header("TENANT USED QUOTA")];
-    tenants.extend(
-        status
-            .tenants
-            .iter()
-            .filter_map(|tenant| Some(vec![tenant.id.to_string(), size(tenant.used), size(tenant.quota?)])),
-    );
+    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION")];
+    tenants.extend(status.tenants.iter().map(|tenant| {
+        let quota = tenant.quota.map_or("none".into(), size);
+        vec![tenant.label(), size(tenant.used), quota, compression(tenant.uncompressed, tenant.used)]
+    }));
     parts.extend([masters, disks, tenants].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
     parts.join("\n\n")
+}
+
+fn percent(part: u64, whole: u64) -> String {
+    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+}
+
+fn compression(uncompressed: u64, used: u64) -> String {
+    if used == 0 { "-".into() } else { format!("{:.2}x", uncompressed as f64 / used as f64) }
 }
 
 fn state(disk: &NamespaceStatus) -> String {

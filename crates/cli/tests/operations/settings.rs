@@ -16,7 +16,7 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
         // As Notepad saves it.
         let text = format!(
             "\u{feff}disk = [{disk:?}]\r\ndisk-size = \"32 MiB\"\r\nlisten = \"{listen}\"\r\nmasters = [\"{masters}\"]\r\n\
-             host = \"file\"\r\nwrite_budget = 1000.5\r\nplaintext-bodies = false\r\nlog-format = \"json\"\r\n"
+             host = \"file\"\r\nwrite_budget = 1000.5\r\nplaintext-bodies = false\r\nlog-format = \"JSON\"\r\n"
         );
         fs::write(&file, text).unwrap();
         node.argv.splice(2.., ["--config".into(), file.into()]);
@@ -35,6 +35,32 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
 }
 
 #[test]
+fn switches_and_numbers_are_read_as_people_type_them() {
+    let start = |file: &str, join: Option<&str>| {
+        let mut cluster = Cluster::plan(spec(1, 0)).unwrap();
+        let master = &mut cluster.masters[0];
+        let path = master.data.with_extension("toml");
+        fs::write(&path, format!("{file}\nmax-records = 2e6\nSNAPSHOT_AFTER = '64 Mi'")).unwrap();
+        master.argv.splice(2.., ["--dir".into(), master.data.clone().into(), "--config".into(), path.into()]);
+        master.env.push(("KVKEEP_LISTEN".into(), master.address.as_str().into()));
+        master.env.extend(join.map(|word| ("KVKEEP_JOIN".into(), word.into())));
+        master.start().unwrap();
+        cluster
+    };
+    // A master that is to join makes no cluster, so it is ready only if the switch is off.
+    for (file, join) in
+        [("join = 'No'", None), ("join = 0", None), ("join = 1", Some("0")), ("", Some("OFF")), ("", Some(""))]
+    {
+        start(file, join).wait_ready().unwrap();
+    }
+    for (file, join) in [("join = 'yes'", None), ("join = false", Some("1")), ("", Some("True"))] {
+        let cluster = start(file, join);
+        eventually("the master to start", || cluster.masters[0].log_tail(9).contains("master started"));
+        kvkeep(["status", "--masters", &cluster.masters_flag()]).fails(4, "no primary");
+    }
+}
+
+#[test]
 fn a_mistake_is_named_and_nothing_is_made() {
     let dir = TempDir::new().unwrap();
     let master = |text: &str| {
@@ -48,7 +74,7 @@ fn a_mistake_is_named_and_nothing_is_made() {
         ("[master]", "unknown setting \"master\""),
         ("lease = 'soon'", "--lease"),
         ("snapshot-after = '12 parsecs'", "not a size"),
-        ("join = 'yes'", "true or false"),
+        ("join = 'perhaps'", "true or false"),
         ("lease = ['1s', '2s']", "takes one value"),
         ("lease = ", "line 1"),
         ("listen = '0.0.0.0:0'\nadvertise = '127.0.0.1:1'", "needs credentials"),

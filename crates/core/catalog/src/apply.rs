@@ -144,6 +144,7 @@ impl Catalog {
                     }
                 }
             }
+            Command::NameTenant(ref name) => self.name_tenant(name.clone()),
             Command::SetQuota { tenant, bytes } => {
                 if let Some(number) = self.enrol(tenant) {
                     self.tenants[usize::from(number.0)].quota = bytes;
@@ -228,9 +229,15 @@ impl Catalog {
         }
         if self.tenants.len() < MAX_TENANTS {
             self.tenant_numbers.insert(id, TenantNumber(self.tenants.len() as u16));
-            self.tenants.push(Tenant { id, quota: None, used: 0, uncompressed: 0 });
+            self.tenants.push(Tenant { id, name: None, quota: None, used: 0, uncompressed: 0 });
         }
         self.tenant_number(id)
+    }
+
+    pub(crate) fn name_tenant(&mut self, name: String) {
+        if let Some(number) = self.tenant_number(TenantId::of(&name)) {
+            self.tenants[usize::from(number.0)].name = Some(name);
+        }
     }
 
     /// The namespace, if this grant is of the present epoch and mount, and its range is vacant.

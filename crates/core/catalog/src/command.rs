@@ -82,6 +82,8 @@ pub enum Command {
         chain: Vec<KeyDigest>,
         pin: bool,
     },
+    /// Records what a known tenant is called, for operators. Its id is the digest of this name.
+    NameTenant(String),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -67,13 +67,14 @@ pub(crate) struct Row {
 #[derive(Clone, Debug)]
 pub struct Image {
     header: Header,
+    tenant_names: Vec<String>,
     namespaces: Vec<Frozen>,
 }
 
 impl Image {
     /// `rank` is what the eviction policy knows of a record.
     pub fn write(self, out: &mut impl Write, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header).serialize(out)?;
+        (FORMAT_VERSION, &self.header, &self.tenant_names).serialize(out)?;
         let mut bytes = Vec::new();
         for Frozen { mounted, pages, .. } in self.namespaces {
             mounted.serialize(out)?;
@@ -139,6 +140,10 @@ impl Catalog {
             quotas: self.tenants.iter().map(|tenant| (tenant.id, tenant.quota)).collect(),
             namespaces: namespaces.len() as u32,
         };
-        Image { header, namespaces }
+        Image {
+            header,
+            tenant_names: self.tenants.iter().filter_map(|tenant| tenant.name.clone()).collect(),
+            namespaces,
+        }
     }
 }

@@ -112,9 +112,10 @@ impl Namespace {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Tenant {
     pub id: TenantId,
+    pub name: Option<String>,
     pub quota: Option<u64>,
     /// Bytes of disk, over all copies.
     pub used: u64,

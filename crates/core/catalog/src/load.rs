@@ -59,12 +59,16 @@ impl Catalog {
         run_all: RunAll,
         mut loaded: impl FnMut(&Catalog, Slot, u32) + Send,
     ) -> io::Result<Self> {
-        check_version(u8::deserialize_reader(input)?, "the snapshot")?;
+        let version = u8::deserialize_reader(input)?;
+        check_version(version, "the snapshot")?;
         let Header { position, history, last_mount, objects, quotas, namespaces } = Header::deserialize_reader(input)?;
         let mut catalog = Catalog { position, history, last_mount, objects, ..Catalog::new(hash_seed) };
         for (id, quota) in quotas {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;
+        }
+        if version > 1 {
+            Vec::deserialize_reader(input)?.into_iter().for_each(|name| catalog.name_tenant(name));
         }
         let ranks: Vec<_> =
             (0..namespaces).map(|_| catalog.read_namespace(input, run_all)).collect::<io::Result<_>>()?;

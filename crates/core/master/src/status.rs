@@ -83,6 +83,7 @@ impl Master {
             tenants: (catalog.tenants().iter())
                 .map(|tenant| TenantStatus {
                     id: tenant.id,
+                    name: tenant.name.clone(),
                     used: tenant.used,
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,

@@ -135,9 +135,18 @@ pub enum NamespaceState {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct TenantStatus {
     pub id: TenantId,
+    /// `None` until one of its clients has connected, or an operator has set its quota.
+    pub name: Option<String>,
     pub used: u64,
     pub uncompressed: u64,
     pub quota: Option<u64>,
+}
+
+impl TenantStatus {
+    /// Its name, or failing that its id.
+    pub fn label(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.id.to_string())
+    }
 }
 
 /// Counts since this master started.

@@ -1,54 +1,40 @@
 // Asks every master for its view and draws the primary's, so the page outlives the master that served it.
-// Whatever comes from the cluster goes in as text, never as markup.
+
+import { byId, drawPath, element, keyed, show } from "./dom.js";
+import { count, drawTraffic, percent, sum } from "./traffic.js";
 
 const POLL_MS = 500;
 const TIMEOUT_MS = 2000;
-const POINTS = 240; // two minutes
-const WINDOW = 10; // polls behind each figure
 const MAX_ROWS = 1000;
+const MAX_PROBLEMS = 5;
 
-const views = new Map(); // by origin: the latest answer, or null
+const views = new Map([[location.origin, null]]); // by origin: the latest answer, or null
 const asking = new Set();
-const steps = []; // what happened between one poll and the next, or null while there was no primary
-let previous = null;
-
-const byId = (id) => document.getElementById(id);
-const count = (value) => Math.round(value).toLocaleString("en");
-const sum = (items, value = (item) => item) => items.reduce((total, item) => total + value(item), 0);
-
-function bytes(value) {
-  const power = Math.min(5, Math.floor(Math.log2(Math.max(value, 1)) / 10));
-  return `${(value / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
-}
-
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), { className });
-  made.append(...children);
-  return made;
-}
-
-function drawPath(svg, width, outline) {
-  const path = document.createElementNS(svg.namespaceURI, "path");
-  path.setAttribute("d", outline);
-  svg.setAttribute("viewBox", `0 0 ${width} 100`);
-  svg.setAttribute("preserveAspectRatio", "none");
-  svg.replaceChildren(path);
-  return svg;
-}
+let servedByWatch = false;
+let serverIsGone = false;
+let lastLive = null; // the last answer from a primary
 
 async function ask(origin) {
   if (asking.has(origin)) return;
   asking.add(origin);
+  let view = null;
+  let refused = false;
   try {
     const response = await fetch(`${origin}/status.json`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-    views.set(origin, { ...(await response.json()), at: performance.now() });
-  } catch {
-    views.set(origin, null);
+    if (response.ok) view = { ...(await response.json()), at: performance.now(), time: Date.now() };
+  } catch (error) {
+    refused = error instanceof TypeError;
   }
   asking.delete(origin);
+  views.set(origin, view);
+  if (origin === location.origin) serverIsGone = refused;
+  // `kvkeep watch` names no master: it follows the primary itself.
+  if (view?.master === null) servedByWatch = true;
+  for (const { address } of view?.master ? view.status.masters : []) {
+    if (!views.has(`http://${address}`)) views.set(`http://${address}`, null);
+  }
 }
 
-// `kvkeep watch` names no master: it follows the primary itself.
 const leads = ({ master, status }) => status.primary !== null && (master === null || master === status.primary);
 
 function bestView() {
@@ -56,124 +42,148 @@ function bestView() {
   return [...views.values()].filter(Boolean).sort(rank)[0];
 }
 
-// Totals are each master's own, so only two answers from one reign can be subtracted.
-function record(view) {
-  if (view && view === previous) return;
-  let step = null;
-  if (view && previous?.status.epoch === view.status.epoch) {
-    const [now, then] = [view.status.totals, previous.status.totals];
-    const grew = (name) => now[name] - then[name];
-    step = {
-      seconds: (view.at - previous.at) / 1000,
-      hits: grew("hits"),
-      lookups: sum(["hits", "misses", "quarantined", "hidden"], grew),
-      puts: grew("saved"),
-      latency: now.lookup_micros.map((total, bucket) => total - then.lookup_micros[bucket]),
-    };
-  }
-  previous = view;
-  steps.push(step);
-  steps.splice(0, steps.length - POINTS);
+function bytes(value) {
+  const power = Math.min(5, Math.floor(Math.log2(Math.max(value, 1)) / 10));
+  return `${(value / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
 
-// Bucket i counts latencies from 2^i up to 2^(i+1) microseconds.
-function percentile(recent, share) {
-  const buckets = recent[0].latency.map((_, bucket) => sum(recent, (step) => step.latency[bucket]));
-  let rank = sum(buckets) * share;
-  for (const [bucket, size] of buckets.entries()) {
-    if (size > 0 && rank <= size) return (2 ** bucket * (1 + rank / size)) / 1000;
-    rank -= size;
-  }
-  return NaN;
+function age(ms) {
+  const [length, unit] = [[3600, "h"], [60, "min"]].find(([seconds]) => ms >= 2000 * seconds) ?? [1, "s"];
+  return `${Math.floor(ms / 1000 / length)} ${unit}`;
 }
 
-function drawTile(id, measure, format, top = 0) {
-  const values = steps.map((step) => (step ? measure([step]) : NaN));
-  const scale = Math.max(top, ...values.filter(Number.isFinite)) || 1;
-  const point = (value, x) =>
-    Number.isFinite(value) ? `${Number.isFinite(values[x - 1]) ? "L" : "M"}${x} ${97 - (94 * value) / scale}` : "";
-  drawPath(byId(`${id}-chart`), Math.max(values.length - 1, 20), values.map(point).join(""));
-  const recent = steps.slice(-WINDOW).filter(Boolean);
-  byId(id).textContent = recent.length && Number.isFinite(measure(recent)) ? format(measure(recent), recent) : "–";
+const share = (used, capacity) => (capacity ? percent(used / capacity) : "–");
+const compression = ({ used, uncompressed }) => (used ? `${(uncompressed / used).toFixed(2)}×` : "–");
+const badges = (names) => names.flatMap((name) => [element("span", `badge ${name}`, name), " "]);
+const cell = (className, ...children) => element("td", className, ...children);
+// As an adjective: `disk_read_only` is "read-only".
+const adjective = (kind) => kind.replace(/^(disk|master)_/, "").replaceAll("_", "-");
+
+function groupBy(items, name) {
+  const groups = new Map();
+  for (const item of items) (groups.get(item[name]) ?? groups.set(item[name], []).get(item[name])).push(item);
+  return groups;
 }
 
-function drawTiles() {
-  const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
-  const ms = (value) => value.toFixed(value < 10 ? 2 : 0);
-  drawTile("hit-rate", ratio("hits", "lookups"), (rate) => `${(100 * rate).toFixed(1)}%`, 1);
-  drawTile("lookups", ratio("lookups", "seconds"), count);
-  drawTile("puts", ratio("puts", "seconds"), count);
-  drawTile("latency", (recent) => percentile(recent, 0.99), (p99, recent) => `${ms(percentile(recent, 0.5))} / ${ms(p99)} ms`);
+function isServing({ id, state, silent }, bySubject) {
+  return state === "open" && !silent && !bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable");
 }
 
-const badge = (name) => element("span", `badge ${name}`, name);
-const cell = (...children) => element("td", "", ...children);
-const number = (text) => element("td", "number", text);
-
-function troubles(namespace) {
-  const flags = ["silent", "draining", "ahead"].filter((flag) => namespace[flag]);
-  return namespace.state === "open" && !namespace.writable && !flags.length ? ["read-only"] : flags;
+// Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
+function diskBadges(disk, bySubject) {
+  const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
+  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...(disk.draining ? ["draining"] : [])];
 }
 
-function namespaceRow(namespace) {
-  const bars = namespace.occupancy.map((percent, x) => `M${x} 100h0.9v${-percent}h-0.9z`).join("");
-  const picture = drawPath(document.createElementNS("http://www.w3.org/2000/svg", "svg"), 64, bars);
-  return element(
-    "tr",
-    "",
-    Object.assign(cell(namespace.id.slice(0, 8)), { title: namespace.id }),
-    cell(namespace.host),
-    cell(namespace.address),
-    cell(...[namespace.state, ...troubles(namespace)].flatMap((name) => [badge(name), " "])),
-    number(namespace.generation),
-    number(count(namespace.objects)),
-    number(`${bytes(namespace.used)} of ${bytes(namespace.capacity)}`),
-    element("td", "wide", picture),
-  );
+function drawDisks({ namespaces, problems }, live) {
+  const bySubject = groupBy(problems, "subject");
+  const row = (disk) => {
+    const bars = disk.occupancy.map((height, x) => `M${x} 100h0.9v${-height}h-0.9z`).join("");
+    const cells = [
+      cell("", ...badges(live ? diskBadges(disk, bySubject) : ["unknown"])),
+      cell("label", disk.host),
+      cell("label", disk.address),
+      cell("id", disk.id),
+      cell("number", disk.generation),
+      cell("number", count(disk.objects)),
+      cell("number", `${share(disk.used, disk.capacity)} of ${bytes(disk.capacity)}`),
+      cell("wide", drawPath(64, bars)),
+    ];
+    return keyed(disk.id, element("tr", "", ...cells));
+  };
+  const sorted = namespaces.toSorted((a, b) => bySubject.has(b.id) - bySubject.has(a.id) || a.address.localeCompare(b.address));
+  show("namespaces", ...sorted.slice(0, MAX_ROWS).map(row));
+  const serving = live ? `${count(sorted.filter((disk) => isServing(disk, bySubject)).length)} of ${count(sorted.length)} serving` : "";
+  show("namespace-counts", serving, sorted.length > MAX_ROWS ? ` (the first ${count(MAX_ROWS)} are shown, those in trouble first)` : "");
 }
 
-function drawCluster(status) {
-  const total = (name) => bytes(sum(status.namespaces, (namespace) => namespace[name]));
-  byId("summary").textContent =
-    `epoch ${status.epoch} · ${count(status.objects)} objects · ${total("used")} of ${total("capacity")}`;
-  const master = ({ address, role, voter }) => element("li", "", address, " ", badge(role), voter ? "" : " no vote");
-  byId("masters").replaceChildren(...status.masters.map(master));
+function drawContents(status) {
+  const capacity = sum(status.namespaces, (disk) => disk.capacity);
+  show("objects", count(status.objects));
+  show("fullness", share(status.used, capacity));
+  show("fullness-detail", `${bytes(status.used)} of ${bytes(capacity)}`);
+  show("compression", compression(status));
+  show("compression-detail", `${bytes(status.uncompressed)} in ${bytes(status.used)} of disk`);
 
-  const well = (namespace) => namespace.state === "open" && !troubles(namespace).length;
-  const sorted = status.namespaces.toSorted((a, b) => well(a) - well(b) || a.address.localeCompare(b.address));
-  byId("namespaces").replaceChildren(...sorted.slice(0, MAX_ROWS).map(namespaceRow));
-  const open = sorted.filter((namespace) => namespace.state === "open").length;
-  const cut = sorted.length > MAX_ROWS ? `, the first ${count(MAX_ROWS)} shown, those in trouble first` : "";
-  byId("namespace-counts").textContent = `${count(open)} of ${count(sorted.length)} open${cut}`;
+  const label = (tenant) => tenant.name ?? tenant.id;
+  const row = (tenant) => {
+    const quota = tenant.quota === null ? "none" : `${share(tenant.used, tenant.quota)} of ${bytes(tenant.quota)}`;
+    const numbers = [bytes(tenant.used), quota, compression(tenant)].map((text) => cell("number", text));
+    return keyed(tenant.id, element("tr", "", cell("label", label(tenant)), ...numbers));
+  };
+  const largest = status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS);
+  show("tenants", ...largest.sort((a, b) => label(a).localeCompare(label(b))).map(row));
+}
 
-  const tenant = ({ id, used, quota }) =>
-    element("tr", "", cell(id), number(bytes(used)), number(quota === null ? "none" : bytes(quota)));
-  byId("tenants").replaceChildren(...status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS).map(tenant));
+// A master that is not the primary may be wrong about the others, so then each has only its own word, or none.
+function drawMasters({ masters, epoch }, live) {
+  const ownWord = (address) => {
+    const role = views.get(`http://${address}`)?.status.masters.find((own) => own.address === address)?.role;
+    return role ?? (servedByWatch ? "unknown" : "unreachable");
+  };
+  const item = ({ address, role, voter }) =>
+    keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), voter ? "" : "no vote"));
+  show("masters", ...masters.map(item));
+  show("epoch", `epoch ${epoch}`);
+}
+
+// It holds no figure that changes while the cluster's state does not, since each change is read aloud.
+function health({ primary, problems, namespaces }) {
+  if (!problems.length) return ["healthy", `Healthy. Primary ${primary}`];
+  const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
+    const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
+    if (kind.startsWith("disk_")) return `${count(length)} of ${count(namespaces.length)} disks ${state}`;
+    if (/^master_(unreachable|recovering)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
+    return kind.replaceAll("_", " ");
+  });
+  const bySubject = groupBy(problems, "subject");
+  const serves = namespaces.some((disk) => isServing(disk, bySubject));
+  return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}`];
 }
 
 function headline(view) {
-  if (!view) return ["unreachable", "No master answers"];
-  if (leads(view)) return ["primary", `Primary ${view.status.primary}`];
-  if (view.status.waiting_for.length) return ["unreachable", `No primary: waiting for ${view.status.waiting_for.join(", ")}`];
-  return ["recovering", view.status.primary ? `No answer from the primary, ${view.status.primary}` : "No primary"];
+  if (!view && servedByWatch && serverIsGone) return ["unknown", "kvkeep watch has ended. Start it again to see the cluster"];
+  if (!view) return ["down", "Down: no master answers"];
+  const { primary, waiting_for: awaited } = view.status;
+  if (leads(view)) return health(view.status);
+  if (primary) return ["unknown", `No answer from the primary, ${primary}`];
+  return ["down", `No primary${awaited.length ? `: waiting for ${awaited.join(", ")}` : ""}`];
 }
+
+function drawHeader(view, live) {
+  const [tone, text] = headline(view);
+  if (byId("headline").textContent !== text) {
+    Object.assign(byId("headline"), { className: `badge ${tone}`, textContent: text });
+    document.title = `kvkeep: ${text}`;
+  }
+  const problems = view?.status.problems.map(({ message }) => message) ?? [];
+  const more = problems.length > MAX_PROBLEMS ? [`And ${count(problems.length - MAX_PROBLEMS)} more.`] : [];
+  show("problems", ...[...problems.slice(0, MAX_PROBLEMS), ...more].map((message) => element("li", "", message)));
+  byId("stale").hidden = live;
+  const how = lastLive ? `they are ${age(Date.now() - lastLive.time)} old` : "no primary has confirmed them";
+  show("stale", live ? "" : `These figures are stale: ${how}.`);
+}
+
+let shown = null;
 
 function draw() {
   const view = bestView();
-  const [tone, text] = headline(view);
-  Object.assign(byId("headline"), { className: `badge ${tone}`, textContent: text });
-  document.querySelector("main").classList.toggle("stale", !view || !leads(view));
-  record(view && leads(view) ? view : null);
-  drawTiles();
-  if (!view) return;
-  drawCluster(view.status);
-  if (view.master === null) return;
-  for (const { address } of view.status.masters) {
-    if (!views.has(`http://${address}`)) views.set(`http://${address}`, null);
-  }
+  const live = Boolean(view && leads(view));
+  if (live) lastLive = view;
+  shown = lastLive ?? view ?? shown;
+  drawHeader(view, live);
+  document.querySelector("main").classList.toggle("stale", !live);
+  drawTraffic(live ? view : null);
+  if (!shown) return;
+  drawContents(shown.status);
+  drawMasters((view ?? shown).status, live);
+  drawDisks(shown.status, live);
 }
 
+// A standby's page has nothing true to say until the primary that it names has had a chance to answer.
 await ask(location.origin);
+const first = bestView();
+if (first?.status.primary && !leads(first)) await ask(`http://${first.status.primary}`);
 draw();
 setInterval(() => {
   draw();

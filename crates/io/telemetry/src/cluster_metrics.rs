@@ -1,8 +1,8 @@
 //! Metrics that are read off a master's status at each scrape, so that a forgotten namespace leaves no stale series.
 
-use std::fmt::Write;
+use std::{collections::BTreeMap, fmt::Write};
 
-use kvkeep_protocol::admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, Totals};
+use kvkeep_protocol::admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus, Totals};
 
 struct Exposition(String);
 
@@ -40,7 +40,7 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     let totals = &status.totals;
     out.by(
         "kvkeep_cluster_lookups_total",
-        "Keys looked up: hits, and misses by cause.",
+        "Blocks asked for: hits, and misses by cause. A prompt counts once.",
         "result",
         [
             ("hit", totals.hits),
@@ -77,6 +77,14 @@ fn lookup_latency(out: &mut Exposition, totals: &Totals) {
 
 fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     out.one("kvkeep_cluster_objects", "Objects stored.", status.objects);
+    out.one("kvkeep_cluster_used_bytes", "Bytes of disk that all copies take.", status.used);
+    out.one("kvkeep_cluster_uncompressed_bytes", "The same copies' sizes before compression.", status.uncompressed);
+    out.one("kvkeep_cluster_healthy", "1 if the cluster has no problem.", status.problems.is_empty().into());
+    let mut problems = BTreeMap::new();
+    for problem in &status.problems {
+        *problems.entry(labels(&[("kind", &problem.kind)])).or_default() += 1;
+    }
+    out.family("kvkeep_cluster_problems", "What `kvkeep status` lists as wrong, by kind.", problems);
     let masters = |role| status.masters.iter().filter(|master| master.role == role).count() as u64;
     let roles = [
         ("primary", masters(Role::Primary)),
@@ -106,11 +114,13 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     each("kvkeep_namespace_writable", "1 if its disk takes writes.", |disk| disk.writable.into());
     each("kvkeep_namespace_ahead", "1 if it has seen history that the masters lack.", |disk| disk.ahead.into());
 
-    let tenants = status.tenants.iter().map(|tenant| (labels(&[("tenant", &tenant.id.to_string())]), tenant));
-    let used = tenants.clone().map(|(labels, tenant)| (labels, tenant.used));
-    out.family("kvkeep_tenant_used_bytes", "Bytes that a tenant holds.", used);
-    let quotas = tenants.filter_map(|(labels, tenant)| Some((labels, tenant.quota?)));
-    out.family("kvkeep_tenant_quota_bytes", "A tenant's quota.", quotas);
+    let mut each = |name, help, value: fn(&TenantStatus) -> Option<u64>| {
+        let sample = |tenant: &TenantStatus| Some((labels(&[("tenant", &tenant.label())]), value(tenant)?));
+        out.family(name, help, status.tenants.iter().filter_map(sample));
+    };
+    each("kvkeep_tenant_used_bytes", "Bytes of disk that a tenant holds.", |tenant| Some(tenant.used));
+    each("kvkeep_tenant_uncompressed_bytes", "Their size before compression.", |tenant| Some(tenant.uncompressed));
+    each("kvkeep_tenant_quota_bytes", "A tenant's quota.", |tenant| tenant.quota);
 }
 
 #[test]

@@ -7,11 +7,14 @@
 //! | `/`, `/status.json` | masters | the status page, and what it draws |
 
 mod cluster_metrics;
+mod exposition;
 mod logs;
+mod problems;
 mod recorder;
 mod routes;
 mod server;
 
 pub use logs::LogArgs;
+pub use problems::add_evident_problems;
 pub use recorder::{CounterLog, record_metrics};
 pub use server::{WebServer, serve_master, serve_node, serve_page};

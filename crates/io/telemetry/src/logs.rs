@@ -11,6 +11,7 @@ pub struct LogArgs {
     #[arg(long, global = true, env = "KVKEEP_LOG", value_name = "FILTER")]
     log: Option<Targets>,
     #[arg(long, global = true, env = "KVKEEP_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(ignore_case = true)]
     log_format: Format,
 }
 

@@ -17,7 +17,7 @@ use kvkeep_protocol::{
     admin::{ClusterStatus, Role},
 };
 
-use crate::{cluster_metrics, recorder};
+use crate::{add_evident_problems, cluster_metrics, exposition, recorder};
 
 /// However many ask, a master builds its status no more often than this.
 const STATUS_REUSED_FOR: Duration = Duration::from_millis(100);
@@ -42,7 +42,15 @@ pub(crate) struct StatusSource {
 }
 
 impl StatusSource {
-    pub fn new(fetch: impl Fn() -> Option<ClusterStatus> + Send + Sync + 'static) -> Self {
+    /// `fetch` gives the view of the master `of`, or else the primary's whenever it names one.
+    pub fn new(of: Option<Address>, fetch: impl Fn() -> Option<ClusterStatus> + Send + Sync + 'static) -> Self {
+        let fetch = move || {
+            let mut status = fetch()?;
+            if status.primary.as_ref().is_some_and(|primary| of.as_ref().is_none_or(|own| own == primary)) {
+                add_evident_problems(&mut status);
+            }
+            Some(status)
+        };
         Self { fetch: Box::new(fetch), last: Mutex::default() }
     }
 
@@ -79,6 +87,8 @@ impl Subject {
             ("/", Self::Master(..) | Self::Cluster(_)) => ok("text/html", include_str!("../page/index.html")),
             ("/page.css", _) => ok("text/css", include_str!("../page/page.css")),
             ("/page.js", _) => ok("text/javascript", include_str!("../page/page.js")),
+            ("/dom.js", _) => ok("text/javascript", include_str!("../page/dom.js")),
+            ("/traffic.js", _) => ok("text/javascript", include_str!("../page/traffic.js")),
             _ => reply(StatusCode::NOT_FOUND, TEXT, "Not found. Try /metrics, /healthz or /readyz.\n"),
         }
     }
@@ -103,7 +113,7 @@ impl Subject {
     }
 
     fn metrics(&self) -> String {
-        let mut text = recorder::handle().render();
+        let mut text = exposition::conventional(&recorder::handle().render());
         if let Self::Master(own, source) = self
             && let Some(status) = source.get()
         {

@@ -36,7 +36,7 @@ pub fn serve_master(
 ) -> io::Result<WebServer> {
     let Role::Master(address) = endpoint.role() else { panic!("only a master serves the status page") };
     recorder::start_at_zero(recorder::RARE_ON_MASTERS);
-    serve(endpoint, Subject::Master(address.clone(), StatusSource::new(status)))
+    serve(endpoint, Subject::Master(address.clone(), StatusSource::new(Some(address.clone()), status)))
 }
 
 /// Serves HTTP on the node's own port. `ready` says whether its disks are open.
@@ -53,7 +53,7 @@ pub fn serve_page(
 ) -> Result<(), kvkeep_net::Error> {
     let endpoint = Endpoint::new(&Security::default(), Role::Operator)?;
     let listener = endpoint.bind(address)?;
-    let (sockets, _server) = start(endpoint, Subject::Cluster(StatusSource::new(status)))?;
+    let (sockets, _server) = start(endpoint, Subject::Cluster(StatusSource::new(None, status)))?;
     listening(listener.local_addr()?);
     loop {
         let (socket, _) = listener.accept()?;

@@ -1,0 +1,68 @@
+// The tiles and charts of traffic, from the differences between the primary's answers.
+
+import { byId, drawPath, show } from "./dom.js";
+
+// index.html names both.
+const FIGURE_MS = 10_000;
+const CHART_MS = 120_000;
+
+let steps = []; // what happened between one answer and the next; `seconds` is missing where there is a gap
+let previous = null;
+
+export const count = (value) => Math.round(value).toLocaleString("en");
+export const percent = (share) => `${(100 * share).toFixed(1)}%`;
+export const sum = (items, value = (item) => item) => items.reduce((total, item) => total + value(item), 0);
+
+// Totals are each master's own, so only two answers from one reign can be subtracted.
+function record(view) {
+  if (view === previous) return;
+  const step = { at: view?.at ?? performance.now() };
+  if (view && previous?.status.epoch === view.status.epoch) {
+    const [now, then] = [view.status.totals, previous.status.totals];
+    const grew = (name) => now[name] - then[name];
+    Object.assign(step, {
+      seconds: (view.at - previous.at) / 1000,
+      hits: grew("hits"),
+      lookups: sum(["hits", "misses", "quarantined", "hidden"], grew),
+      puts: grew("saved"),
+      latency: now.lookup_micros.map((total, bucket) => total - then.lookup_micros[bucket]),
+    });
+  }
+  previous = view;
+  steps = [...steps.filter(({ at }) => at > step.at - CHART_MS), step];
+}
+
+// Bucket i counts latencies from 2^i up to 2^(i+1) microseconds.
+function percentile(recent, share) {
+  const buckets = recent[0].latency.map((_, bucket) => sum(recent, (step) => step.latency[bucket]));
+  let rank = sum(buckets) * share;
+  for (const [bucket, size] of buckets.entries()) {
+    if (size > 0 && rank <= size) return (2 ** bucket * (1 + rank / size)) / 1000;
+    rank -= size;
+  }
+  return NaN;
+}
+
+function drawTile(id, measure, format, top = 0) {
+  const now = performance.now();
+  const values = steps.map((step) => (step.seconds ? measure([step]) : NaN));
+  const scale = Math.max(top, ...values.filter(Number.isFinite)) || 1;
+  const place = (value, index) => `${Math.round(steps[index].at - now + CHART_MS)} ${97 - (94 * value) / scale}`;
+  const point = (value, index) =>
+    Number.isFinite(value) ? `${Number.isFinite(values[index - 1]) ? "L" : "M"}${place(value, index)}` : "";
+  drawPath(CHART_MS, values.map(point).join(""), byId(`${id}-chart`));
+  // A browser wakes a hidden tab seldom, and a step longer than the window says nothing about the window.
+  const recent = steps.filter(({ at, seconds }) => previous && at - 1000 * seconds >= now - FIGURE_MS);
+  show(id, recent.length && Number.isFinite(measure(recent)) ? format(measure(recent), recent) : "–");
+}
+
+// `view` is the primary's latest answer, or null while there is none.
+export function drawTraffic(view) {
+  record(view);
+  const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
+  const ms = (value) => value.toFixed(value < 10 ? 2 : 0);
+  drawTile("hit-rate", ratio("hits", "lookups"), percent, 1);
+  drawTile("lookups", ratio("lookups", "seconds"), count);
+  drawTile("puts", ratio("puts", "seconds"), count);
+  drawTile("latency", (recent) => percentile(recent, 0.99), (p99, recent) => `${ms(percentile(recent, 0.5))} / ${ms(p99)} ms`);
+}

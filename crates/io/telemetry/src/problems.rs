@@ -1,0 +1,36 @@
+//! Whether a cluster is healthy, judged once for the page, the metrics and `kvkeep status`.
+
+use kvkeep_protocol::admin::{ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Problem, Role};
+
+/// Adds the problems that show in the primary's lists of masters and disks to those that it named itself.
+pub fn add_evident_problems(status: &mut ClusterStatus) {
+    let mut evident: Vec<_> = status.masters.iter().filter_map(of_master).collect();
+    evident.extend(status.namespaces.iter().filter_map(of_disk));
+    if status.namespaces.iter().all(|disk| disk.draining) {
+        evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
+    }
+    status.problems.append(&mut evident);
+}
+
+fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Problem> {
+    let (kind, what) = match role {
+        Role::Primary | Role::Standby => return None,
+        Role::Recovering => ("master_recovering", "is catching up"),
+        Role::Unreachable => ("master_unreachable", "does not answer the primary"),
+    };
+    Some(Problem::new(kind, address, format!("Master {address} {what}.")))
+}
+
+fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
+    let (kind, what) = match disk.state {
+        // The primary names this one itself.
+        _ if disk.ahead => return None,
+        NamespaceState::Dormant => ("disk_dormant", "has lost its lease, and its objects are hidden"),
+        _ if disk.silent => ("disk_silent", "is silent or stalled, and its objects are hidden"),
+        NamespaceState::Quarantined => ("disk_quarantined", "serves nothing until it is fenced and rebuilt"),
+        NamespaceState::Open if disk.writable || disk.draining => return None,
+        NamespaceState::Open => ("disk_read_only", "fails or delays writes, so it takes no puts"),
+    };
+    let NamespaceStatus { id, host, address, .. } = disk;
+    Some(Problem::new(kind, id, format!("Disk {id} on {host} at {address} {what}.")))
+}
