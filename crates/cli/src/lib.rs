@@ -79,6 +79,8 @@ enum Command {
 
 #[derive(Subcommand)]
 enum Bench {
+    /// Start machines and a cluster for another program's benchmark, until standard input ends
+    Cluster(kvkeep_bench_io::cluster::Args),
     /// Put three masters through the load and faults of a whole fleet
     Fleet(kvkeep_fleet::Args),
     /// Time puts and gets of large objects, beside what raw TCP and the raw disk allow
@@ -89,6 +91,8 @@ enum Bench {
     Replay(Box<kvkeep_replay::Args>),
     /// Time each kind of recovery
     Recovery(kvkeep_recovery::Args),
+    /// Measure the data path under overload, on many nodes, and with bad addresses
+    Stress(kvkeep_bench_io::stress::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -114,6 +118,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => watch::run(args),
         Command::Chaos(args) => kvkeep_chaos::run(args),
         Command::Bench(bench) => match bench {
+            Bench::Cluster(args) => kvkeep_bench_io::cluster::run(args),
+            Bench::Stress(args) => kvkeep_bench_io::stress::run(args),
             Bench::Fleet(args) => kvkeep_fleet::run(args),
             Bench::Io(args) => kvkeep_bench_io::run(args),
             Bench::Policy(args) => kvkeep_policy_bench::run(args),

@@ -6,6 +6,8 @@ use std::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
     },
+    thread,
+    time::{Duration, Instant},
 };
 
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -21,4 +23,14 @@ pub fn catch_interrupts() -> io::Result<()> {
 
 pub fn interrupted() -> bool {
     INTERRUPTED.load(Ordering::Relaxed)
+}
+
+/// Sleeps, and fails if it is interrupted.
+pub fn rest(length: Duration) -> anyhow::Result<()> {
+    let end = Instant::now() + length;
+    while let Some(left) = end.checked_duration_since(Instant::now()) {
+        anyhow::ensure!(!interrupted(), "interrupted");
+        thread::sleep(left.min(Duration::from_millis(100)));
+    }
+    Ok(())
 }

@@ -34,7 +34,7 @@ pub use bodies::{Bodies, BodyKind};
 pub use cluster::{Cluster, Spec};
 pub use deployment::{Deployment, OnMachine, Worker};
 pub use files::{copy_data, damage};
-pub use interrupt::{catch_interrupts, interrupted};
+pub use interrupt::{catch_interrupts, interrupted, rest};
 pub use master_folder::Snapshots;
 pub use network::{Counters, Machine, Network, Topology, Visit};
 pub use objects::Objects;

@@ -1,13 +1,16 @@
 //! `kvkeep bench io`: how fast bodies move, beside what the machine's TCP and disk allow in the same run.
 
+pub mod cluster;
 mod limits;
 mod report;
+pub mod stress;
 mod sustained;
 mod workload;
 
 use std::{
     io::{Write, stdout},
     path::PathBuf,
+    thread,
     time::Duration,
 };
 
@@ -169,4 +172,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (wrong, failed) = (report.wrong_bytes(), report.failed());
     ensure!(wrong == 0 && failed == 0, "{wrong} bytes were wrong, and {failed} puts or gets did not succeed");
     Ok(())
+}
+
+/// Gives each item a thread.
+fn in_parallel<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> anyhow::Result<T> + Sync,
+) -> anyhow::Result<Vec<T>> {
+    thread::scope(|scope| {
+        let running: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        running.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
+    })
 }

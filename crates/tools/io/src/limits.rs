@@ -6,7 +6,6 @@ use std::{
     net::{Ipv4Addr, TcpListener, TcpStream},
     os::unix::fs::FileExt,
     path::Path,
-    thread,
     time::Instant,
 };
 
@@ -17,6 +16,8 @@ use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, OFlags};
 use serde::Serialize;
 use socket2::SockRef;
+
+use crate::in_parallel;
 
 pub const TCP_STREAMS: u64 = 16;
 const DISK_THREADS: u64 = 32;
@@ -47,16 +48,8 @@ impl Limits {
     }
 }
 
-fn in_parallel(threads: u64, work: impl Fn(u64) -> io::Result<()> + Sync) -> io::Result<()> {
-    thread::scope(|scope| {
-        let work = &work;
-        let running: Vec<_> = (0..threads).map(|number| scope.spawn(move || work(number))).collect();
-        running.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })
-}
-
 /// Runs `work`, which moves this many chunks.
-fn rate(chunks: u64, work: impl FnOnce() -> io::Result<()>) -> io::Result<f64> {
+fn rate(chunks: u64, work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<f64> {
     let began = Instant::now();
     work()?;
     Ok((chunks * CHUNK_BYTES as u64) as f64 / 1e9 / began.elapsed().as_secs_f64())
@@ -79,10 +72,10 @@ fn tcp(network: Option<&Network>, streams: u64, bytes: u64) -> anyhow::Result<f6
         let (mut end, mut buffer) = (&ends[number as usize], vec![1; CHUNK_BYTES]);
         (0..chunks).try_for_each(|_| if number % 2 == 0 { end.read_exact(&mut buffer) } else { end.write_all(&buffer) })
     };
-    Ok(rate(streams * chunks, || in_parallel(2 * streams, pump))?)
+    rate(streams * chunks, || in_parallel(0..2 * streams, |number| Ok(pump(number)?)).map(drop))
 }
 
-fn disk(dir: &Path, bytes: u64) -> io::Result<(f64, f64)> {
+fn disk(dir: &Path, bytes: u64) -> anyhow::Result<(f64, f64)> {
     fs::create_dir_all(dir)?;
     let file: File = tempfile::tempfile_in(dir)?;
     // A file system that has no direct I/O is used by the nodes without it too.
@@ -98,7 +91,9 @@ fn disk(dir: &Path, bytes: u64) -> io::Result<(f64, f64)> {
             Value::new(b"disk", thread).fill(buffer);
             (0..each).try_for_each(|chunk| io(&file, buffer, (thread * each + chunk) * CHUNK_BYTES as u64))
         };
-        rate(each * DISK_THREADS, || in_parallel(DISK_THREADS, stripe).and_then(|()| file.sync_data()))
+        rate(each * DISK_THREADS, || {
+            in_parallel(0..DISK_THREADS, |thread| Ok(stripe(thread)?)).and_then(|_| Ok(file.sync_data()?))
+        })
     };
     let write = |file: &File, buffer: &mut [u8], offset| file.write_all_at(buffer, offset);
     pass(write)?;

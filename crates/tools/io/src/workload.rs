@@ -2,7 +2,6 @@
 
 use std::{
     ops::Range,
-    thread,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -12,7 +11,7 @@ use kvkeep_cluster::{Bodies, Cluster, Value, Worker, usage::Cost};
 use memmap2::{Advice, MmapMut};
 use serde::Serialize;
 
-use crate::{Args, report::Row, sustained::Spell};
+use crate::{Args, in_parallel, report::Row, sustained::Spell};
 
 /// Bounds a run of tiny objects.
 const MOST_OBJECTS: u64 = 200_000;
@@ -108,7 +107,7 @@ impl<'a> Workload<'a> {
     pub fn sustain(&mut self, spell: Spell, clients: usize) -> anyhow::Result<Row> {
         let (size, batch, keys) = (self.size, self.batch, self.keys(0..self.objects));
         let before = Cost::so_far(self.cluster)?;
-        let rounds = on_each(&mut self.lanes[..clients], |lane| {
+        let rounds = in_parallel(&mut self.lanes[..clients], |lane| {
             lane.sustain(spell.arrivals(batch * size, clients), &keys, size, batch)
         })?;
         let seconds = spell.start.elapsed().max(spell.length).as_secs_f64();
@@ -131,14 +130,14 @@ impl<'a> Workload<'a> {
             self.cursor = end;
         }
         let (size, batch) = (self.size, self.batch);
-        on_each(&mut self.lanes[..clients], |lane| lane.prepare(operation, size))?;
+        in_parallel(&mut self.lanes[..clients], |lane| lane.prepare(operation, size))?;
 
         let (before, began) = (Cost::so_far(self.cluster)?, Instant::now());
-        let latencies = on_each(&mut self.lanes[..clients], |lane| lane.transfer(operation, size, batch))?.concat();
+        let latencies = in_parallel(&mut self.lanes[..clients], |lane| lane.transfer(operation, size, batch))?.concat();
         let (seconds, cost) = (began.elapsed().as_secs_f64(), Cost::so_far(self.cluster)?.since(before));
 
         let lanes = &mut self.lanes[..clients];
-        let wrong_bytes = on_each(lanes, |lane| Ok(lane.wrong_bytes(size)))?.iter().sum();
+        let wrong_bytes = in_parallel(&mut *lanes, |lane| Ok(lane.wrong_bytes(size)))?.iter().sum();
         let (done, failures): (Vec<Answer>, _) =
             lanes.iter().flat_map(|lane| &lane.answers).partition(|one| succeeded(one));
         Ok(Round { seconds, bytes: (done.len() * size) as u64, latencies, cost, failures, wrong_bytes })
@@ -158,16 +157,6 @@ impl Drop for Workload<'_> {
 
 fn succeeded(answer: &Answer) -> bool {
     matches!(answer.status, Status::Hit | Status::Saved)
-}
-
-fn on_each<T: Send>(
-    lanes: &mut [Lane],
-    work: impl Fn(&mut Lane) -> anyhow::Result<T> + Sync,
-) -> anyhow::Result<Vec<T>> {
-    thread::scope(|scope| {
-        let running: Vec<_> = lanes.iter_mut().map(|lane| scope.spawn(|| work(lane))).collect();
-        running.into_iter().map(|thread| thread.join().expect("a lane does not panic")).collect()
-    })
 }
 
 impl Lane<'_> {
@@ -209,10 +198,7 @@ impl Lane<'_> {
     ) -> anyhow::Result<Round> {
         let mut round = Round::default();
         for due in arrivals {
-            while let Some(wait) = due.checked_duration_since(Instant::now()) {
-                ensure!(!kvkeep_cluster::interrupted(), "interrupted");
-                thread::sleep(wait.min(Duration::from_millis(100)));
-            }
+            kvkeep_cluster::rest(due.saturating_duration_since(Instant::now()))?;
             self.keys = keys[rand::random_range(0..=keys.len() - batch)..][..batch].to_vec();
             self.answers.clear();
             self.transfer(Operation::Get, size, batch)?;
