@@ -9,17 +9,17 @@ kvkeep=${KVKEEP:-target/release/kvkeep} dir=${DIR:-/dev/shm} disk_dir=${DISK_DIR
 
 stress() { "$kvkeep" bench stress --deployed --dir "$dir" "$@"; }
 # Random bodies don't shrink, so that 100% is a full link.
-flood() { stress flood --bodies random --disk-size 512MiB "$@"; }
+flood() { stress flood --bodies random "$@"; }
 io() {
     echo "$*"
-    "$kvkeep" bench io --sizes 8MiB --clients 8 --working-set 4GiB --round-size 512MiB --rounds 5 --no-limits \
+    "$kvkeep" bench io --sizes 8MiB --clients "${clients:-8}" --working-set 4GiB --round-size 512MiB --no-limits \
         --dir "$dir" "$@" | grep -E '^(get|put)'
 }
 
 tls_cost() { io --deployed --bodies random && io --deployed --bodies random --plaintext-bodies; }
 unlimited_link() { io --deployed --bodies bfloat16; }
-full_link() { io --link 10Gbit --rounds 1 && io --link 25Gbit --rounds 2; }
-loopback() { io --clients 1,8; }
+full_link() { io --link 10Gbit && io --link 25Gbit; }
+loopback() { clients=1,8 io; }
 many_nodes() {
     stress flood --nodes 400 --disk-size 16MiB --block-size 512 --blocks 32 --prefixes 2000 --clients 8 --rate 1000 \
         --duration 5s --timeout 2s --calls load-prefix,save-prefix
@@ -28,7 +28,7 @@ closed_loop() { flood --node-link 1Gbit --calls load-prefix,save-prefix --client
 open_loop() { flood --node-link 1Gbit --calls load-prefix,save-prefix --clients 16 --offered 1,3,10; }
 busy_loads() { flood --bandwidth 250MB --block-size 8MiB --prefixes 16 --clients 48 --calls load-prefix,get-many; }
 busy_saves() { flood --bandwidth 100MB --calls save-prefix --clients 64 --offered 0,1,10; }
-slow_node() { flood --slow-node 150MB --block-size 32MiB --prefixes 8 --disk-size 1GiB --clients 1 --duration 5s; }
+slow_node() { flood --slow-node 150MB --block-size 32MiB --prefixes 8 --clients 1 --duration 5s; }
 quiet_tenant() { stress quiet-tenant --bodies random --bandwidth 100MB --calls load-prefix,save-prefix --clients 256; }
 node_down() {
     for nodes in 4 8; do

@@ -15,16 +15,16 @@ import os
 import random
 import signal
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from python_io import GIB, MIB, local_cluster
-
 import kvkeep
+from kvkeep._local_cluster import LocalCluster
 
-SIZE = 2 * MIB
+SIZE = 2 << 20
 
 
 @contextmanager
@@ -93,7 +93,11 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=400, help="short loads a second")
     parser.add_argument("--seconds", type=float, default=2, help="how long each case lasts")
     args = parser.parse_args()
-    with local_cluster(args, GIB) as cluster, kvkeep.Client(cluster.addresses, timeout=60) as cache:
+    with (
+        tempfile.TemporaryDirectory(prefix="kvkeep-bench-", dir=args.data_dir) as folder,
+        LocalCluster(folder, nodes=args.nodes, disk_size="1GiB") as cluster,
+        kvkeep.Client(cluster.addresses, timeout=60) as cache,
+    ):
         pids = {entry["address"]: entry["pid"] for entry in cluster.processes.values()}
         single, double = ({f"{name}{i}": random.randbytes(SIZE) for i in range(128)} for name in ("single", "double"))
         for bodies, copies in (single, 1), (double, 2):

@@ -40,11 +40,14 @@ pub fn forgotten_flows(args: &Args) -> Result<()> {
     let (mut times, mut failed) = (Vec::new(), 0);
     for prefix in (0..args.prefixes.into()).cycle().take(GETS as usize) {
         let began = Instant::now();
-        let (hits, ended) = stage.load(&client, prefix)?;
+        let get = |keys: &[String], mut buffers: Vec<&mut [u8]>| {
+            Ok(vec![client.get_into(&keys[0], buffers.remove(0))?.is_hit()])
+        };
+        let (hits, ended) = stage.read(prefix, get)?;
         times.push((ended - began).as_millis() as u64);
-        failed += u32::from(hits < args.blocks.into());
+        failed += u32::from(hits == 0);
     }
-    args.print(json!({"connections_forgotten": rules.len(), "failed_loads": failed, "each_load_ms": times}))
+    args.print(json!({"connections_forgotten": rules.len(), "failed_gets": failed, "each_get_ms": times}))
 }
 
 pub fn wrong_address(args: &Args) -> Result<()> {

@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""Mooncake Store, on the machines that a kvkeep benchmark has made. As a program, it serves `bench replay --peer`.
+
+It gets the settings under which it did best: TCP in the clear with pooled connections, and one client for each worker
+machine, so that the machine's workers share its hot cache. That cache holds only objects of the memory tier, so the
+replay gives Mooncake memory where kvkeep has disks. Its `MC_` and `MOONCAKE_` variables override these settings.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import importlib
+import importlib.resources
+import json
+import mmap
+import multiprocessing
+import os
+import signal
+import socket
+import socketserver
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any, TypedDict
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+CLONE_NEWNET, PR_SET_PDEATHSIG = 0x40000000, 1
+MASTER_PORT, ETCD_PORT, NODE_PORT = 50051, 2379, 20000
+#: Mooncake's status for a put that found no room.
+NO_ROOM = -200
+#: Mooncake evicts at this share of its memory, and is given enough that it holds as much as kvkeep's disks do.
+HIGH_WATERMARK = 0.9
+SETTINGS = {
+    "MC_FORCE_TCP": "1",
+    "MC_TCP_ENABLE_CONNECTION_POOL": "1",
+    "MC_TCP_SLICE_SIZE": str(4 << 20),
+    "MC_STORE_RPC_CLIENT_IO_THREADS": "1",
+    "MOONCAKE_OFFLOAD_HEARTBEAT_INTERVAL_SECONDS": "1",
+    # With larger buckets, objects are evicted before they reach the disk.
+    "MOONCAKE_OFFLOAD_BUCKET_KEYS_LIMIT": "1",
+}
+
+
+class Machine(TypedDict):
+    ip: str
+    namespace: str
+
+
+def enter(machine: Machine) -> None:
+    """Moves this thread, and those that it starts, to a machine."""
+    with open(machine["namespace"], "rb") as namespace:
+        if LIBC.setns(namespace.fileno(), CLONE_NEWNET):
+            raise OSError(ctypes.get_errno(), "cannot enter a network namespace")
+
+
+def _run(machine: Machine | None, log: Path | None, work: Callable[..., object], *arguments: object) -> None:
+    LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if machine:
+        enter(machine)
+    if log:
+        with log.open("ab") as file:
+            os.dup2(file.fileno(), sys.stdout.fileno())
+            os.dup2(file.fileno(), sys.stderr.fileno())
+    work(*arguments)
+
+
+def spawn(
+    stack: ExitStack, machine: Machine | None, log: Path | None, work: Callable[..., object], *arguments: object
+) -> tuple[int, Connection]:
+    """A process that ends with the stack. `work` gets its end of the pipe as the first argument."""
+    context = multiprocessing.get_context("spawn")
+    pipe, far_end = context.Pipe()
+    process = context.Process(target=_run, args=(machine, log, work, far_end, *arguments))
+    process.start()
+    far_end.close()
+    stack.callback(pipe.close)
+    stack.callback(process.join)
+    stack.callback(process.kill)
+    return process.pid or 0, pipe
+
+
+def connect(machine: Machine, port: int, master: str, memory: int = 0, disk: str = "") -> Any:
+    """A Mooncake client, which is also a storage node if it has memory to lend."""
+    os.environ.update(SETTINGS | dict(os.environ))
+    store = importlib.import_module("mooncake.store").MooncakeDistributedStore()
+    address = f"{machine['ip']}:{port}"
+    offload = {"enable_ssd_offload": bool(disk), "ssd_offload_path": disk}
+    if code := store.setup(address, "P2PHANDSHAKE", memory, 16 << 20, "tcp", "", master, **offload):
+        raise RuntimeError(f"Mooncake's setup returned {code}")
+    return store
+
+
+def _serve_node(pipe: Connection, machine: Machine, master: str, memory: int, disk: str) -> None:
+    _store = connect(machine, NODE_PORT, master, memory, disk)
+    pipe.send("ready")
+    pipe.recv()
+
+
+def _await_port(pipe: Connection, ip: str, port: int) -> None:
+    for _ in range(600):
+        with socket.socket() as probe:
+            if probe.connect_ex((ip, port)) == 0:
+                return pipe.send("ready")
+        time.sleep(0.05)
+
+
+class Servers:
+    """A master and the storage nodes. With `standby`, a second master and the etcd through which it takes over."""
+
+    def __init__(
+        self,
+        stack: ExitStack,
+        machines: dict[str, list[Machine]],
+        folder: Path,
+        node_memory: int,
+        *,
+        disks: bool = False,
+        standby: bool = False,
+    ) -> None:
+        self._stack, self.log = stack, folder / "mooncake.log"
+        masters = machines["masters"]
+        self.address = f"{masters[0]['ip']}:{MASTER_PORT}"
+        # What was read within the lease can't be evicted, and the default of 10 s suits caches far larger than these.
+        flags = ["--default_kv_lease_ttl=1000", f"--enable_offload={disks}", f"--rpc_port={MASTER_PORT}"]
+        if standby:
+            etcd = f"{masters[2]['ip']}:{ETCD_PORT}"
+            urls = [f"--listen-client-urls=http://{etcd}", f"--advertise-client-urls=http://{etcd}"]
+            self._launch(masters[2], ETCD_PORT, ["etcd", f"--data-dir={folder}/etcd", *urls])
+            flags += ["--enable_ha=true", "--enable_oplog=true", f"--etcd_endpoints={etcd}"]
+            self.address = f"etcd://{etcd}"
+        program = str(importlib.resources.files("mooncake") / "mooncake_master")
+        self.primary = self._launch(masters[0], MASTER_PORT, [program, f"--rpc_address={masters[0]['ip']}", *flags])
+        if standby:
+            self._launch(masters[1], None, [program, f"--rpc_address={masters[1]['ip']}", *flags])
+        nodes = []
+        for machine in machines["nodes"]:
+            disk = folder / machine["ip"]
+            disk.mkdir()
+            arguments = (machine, self.address, node_memory, str(disk) if disks else "")
+            nodes.append(spawn(stack, machine, self.log, _serve_node, *arguments))
+        self.await_ready([pipe for _, pipe in nodes])
+        self.pids = {"master": [self.primary.pid], "node": [pid for pid, _ in nodes]}
+
+    def _launch(self, machine: Machine, port: int | None, command: list[str]) -> subprocess.Popen[bytes]:
+        launcher = ["setpriv", "--pdeathsig=KILL", "nsenter", f"--net={machine['namespace']}"]
+        with self.log.open("ab") as log:
+            process = self._stack.enter_context(subprocess.Popen(launcher + command, stdout=log, stderr=log))
+        self._stack.callback(process.kill)
+        if port:
+            self.await_ready([spawn(self._stack, machine, self.log, _await_port, machine["ip"], port)[1]])
+        return process
+
+    def await_ready(self, pipes: Sequence[Connection]) -> None:
+        try:
+            for pipe in pipes:
+                pipe.recv()
+        except EOFError:
+            sys.exit(f"Mooncake did not start. Its log ends:\n{self.log.read_text(errors='replace')[-2000:]}")
+
+
+def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, setup: dict[str, Any]) -> None:
+    if setup["local_cache_size"]:
+        os.environ["MC_STORE_LOCAL_HOT_CACHE_SIZE"] = str(setup["local_cache_size"])
+        os.environ["MC_STORE_LOCAL_HOT_BLOCK_SIZE"] = str(setup["largest_block"])
+    store = connect(machine, NODE_PORT, master)
+    with open(setup["memory"], "r+b") as file:
+        memory = mmap.mmap(file.fileno(), 0)
+    base = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    if code := store.register_buffer(base, len(memory)):
+        raise RuntimeError(f"Mooncake's register_buffer returned {code}")
+
+    def load(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
+        # As its engine connectors do: ask how long the prefix is, then get that much.
+        count = [*(found == 1 for found in store.batch_is_exist(keys)), False].index(False)
+        got = store.batch_get_into(keys[:count], addresses[:count], sizes[:count]) if count else []
+        return [length == size for length, size in zip(got, sizes, strict=False)]
+
+    def save(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
+        return [code == 0 for code in store.batch_put_from(keys, addresses, sizes)]
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self) -> None:
+            request = json.loads(self.rfile.readline())
+            call = load if request["call"] == "load" else save
+            done = call(request["keys"], [base + offset for offset in request["offsets"]], request["sizes"])
+            self.wfile.write(json.dumps(done).encode() + b"\n")
+
+    class Server(socketserver.ThreadingUnixStreamServer):
+        request_queue_size = 4096
+
+    with Server(path, Handler) as server:
+        pipe.send("ready")
+        server.serve_forever()
+
+
+def main() -> None:
+    setup = json.loads(sys.stdin.readline())
+    machines, folder = setup["machines"], Path(setup["dir"])
+    with ExitStack() as stack:
+        memory = int(setup["node_size"] / HIGH_WATERMARK)
+        servers = Servers(stack, machines, folder, memory, standby=setup["fault"] is not None)
+        sockets = [str(folder / f"{machine['ip']}.socket") for machine in machines["workers"]]
+        workers = [
+            spawn(stack, machine, servers.log, _serve_worker, machine, servers.address, path, setup)[1]
+            for machine, path in zip(machines["workers"], sockets, strict=True)
+        ]
+        servers.await_ready(workers)
+        print(json.dumps(sockets), flush=True)
+        for line in sys.stdin:
+            signals = {"kill-primary": signal.SIGKILL, "freeze-primary": signal.SIGSTOP}
+            servers.primary.send_signal(signals[json.loads(line)])
+            print("null", flush=True)
+
+
+if __name__ == "__main__":
+    main()
