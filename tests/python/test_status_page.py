@@ -116,6 +116,20 @@ def test_watch_follows_the_primary(start, stack, page):
     expect(page.locator(".badge.primary, .badge.open")).to_have_count(0)
 
 
+@pytest.mark.parametrize("matched_first", [False, True])
+def test_prompts_of_4_cached_and_36_new_blocks_show_a_tenth(start, page, matched_first):
+    cluster = start(nodes=1)
+    client, head = cluster.client(), [f"head {block}" for block in range(4)]
+    client.save_prefix(head, [b"x"] * 4)
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#lookups")).to_have_text("0")
+    for prompt in range(20):
+        keys = head + [f"{prompt} {block}" for block in range(36)]
+        wanted = keys[: client.match_prefix(keys)] if matched_first else keys
+        assert client.load_prefix(wanted, [bytearray(1) for _ in wanted]) == 4
+    expect(page.locator("#hit-rate")).to_have_text("10.0%")
+
+
 def test_the_headline_says_what_is_wrong_on_a_phone_too(start, page):
     cluster = start(nodes=4, disk_size="16MiB")
     page.set_viewport_size({"width": 320, "height": 568})
@@ -183,6 +197,7 @@ def test_redraws_keep_a_selection_and_announce_nothing(start, stack, page):
     assert page.evaluate("announcements") == 0
 
     expect(row).to_contain_text(re.compile(r"\d\.\d% of 6\d\.\d MiB"))
+    expect(page.locator("#tenants .label")).to_have_text(["acme", "globex"])
     expect(page.locator("#fullness")).to_have_text(re.compile(r"\d\.\d%"))
     expect(page.locator("#compression")).to_have_text(re.compile(r"\d\.\d\d"))
     expect(page.get_by_label("Traffic").locator("h2")).to_have_text([re.compile("last 10 s$")] * 4)

@@ -14,7 +14,7 @@ pub struct QuotaArgs {
     #[command(flatten)]
     operator: OperatorArgs,
     #[arg(value_parser = parse_tenant)]
-    tenant: TenantId,
+    tenant: String,
     /// A size, or `none`. Leave it out to see the quota and what the tenant uses
     #[arg(value_parser = parse_limit)]
     limit: Option<Limit>,
@@ -28,40 +28,45 @@ pub struct PurgeArgs {
     #[command(flatten)]
     operator: OperatorArgs,
     #[arg(value_parser = parse_tenant)]
-    tenant: TenantId,
+    tenant: String,
 }
 
 #[derive(Clone)]
 struct Limit(Option<u64>);
 
 fn parse_limit(text: &str) -> Result<Limit, String> {
-    if text == "none" { Ok(Limit(None)) } else { parse_size(text).map(|bytes| Limit(Some(bytes))) }
+    if text.trim().eq_ignore_ascii_case("none") {
+        Ok(Limit(None))
+    } else {
+        parse_size(text).map(|bytes| Limit(Some(bytes)))
+    }
 }
 
-fn parse_tenant(name: &str) -> Result<TenantId, kvkeep_net::Error> {
+fn parse_tenant(name: &str) -> Result<String, kvkeep_net::Error> {
     match name.len() {
-        1..=MAX_TENANT_BYTES => Ok(TenantId::of(name)),
+        1..=MAX_TENANT_BYTES => Ok(name.into()),
         length => Err(kvkeep_net::Error::TenantName(length)),
     }
 }
 
 pub fn quota(args: QuotaArgs) -> anyhow::Result<()> {
-    let mut operator = args.operator.open()?;
+    let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
     if let Some(Limit(bytes)) = args.limit {
-        operator.request(AdminRequest::SetQuota { tenant: args.tenant, bytes })?;
+        operator.request(AdminRequest::NameTenant(args.tenant.clone()))?;
+        operator.request(AdminRequest::SetQuota { tenant: id, bytes })?;
     }
-    let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == args.tenant);
+    let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id);
     let (used, quota) = listed.map_or((0, None), |tenant| (tenant.used, tenant.quota));
     if args.json {
-        return output::json(&json!({"id": args.tenant, "used": used, "quota": quota}));
+        return output::json(&json!({"id": id, "name": args.tenant, "used": used, "quota": quota}));
     }
     let limit = quota.map_or("no quota".into(), |bytes| format!("a quota of {}", size(bytes)));
     Ok(output::line(format_args!("{} used, with {limit}", size(used)))?)
 }
 
 pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {
-    let mut operator = args.operator.open()?;
-    let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == args.tenant);
-    operator.request(AdminRequest::Purge(args.tenant))?;
+    let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
+    let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id);
+    operator.request(AdminRequest::Purge(id))?;
     Ok(output::line(format_args!("purged {}", size(listed.map_or(0, |tenant| tenant.used))))?)
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-use kvkeep_protocol::Address;
+use kvkeep_protocol::{Address, limits::MAX_BATCH};
 
 use crate::support::*;
 
@@ -68,6 +68,59 @@ fn counters_follow_what_clients_see() {
         client.locate("kept").unwrap();
         sample(&master, "kvkeep_cluster_lookups_total{result=\"hidden\"}") >= 1.0
     });
+}
+
+#[test]
+fn the_hit_rate_counts_each_block_of_each_prompt_once() {
+    let site = Site::open(spec(3, 1));
+    let (scheduler, worker) = (site.client("acme"), site.client("acme"));
+    let totals = || site.cluster.status().map(|status| (status.totals.hits, status.totals.misses)).unwrap();
+    let load = |client: &kvkeep::Client, keys: &[String]| {
+        let mut buffers = vec![vec![0; 100]; keys.len()];
+        client.load_prefix(keys, &mut buffers).unwrap()
+    };
+    let mut expected = (0, 0);
+    for (name, cached, length) in [("chat", 4, 40), ("new", 0, 7), ("whole", 5, 5), ("long", 3, 2 * MAX_BATCH)] {
+        let keys: Vec<_> = (0..length).map(|block| format!("{name} {block}")).collect();
+        for key in &keys[..cached] {
+            worker.put(key, vec![7; 100]).unwrap();
+        }
+        let matched = |client: &kvkeep::Client| client.match_prefix(&keys).unwrap();
+        let ways: [&dyn Fn() -> usize; 3] =
+            [&|| load(&worker, &keys), &|| load(&worker, &keys[..matched(&scheduler)]), &|| {
+                matched(&worker).min(load(&worker, &keys))
+            }];
+        for way in ways {
+            assert_eq!(way(), cached);
+            expected = (expected.0 + cached as u64, expected.1 + (length - cached) as u64);
+            eventually("the prompt to be counted once", || totals() == expected);
+        }
+    }
+}
+
+#[test]
+fn tenants_go_by_name_even_after_every_master_has_restarted() {
+    let mut site = Site::open(spec(3, 1));
+    save(&site.client("a \"b\""), "key");
+    assert!(!holds(&site.client("stores nothing"), "key"));
+    site.run(&["quota", "globex", "1GiB"]).succeeds();
+    let names: Vec<_> = site.cluster.status().unwrap().tenants.iter().map(|tenant| tenant.label()).collect();
+    assert_eq!(names, ["a \"b\"", "globex"]);
+    let printed = site.run(&["status"]).succeeds();
+    assert!(printed.contains("\na \"b\" ") && printed.contains("\nglobex "), "{printed}");
+    // A standby hears a quota's name only through the log.
+    let all_know = |site: &Site| {
+        site.cluster.masters.iter().all(|master| get(&master.address, "/status.json").1.contains("globex"))
+    };
+    eventually("the names to be logged", || all_know(&site));
+    site.cluster.masters[0].ask_for_snapshot();
+    eventually("a snapshot", || !site.cluster.masters[0].snapshots().unwrap().finished.is_empty());
+    site.cluster.stop_all();
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    eventually("the names to be restored", || all_know(&site));
+    let primary = &site.cluster.masters[site.cluster.primary().unwrap()].address;
+    eventually("the metric", || sample(primary, r#"kvkeep_tenant_used_bytes{tenant="a \"b\""}"#) > 0.0);
 }
 
 #[test]

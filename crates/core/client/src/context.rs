@@ -5,7 +5,8 @@ use std::time::Duration;
 use kvkeep_protocol::{NamespaceId, ObjectId, RequestId, Time, objects::Reply};
 
 use crate::{
-    CallError, CallId, Cause, Effect, Failure, JobId, Outcome, masters::Masters, streams::Streams, timing::Hope,
+    CallError, CallId, Cause, Effect, Failure, JobId, Outcome, masters::Masters, matches::Matches, streams::Streams,
+    timing::Hope,
 };
 
 /// The parts of the machine that calls share.
@@ -14,6 +15,7 @@ pub(crate) struct Context {
     pub masters: Masters,
     pub streams: Streams,
     pub hope: Hope,
+    pub matches: Matches,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
     pub random: blake3::OutputReader,

@@ -11,6 +11,7 @@ mod lag;
 mod load;
 mod machine;
 mod masters;
+mod matches;
 mod remove;
 mod save;
 mod slot;

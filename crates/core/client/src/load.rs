@@ -152,9 +152,20 @@ impl Load {
         }
         let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
         let is_recheck = indexes.iter().all(|index| self.slots[*index].location.is_some());
-        let lookup = Lookup { keys, prefix: self.prefix, probe: self.goal == Goal::Existence || is_recheck };
+        let asked = self.uncounted_from(cx, indexes[0]) as u32;
+        let lookup = Lookup { keys, prefix: self.prefix, probe: self.goal == Goal::Existence || is_recheck, asked };
         let id = cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects);
         self.lookup = Some((id, indexes));
+    }
+
+    /// How many blocks a lookup that starts at this slot counts for in the hit rate.
+    fn uncounted_from(&self, cx: &mut Context, index: usize) -> usize {
+        if self.slots[index].asked {
+            return 0;
+        }
+        let starts_a_prompt = self.prefix && self.goal == Goal::Bytes && index == 0;
+        let matched = self.slots.last().filter(|_| starts_a_prompt).and_then(|last| cx.matches.take(last.key));
+        matched.unwrap_or(self.slots.len() - index)
     }
 
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
@@ -312,6 +323,12 @@ impl Load {
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
+        }
+        if self.prefix
+            && self.goal == Goal::Existence
+            && let Some(found) = self.slots.iter().position(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()))
+        {
+            cx.matches.note(self.slots[self.slots.len() - 1].key, found);
         }
         match self.slots.first_mut().and_then(|slot| slot.location.take()) {
             Some(location) if self.goal == Goal::Location => Outcome::Located(location),

@@ -56,6 +56,7 @@ impl Machine {
     /// Object ids come from `seed`, so no two clients may share one.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
         let cx = Context {
+            matches: Default::default(),
             now: Time::default(),
             masters: Masters::default(),
             streams: Streams::new(settings),

@@ -18,6 +18,7 @@ mod retention;
 mod secrets;
 mod snapshot;
 mod status;
+mod tenant_names;
 mod turn;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
@@ -61,6 +62,7 @@ pub struct Master {
     ahead: Ahead,
     changes: Vec<Change>,
     problem_log: status::ProblemLog,
+    tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
     unix_s: u32,
 }
@@ -86,6 +88,7 @@ impl Master {
             ahead: Ahead::default(),
             changes: Vec::new(),
             problem_log: Default::default(),
+            tenant_names: Default::default(),
             seed,
             unix_s,
         }
@@ -144,6 +147,9 @@ impl Master {
     /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock serves only for times to live and
     /// the retention of dormant disks.
     pub fn tick(&mut self, now: Time, unix_s: u32) {
+        if unix_s != self.unix_s {
+            self.log_tenant_names();
+        }
         self.unix_s = unix_s;
         self.news = true;
         self.consensus.tick(now);

@@ -216,22 +216,29 @@ impl Usage {
     fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], waited: std::time::Duration) {
         let Self { totals, reads } = self;
         totals.lookup_took(waited);
-        if lookup.probe {
-            return;
-        }
-        let hits = found.iter().take_while(|found| matches!(found, Found::Hit(_))).count();
+        let is_hit = |found: &Found| matches!(found, Found::Hit(_));
+        let (asked, leading) = (u64::from(lookup.asked), found.iter().take_while(|found| is_hit(found)).count());
+        let mut add = |found: &Found, blocks: u64| match found {
+            Found::Hit(_) if lookup.probe => {}
+            Found::Hit(_) => totals.hits += blocks,
+            Found::Miss => totals.misses += blocks,
+            Found::Later => totals.quarantined += blocks,
+            Found::Hidden | Found::Unmounted(_) => totals.hidden += blocks,
+        };
         if lookup.prefix {
-            reads.push(tenant, &lookup.keys[..hits]);
+            // The block that ends a prefix is the cause of every miss behind it.
+            let hits = asked.min(leading as u64);
+            add(&found[0], hits);
+            found.get(leading).into_iter().for_each(|cause| add(cause, asked - hits));
+        } else {
+            found.iter().take(lookup.asked as usize).for_each(|found| add(found, 1));
         }
-        for (key, found) in lookup.keys.iter().zip(found).take(if lookup.prefix { hits + 1 } else { usize::MAX }) {
-            *match found {
-                Found::Hit(_) => &mut totals.hits,
-                Found::Miss => &mut totals.misses,
-                Found::Later => &mut totals.quarantined,
-                Found::Hidden | Found::Unmounted(_) => &mut totals.hidden,
-            } += 1;
-            if !lookup.prefix && matches!(found, Found::Hit(_)) {
-                reads.push(tenant, &[*key]);
+        match (lookup.probe, lookup.prefix) {
+            (true, _) => {}
+            (false, true) => reads.push(tenant, &lookup.keys[..leading]),
+            (false, false) => {
+                let hits = lookup.keys.iter().zip(found).filter(|(_, found)| is_hit(found));
+                hits.for_each(|(key, _)| reads.push(tenant, &[*key]));
             }
         }
     }

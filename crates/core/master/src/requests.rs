@@ -65,6 +65,10 @@ impl Master {
         let caller = Caller { connection, request };
         let begun = match (body, &self.office) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
+            (AdminRequest::NameTenant(name), _) => {
+                self.learn_tenant_name(name);
+                Ok(())
+            }
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::Recover, Office::Standby) => self.consensus.force_recovery(),

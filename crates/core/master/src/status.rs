@@ -83,7 +83,7 @@ impl Master {
             tenants: (catalog.tenants().iter())
                 .map(|tenant| TenantStatus {
                     id: tenant.id,
-                    name: tenant.name.clone(),
+                    name: self.tenant_names.of(tenant),
                     used: tenant.used,
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,

@@ -33,6 +33,8 @@ pub enum AdminRequest {
     },
     /// `Done` comes once all of the tenant's earlier objects are gone.
     Purge(TenantId),
+    /// Tells the master a tenant's name, so that it can show that in place of its id.
+    NameTenant(String),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -63,6 +63,9 @@ pub struct Lookup {
     pub prefix: bool,
     /// The client only asks whether the keys exist. That does not count as a use.
     pub probe: bool,
+    /// For the hit rate: how many blocks the caller asked for, from the first of `keys` on. Zero when it asks again.
+    /// A probe counts only what it does not find, and the load that follows it counts the hits.
+    pub asked: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -105,6 +105,7 @@ impl Driver {
 
     fn handle(&mut self, now: Time, event: Event, bytes: &mut &[u8]) {
         match event {
+            Event::TenantName(name) => self.master.learn_tenant_name(name),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),
             Event::Request(connection, principal) => {
                 let message = ToMaster::deserialize(bytes).expect("a reader checked it");

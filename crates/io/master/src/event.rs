@@ -14,6 +14,7 @@ pub type Events = Arc<Inbox<Event>>;
 /// What other threads tell the core thread.
 pub enum Event {
     Connected(ConnectionId, Principal),
+    TenantName(String),
     /// The message is next in its batch's bytes.
     Request(ConnectionId, Principal),
     Node(ConnectionId, Box<ToMaster>),

@@ -6,7 +6,7 @@
 use std::{convert::Infallible, io, sync::Arc, time::Instant};
 
 use kvkeep_master::Lookups;
-use kvkeep_net::{Accepted, FrameSender, Link};
+use kvkeep_net::{Accepted, FrameSender, Link, Role};
 use kvkeep_protocol::{
     ConnectionId, Principal,
     control::{FromMaster, ToMaster},
@@ -34,6 +34,9 @@ pub struct Reader {
 impl Reader {
     /// Runs on the shard's thread, until the connection ends.
     pub async fn serve(self, accepted: Accepted) -> io::Result<Infallible> {
+        if let Role::Tenant(name) = accepted.role() {
+            self.events.urgent(Event::TenantName(name.clone()));
+        }
         let mut link = accepted.into_link()?;
         let open = metrics::gauge!("kvkeep_master_connections");
         open.increment(1);

@@ -67,6 +67,8 @@ struct Welcome {
 pub(crate) struct Established<S> {
     pub transport: Transport<S>,
     pub peer: Principal,
+    /// The same, with a tenant's name.
+    pub role: Role,
     /// Both ends now leave TLS. No record can be in flight, since the listener speaks last and then waits.
     pub plaintext_bodies: bool,
     pub trust: Option<Trust>,
@@ -97,7 +99,7 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         (Target::Data(tenant), Principal::Tenant(lender)) if tenant == *lender => {}
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
-    Ok(Established { trust, transport, peer, plaintext_bodies: welcome.plaintext_bodies })
+    Ok(Established { trust, transport, peer, role: welcome.role, plaintext_bodies: welcome.plaintext_bodies })
 }
 
 pub(crate) async fn accept<S: Socket>(
@@ -140,7 +142,7 @@ async fn answer<S: Socket>(
     let plaintext_bodies = own.plaintext_bodies && service == Service::Data;
     let welcome = verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies });
     send(&mut transport, &welcome).await?;
-    Ok(Established { trust: verdict?, transport, peer, plaintext_bodies })
+    Ok(Established { trust: verdict?, transport, peer, role: hello.role, plaintext_bodies })
 }
 
 fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejection> {

@@ -84,6 +84,10 @@ impl Accepted {
         &self.established.peer
     }
 
+    pub fn role(&self) -> &crate::Role {
+        &self.established.role
+    }
+
     /// From here on, it is the calling task's runtime that watches the socket, whichever one accepted it.
     pub fn into_link(mut self) -> io::Result<Link> {
         let socket = match &mut self.established.transport {

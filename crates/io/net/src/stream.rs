@@ -95,7 +95,7 @@ pub struct Stream {
 }
 
 impl Stream {
-    fn new(Established { transport, peer, plaintext_bodies, trust }: Established<Socket>) -> Self {
+    fn new(Established { transport, peer, plaintext_bodies, trust, .. }: Established<Socket>) -> Self {
         let (socket, tls) = match transport {
             Either::Left(socket) => (socket, None),
             Either::Right(tls) => match *tls {

@@ -47,10 +47,11 @@ function drawTile(id, measure, format, top = 0) {
   const now = performance.now();
   const values = steps.map((step) => (step.seconds ? measure([step]) : NaN));
   const scale = Math.max(top, ...values.filter(Number.isFinite)) || 1;
-  const place = (value, index) => `${Math.round(steps[index].at - now + CHART_MS)} ${97 - (94 * value) / scale}`;
+  const start = Math.max(now - CHART_MS, 0);
+  const place = (value, index) => `${Math.round(steps[index].at - start)} ${97 - (94 * value) / scale}`;
   const point = (value, index) =>
     Number.isFinite(value) ? `${Number.isFinite(values[index - 1]) ? "L" : "M"}${place(value, index)}` : "";
-  drawPath(CHART_MS, values.map(point).join(""), byId(`${id}-chart`));
+  drawPath(Math.max(now - start, FIGURE_MS), values.map(point).join(""), byId(`${id}-chart`));
   // A browser wakes a hidden tab seldom, and a step longer than the window says nothing about the window.
   const recent = steps.filter(({ at, seconds }) => previous && at - 1000 * seconds >= now - FIGURE_MS);
   show(id, recent.length && Number.isFinite(measure(recent)) ? format(measure(recent), recent) : "–");

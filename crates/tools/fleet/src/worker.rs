@@ -197,6 +197,7 @@ impl Worker {
         }
         let request = match &call.step {
             Step::Lookup(numbers) => Request::Lookup(Lookup {
+                asked: (numbers.end - numbers.start) as u32,
                 keys: numbers.clone().map(ledger::key).collect(),
                 prefix: numbers.end - numbers.start > 1,
                 probe: false,

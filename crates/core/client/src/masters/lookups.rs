@@ -91,7 +91,7 @@ impl Lookups {
                 round.ask_all_at = now + PATIENCE;
                 for (standby, announce) in masters.masters().filter(|&(master, _)| master != primary) {
                     if announce.masters.len() > 1 && (self.witnesses.is_empty() || self.witnesses.contains(&standby)) {
-                        let empty = Lookup { keys: Vec::new(), prefix: false, probe: true };
+                        let empty = Lookup { keys: Vec::new(), prefix: false, probe: true, asked: 0 };
                         out.push(Effect::Send(standby, ToMaster::Request(name, Request::Lookup(empty))));
                     }
                 }

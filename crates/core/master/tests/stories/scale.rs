@@ -189,7 +189,7 @@ fn eviction_keeps_up_however_many_puts_share_a_flush() {
 
 /// One flush with so many reads that the policy is sent aside. They wait for nothing.
 fn flood(stage: &mut Stage) {
-    let lookup = || Request::Lookup(Lookup { keys: vec![0.into(); 1000], prefix: false, probe: false });
+    let lookup = || Request::Lookup(Lookup { keys: vec![0.into(); 1000], prefix: false, probe: false, asked: 0 });
     let asked = [(); 4].map(|()| stage.post(CLIENT, lookup()));
     stage.turn();
     assert!(asked.into_iter().all(|id| stage.reply(id).is_some()));

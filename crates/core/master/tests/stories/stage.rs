@@ -315,7 +315,7 @@ impl Stage {
     }
 
     pub fn find_as(&mut self, connection: ConnectionId, key: u128) -> Found {
-        let lookup = Lookup { keys: vec![key.into()], prefix: false, probe: false };
+        let lookup = Lookup { keys: vec![key.into()], prefix: false, probe: false, asked: 0 };
         let Some(Reply::Found(mut found)) = self.try_ask(connection, Request::Lookup(lookup)) else { panic!() };
         found.remove(0)
     }
