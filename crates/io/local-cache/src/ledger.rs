@@ -1,0 +1,302 @@
+//! What the cache holds, and where. Every sharer keeps a copy, and applies the same events in the same order.
+//!
+//! It decides only what is a hit. Should two copies ever differ, sharers overwrite each other's pages, and checksums
+//! turn that into misses until the next snapshot. Any sequence of events is valid.
+//!
+//! Eviction is a segmented LRU with a memory of evicted names. An object starts on probation, and is protected once it
+//! is used again. Victims come from probation, so a scan passes through without touching what is reused.
+
+use std::collections::{BTreeMap, HashMap};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::pages::{self, FreePages, Run};
+
+/// Evicted names remembered for each object held.
+const GHOSTS_PER_OBJECT: usize = 2;
+
+/// A digest of a tenant and an object's identity.
+pub type Name = [u8; 16];
+
+/// One opening of the cache, drawn at random.
+pub type Sharer = u64;
+
+/// Tells one filling of a name from the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    pub sharer: Sharer,
+    pub serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// Takes room for an object and the duty to fill it, unless the name is taken or claims hold the room.
+    Claim {
+        name: Name,
+        ticket: Ticket,
+        pages: u32,
+    },
+    /// The object is whole, in the first `pages` of its claim.
+    Finish {
+        name: Name,
+        ticket: Ticket,
+        pages: u32,
+    },
+    /// Gives up a claim, or forgets an object that was found damaged.
+    Discard {
+        name: Name,
+        ticket: Ticket,
+    },
+    Use {
+        name: Name,
+    },
+    /// Discards the claims of a sharer that has fallen silent.
+    Dismiss {
+        sharer: Sharer,
+    },
+    Resize {
+        pages: u32,
+    },
+    /// Only shows that its author is running.
+    Pulse,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Segment {
+    Probation,
+    Protected,
+    /// Being filled, and so never evicted.
+    Claimed,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub ticket: Ticket,
+    pub runs: Vec<Run>,
+    pub segment: Segment,
+}
+
+/// Names in the order of their last insertion, each with a value.
+struct Recency<T> {
+    values: HashMap<Name, (u64, T)>,
+    order: BTreeMap<u64, Name>,
+    clock: u64,
+}
+
+impl<T> Default for Recency<T> {
+    fn default() -> Self {
+        Self { values: HashMap::new(), order: BTreeMap::new(), clock: 0 }
+    }
+}
+
+impl<T> Recency<T> {
+    fn push(&mut self, name: Name, value: T) {
+        self.remove(&name);
+        self.clock += 1;
+        self.values.insert(name, (self.clock, value));
+        self.order.insert(self.clock, name);
+    }
+
+    fn remove(&mut self, name: &Name) -> Option<T> {
+        let (at, value) = self.values.remove(name)?;
+        self.order.remove(&at);
+        Some(value)
+    }
+
+    fn oldest(&self) -> Option<Name> {
+        self.order.values().next().copied()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Name, &T)> {
+        self.order.values().map(|name| (*name, &self.values[name].1))
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pages: u32,
+    free: FreePages,
+    /// By [`Segment`].
+    segments: [Recency<Entry>; 3],
+    segment_pages: [u32; 3],
+    ghosts: Recency<()>,
+}
+
+type Snapshot = (u32, Vec<(Name, Entry)>, Vec<Name>);
+
+impl Ledger {
+    pub fn pages(&self) -> u32 {
+        self.pages
+    }
+
+    pub fn get(&self, name: &Name) -> Option<&Entry> {
+        self.segments.iter().find_map(|segment| Some(&segment.values.get(name)?.1))
+    }
+
+    pub fn claims(&self) -> impl Iterator<Item = (Name, Ticket)> {
+        self.segments[Segment::Claimed as usize].iter().map(|(name, entry)| (name, entry.ticket))
+    }
+
+    pub fn has_room_for(&self, pages: u32) -> bool {
+        pages <= self.pages - self.segment_pages[Segment::Claimed as usize]
+    }
+
+    pub fn apply(&mut self, event: Event) {
+        match event {
+            Event::Claim { name, ticket, pages } => {
+                if self.get(&name).is_none() && pages > 0 && self.has_room_for(pages) {
+                    while self.free.total() < pages {
+                        self.evict();
+                    }
+                    let runs = self.free.take(pages);
+                    self.insert(name, Entry { ticket, runs, segment: Segment::Claimed });
+                }
+            }
+            Event::Finish { name, ticket, pages } => {
+                let is_its = |entry: &Entry| (entry.ticket, entry.segment) == (ticket, Segment::Claimed);
+                if let Some(mut entry) = self.remove_if(&name, is_its) {
+                    self.trim(&mut entry.runs, pages.max(1));
+                    let returned = self.ghosts.remove(&name).is_some();
+                    self.insert(
+                        name,
+                        Entry { segment: if returned { Segment::Protected } else { Segment::Probation }, ..entry },
+                    );
+                }
+            }
+            Event::Discard { name, ticket } => self.discard_if(&name, |entry| entry.ticket == ticket),
+            Event::Use { name } => {
+                if let Some(entry) = self.remove_if(&name, |entry| entry.segment != Segment::Claimed) {
+                    self.insert(name, Entry { segment: Segment::Protected, ..entry });
+                }
+            }
+            Event::Dismiss { sharer } => {
+                for (name, _) in self.claims().collect::<Vec<_>>() {
+                    self.discard_if(&name, |entry| entry.ticket.sharer == sharer);
+                }
+            }
+            Event::Resize { pages } => {
+                for name in self.entries().map(|(name, _)| name).collect::<Vec<_>>() {
+                    self.discard_if(&name, |entry| entry.runs.iter().any(|run| run.end() > pages.into()));
+                }
+                let used = self.entries().flat_map(|(_, entry)| entry.runs.clone()).collect();
+                (self.pages, self.free) = (pages, FreePages::excluding(pages, used).expect("the rest fit"));
+            }
+            Event::Pulse => {}
+        }
+        self.rebalance();
+    }
+
+    /// Keeps a quarter of the pages for newcomers, and bounds the memory of evicted names.
+    fn rebalance(&mut self) {
+        while self.segment_pages[Segment::Protected as usize] > self.pages - self.pages / 4 {
+            let name = self.segments[Segment::Protected as usize].oldest().expect("it has pages");
+            let entry = self.remove_if(&name, |_| true).expect("just found");
+            self.insert(name, Entry { segment: Segment::Probation, ..entry });
+        }
+        let objects: usize = self.segments.iter().map(|segment| segment.values.len()).sum();
+        while self.ghosts.values.len() > GHOSTS_PER_OBJECT * objects {
+            self.ghosts.remove(&self.ghosts.oldest().expect("it has names"));
+        }
+    }
+
+    fn evict(&mut self) {
+        let [probation, protected, _] = &self.segments;
+        let name = probation.oldest().or(protected.oldest()).expect("claims do not hold the room");
+        self.discard_if(&name, |_| true);
+        self.ghosts.push(name, ());
+    }
+
+    /// Frees all but the first `keep` pages.
+    fn trim(&mut self, runs: &mut Vec<Run>, mut keep: u32) {
+        runs.retain_mut(|run| {
+            let kept = run.len.min(keep);
+            if kept < run.len {
+                self.free.give_back(Run { start: run.start + kept, len: run.len - kept });
+            }
+            (run.len, keep) = (kept, keep - kept);
+            kept > 0
+        });
+    }
+
+    fn discard_if(&mut self, name: &Name, test: impl FnOnce(&Entry) -> bool) {
+        if let Some(mut entry) = self.remove_if(name, test) {
+            self.trim(&mut entry.runs, 0);
+        }
+    }
+
+    fn insert(&mut self, name: Name, entry: Entry) {
+        self.segment_pages[entry.segment as usize] += pages::count(&entry.runs);
+        self.segments[entry.segment as usize].push(name, entry);
+    }
+
+    fn remove_if(&mut self, name: &Name, test: impl FnOnce(&Entry) -> bool) -> Option<Entry> {
+        let entry = self.get(name)?;
+        let segment = test(entry).then_some(entry.segment as usize)?;
+        let entry = self.segments[segment].remove(name)?;
+        self.segment_pages[segment] -= pages::count(&entry.runs);
+        Some(entry)
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (Name, &Entry)> {
+        self.segments.iter().flat_map(Recency::iter)
+    }
+
+    /// At most 85 bytes for each page in use, and 12 more.
+    pub fn snapshot(&self) -> Vec<u8> {
+        let ghosts: Vec<_> = self.ghosts.iter().map(|(name, ())| name).collect();
+        borsh::to_vec(&(self.pages, self.entries().collect::<Vec<_>>(), ghosts)).expect("writing to memory cannot fail")
+    }
+
+    pub fn restore(snapshot: &[u8]) -> Option<Self> {
+        let (pages, entries, ghosts): Snapshot = borsh::from_slice(snapshot).ok()?;
+        let free = FreePages::excluding(pages, entries.iter().flat_map(|(_, entry)| entry.runs.clone()).collect())?;
+        let mut ledger = Self { pages, free, ..Self::default() };
+        for (name, entry) in entries {
+            if ledger.get(&name).is_some() {
+                return None;
+            }
+            ledger.insert(name, entry);
+        }
+        ghosts.into_iter().for_each(|name| ledger.ghosts.push(name, ()));
+        Some(ledger)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn events() -> impl Strategy<Value = Event> {
+        let fields = (0..40, 0..12u8, 0..2u64, prop_oneof![9 => 0..12u32, 1 => 0..70u32]);
+        fields.prop_map(|(kind, name, sharer, pages)| {
+            let (name, ticket) = ([name; 16], Ticket { sharer, serial: 0 });
+            match kind {
+                0 => Event::Resize { pages: pages * 4 },
+                1 => Event::Dismiss { sharer },
+                2..4 => Event::Discard { name, ticket },
+                4..12 => Event::Use { name },
+                12..28 => Event::Finish { name, ticket, pages },
+                _ => Event::Claim { name, ticket, pages },
+            }
+        })
+    }
+
+    proptest! {
+        /// Restoring checks that no pages overlap, and rebuilds the free pages from the entries.
+        #[test]
+        fn a_copy_restored_at_any_moment_stays_the_same(events in prop::collection::vec(events(), 0..400)) {
+            let mut ledger = Ledger::default();
+            ledger.apply(Event::Resize { pages: 40 });
+            for event in events {
+                let mut copy = Ledger::restore(&ledger.snapshot()).unwrap();
+                prop_assert_eq!(&copy.free, &ledger.free);
+                ledger.apply(event);
+                copy.apply(event);
+                prop_assert_eq!(copy.snapshot(), ledger.snapshot());
+                prop_assert!(ledger.snapshot().len() <= 12 + 85 * ledger.pages as usize);
+            }
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! A cache of objects that the workers of one machine share through a folder, in memory or on a local drive.
+//!
+//! An object's identity names bytes that never change, so nothing here is ever invalidated. The caller must have the
+//! identity from a lookup. Every read is verified, so no race and no damage can cost more than a miss.
+//!
+//! The folder holds a data file of pages, and a [log] of events from which each sharer derives the same [ledger]. No
+//! call waits for another process, and nothing is mapped into memory, where a file cut short would kill its readers.
+
+mod ledger;
+mod log;
+mod object;
+mod pages;
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use kvkeep_protocol::{Identity, TenantId};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use ledger::{Event, Name, Segment, Sharer, Ticket};
+use log::Log;
+use object::Place;
+pub use object::{Fill, Hit};
+
+/// The smallest cache.
+pub const MIN_BYTES: u64 = 1 << 20;
+
+/// How often a sharer that is filling shows that it is running.
+const PULSE_PERIOD: Duration = Duration::from_millis(10);
+/// How long it may be silent before one that wants its object takes over. A mistake costs a second fetch.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// How often an idle sharer follows the log, lets go of wiped files, and frees the claims of the dead.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+
+pub enum Lookup {
+    Hit(Hit),
+    /// Not here. The caller is to fetch it, and write it here too.
+    Fill(Fill),
+    /// Another is fetching it. Ask again when [`LocalCache::are_filling`] says otherwise.
+    Filling,
+    /// Not here, and there is no room or the folder has failed.
+    Absent,
+}
+
+/// One tenant's handle on the folder, for any number of threads. A forked child must not use or drop it.
+pub struct LocalCache {
+    shared: Arc<Shared>,
+    tenant: TenantId,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    /// Wakes the thread that keeps the pulse.
+    changed: Condvar,
+}
+
+struct State {
+    log: Log,
+    /// The claims whose [`Fill`] is alive and unfinished.
+    filling: BTreeSet<Ticket>,
+    serial: u64,
+    pulsed: Instant,
+    warned: Option<Instant>,
+    closed: bool,
+}
+
+impl LocalCache {
+    /// Makes the folder if it is missing. `bytes` bounds all of its files, and replaces the size that others gave.
+    pub fn open(folder: &Path, bytes: u64, tenant: TenantId) -> io::Result<Self> {
+        if bytes < MIN_BYTES {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("its size is {bytes} bytes, under 1 MiB")));
+        }
+        let mut me = [0; 8];
+        getrandom(&mut me, GetRandomFlags::empty())?;
+        let log = Log::open(folder, log::pages_within(bytes), Sharer::from_le_bytes(me))?;
+        let state =
+            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, closed: false };
+        let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
+        let cache = Self { shared: shared.clone(), tenant };
+        thread::Builder::new().name("kvkeep-local".into()).spawn(move || shared.keep_pulse())?;
+        Ok(cache)
+    }
+
+    /// Finds an object for a load. A hit counts as reuse, unless the caller `waited` for it: workers that load one
+    /// prefix together say no more about its future than one would.
+    pub fn lookup(&self, identity: &Identity, waited: bool) -> Lookup {
+        self.find(identity, !waited)
+    }
+
+    /// Makes room for an object that is being saved.
+    pub fn fill(&self, identity: &Identity) -> Option<Fill> {
+        if let Lookup::Fill(fill) = self.find(identity, false) { Some(fill) } else { None }
+    }
+
+    /// For each object, whether a running sharer is filling it.
+    pub fn are_filling(&self, identities: &[Identity]) -> Vec<bool> {
+        let names: Vec<_> = identities.iter().map(|identity| self.name(identity)).collect();
+        let answers = self.shared.with(|state| {
+            state.log.catch_up()?;
+            names.iter().map(|name| state.is_filling(name)).collect()
+        });
+        answers.unwrap_or_else(|| vec![false; names.len()])
+    }
+
+    fn name(&self, identity: &Identity) -> Name {
+        let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
+        *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
+    }
+
+    fn find(&self, identity: &Identity, is_reuse: bool) -> Lookup {
+        let (name, pages) = (self.name(identity), object::most_pages(identity));
+        let found = self.shared.with(|state| {
+            state.log.catch_up()?;
+            state.serial += 1;
+            let ticket = Ticket { sharer: state.log.me, serial: state.serial };
+            let is_held = state.is_filling(&name)? || state.log.ledger.get(&name).is_some();
+            if !is_held && state.log.ledger.has_room_for(pages) {
+                state.log.append(Event::Claim { name, ticket, pages })?;
+            }
+
+            let Some(entry) = state.log.ledger.get(&name) else { return Ok(Lookup::Absent) };
+            let place = || Place::new(&self.shared, &state.log.data, identity, name, entry);
+            if entry.segment != Segment::Claimed {
+                let hit = Hit::new(place());
+                if is_reuse {
+                    state.log.append(Event::Use { name })?;
+                }
+                Ok(Lookup::Hit(hit))
+            } else if entry.ticket == ticket {
+                if state.filling.is_empty() {
+                    self.shared.changed.notify_one();
+                }
+                state.filling.insert(ticket);
+                Ok(Lookup::Fill(Fill::new(place())))
+            } else {
+                Ok(Lookup::Filling)
+            }
+        });
+        found.unwrap_or(Lookup::Absent)
+    }
+}
+
+impl Drop for LocalCache {
+    fn drop(&mut self) {
+        self.shared.state.lock().closed = true;
+        self.shared.changed.notify_one();
+    }
+}
+
+impl Shared {
+    /// A failure of the folder is logged, and is a miss to the caller.
+    fn with<T>(&self, work: impl FnOnce(&mut State) -> io::Result<T>) -> Option<T> {
+        let mut state = self.state.lock();
+        work(&mut state).map_err(|error| state.warn(&error)).ok()
+    }
+
+    fn keep_pulse(&self) {
+        let (mut state, mut tidied) = (self.state.lock(), Instant::now());
+        while !state.closed {
+            let period = if state.filling.is_empty() { IDLE_PERIOD } else { PULSE_PERIOD };
+            self.changed.wait_for(&mut state, period);
+            if state.closed {
+                return;
+            }
+            MutexGuard::unlocked(&mut state, || {
+                self.with(State::pulse);
+                if tidied.elapsed() >= IDLE_PERIOD {
+                    self.with(State::tidy);
+                    tidied = Instant::now();
+                }
+            });
+        }
+    }
+}
+
+impl State {
+    /// Shows that this sharer is running, if others may be waiting for it and it has not just done so.
+    fn pulse(&mut self) -> io::Result<()> {
+        if self.filling.is_empty() || self.pulsed.elapsed() < PULSE_PERIOD {
+            return Ok(());
+        }
+        self.pulsed = Instant::now();
+        self.log.append(Event::Pulse)
+    }
+
+    /// Frees the claims that no one is filling.
+    fn tidy(&mut self) -> io::Result<()> {
+        self.log.catch_up()?;
+        let claims: Vec<_> = self.log.ledger.claims().collect();
+        self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
+        claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD).map(drop))
+    }
+
+    fn is_filling(&mut self, name: &Name) -> io::Result<bool> {
+        self.check_claim(name, PATIENCE)
+    }
+
+    /// Whether the name has a claim that is being filled. It frees one that is not.
+    fn check_claim(&mut self, &name: &Name, patience: Duration) -> io::Result<bool> {
+        let claim = self.log.ledger.get(&name).filter(|entry| entry.segment == Segment::Claimed);
+        let Some(ticket @ Ticket { sharer, .. }) = claim.map(|entry| entry.ticket) else { return Ok(false) };
+        let event = if sharer == self.log.me {
+            // The record that ended it can have been lost to damage.
+            (!self.filling.contains(&ticket)).then_some(Event::Discard { name, ticket })
+        } else {
+            (self.log.silence(sharer) > patience).then_some(Event::Dismiss { sharer })
+        };
+        event.map_or(Ok(true), |event| self.log.append(event).map(|()| false))
+    }
+
+    fn still_holds(&mut self, name: &Name, ticket: Ticket) -> io::Result<bool> {
+        self.pulse()?;
+        self.log.catch_up()?;
+        Ok(self.log.ledger.get(name).is_some_and(|entry| (entry.ticket, entry.segment) == (ticket, Segment::Claimed)))
+    }
+
+    fn end_claim(&mut self, ticket: Ticket, event: Event) -> io::Result<()> {
+        if self.filling.remove(&ticket) { self.log.append(event) } else { Ok(()) }
+    }
+
+    /// A cache that is larger than its file system would never evict, so it shrinks to a little less than it has.
+    fn write_failed(&mut self, error: io::Error) -> io::Result<()> {
+        if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+            let held = std::os::unix::fs::MetadataExt::blocks(&self.log.data.metadata()?) * 512;
+            self.log.resize(log::pages_within(held.max(MIN_BYTES)).min(self.log.ledger.pages()))?;
+        }
+        Err(error)
+    }
+
+    fn warn(&mut self, error: &io::Error) {
+        if self.warned.is_none_or(|at| at.elapsed() > Duration::from_secs(60)) {
+            self.warned = Some(Instant::now());
+            tracing::warn!(folder = %self.log.folder().display(), %error, "the local cache failed, so objects come from the cluster");
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Sharers of one folder, in one process. The client's tests kill and freeze real ones.
+
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
+    path::Path,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use kvkeep_local_cache::{Fill, Hit, LocalCache, Lookup};
+use kvkeep_protocol::{Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tempfile::tempdir;
+
+const MIB: u64 = 1 << 20;
+
+fn open(folder: &Path, bytes: u64) -> LocalCache {
+    LocalCache::open(folder, bytes, TenantId::of("acme")).unwrap()
+}
+
+fn object(number: u64, size: u64) -> Identity {
+    Identity { key: KeyDigest([7; 16]), object: ObjectId(u128::from(number).to_le_bytes()), size }
+}
+
+/// Each chunk's stored bytes. Odd objects shrink to two thirds.
+fn chunks(identity: &Identity) -> Vec<Vec<u8>> {
+    let mut rng = SmallRng::seed_from_u64(u128::from_le_bytes(identity.object.0) as u64);
+    let chunk = |offset| {
+        let size = CHUNK_BYTES.min(identity.size as usize - offset);
+        let mut stored = vec![0; size - usize::from(identity.object.0[0] % 2) * size / 3];
+        rng.fill(&mut stored[..]);
+        stored
+    };
+    (0..identity.size as usize).step_by(CHUNK_BYTES).map(chunk).collect()
+}
+
+fn write(fill: &Fill, identity: &Identity) {
+    for (index, stored) in chunks(identity).iter().enumerate().rev() {
+        fill.write(index as u32, stored, identity.checksum(index as u32, stored));
+    }
+}
+
+/// Whether it is whole. Whatever it gives must be right.
+fn read(hit: &Hit, identity: &Identity) -> bool {
+    let mut staging = vec![0; CHUNK_BYTES];
+    (0..)
+        .zip(chunks(identity))
+        .all(|(index, stored)| hit.read(index, &mut staging).inspect(|got| assert!(**got == stored)).is_some())
+}
+
+/// Loads an object as a client does, and says whether the cache had it.
+fn load(cache: &LocalCache, identity: &Identity) -> bool {
+    let mut waited = false;
+    loop {
+        match cache.lookup(identity, waited) {
+            Lookup::Hit(hit) if read(&hit, identity) => return true,
+            Lookup::Hit(_) => {}
+            Lookup::Fill(fill) => break write(&fill, identity),
+            Lookup::Absent => break,
+            Lookup::Filling => thread::sleep(Duration::from_millis(1)),
+        }
+        waited = true;
+    }
+    false
+}
+
+/// By lengths or by blocks, whichever is more.
+fn bytes_in(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).unwrap().filter_map(|entry| entry.unwrap().metadata().ok());
+    files.map(|file| file.len().max(file.blocks() * 512)).sum()
+}
+
+#[test]
+fn what_one_fills_the_others_read_also_after_it_has_gone() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path().join("made/here");
+    let sizes = [1, 4095, 4096, 28 << 10, (28 << 10) + 1, 256 << 10, (256 << 10) + 1, 3 * MIB + 5, 70 * MIB];
+    let objects: Vec<_> = (0..).zip(sizes.repeat(2)).map(|(number, size)| object(number, size)).collect();
+    let (first, second) = (open(&folder, 200 * MIB), open(&folder, 200 * MIB));
+    assert!(objects.iter().all(|object| !load(&first, object) && load(&second, object)));
+    drop((first, second));
+    let third = open(&folder, 200 * MIB);
+    assert!(objects.iter().all(|object| load(&third, object)));
+    assert!(
+        fs::read_dir(&folder).unwrap().all(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o77 == 0)
+    );
+}
+
+#[test]
+fn tenants_share_the_room_and_no_object() {
+    let folder = tempdir().unwrap();
+    let (ours, theirs) =
+        (open(folder.path(), 8 * MIB), LocalCache::open(folder.path(), 8 * MIB, TenantId::of("b")).unwrap());
+    for number in 0..20 {
+        assert!(!load(&ours, &object(number, MIB)) && !load(&theirs, &object(number, MIB)));
+    }
+    assert!(bytes_in(folder.path()) <= 8 * MIB);
+}
+
+#[test]
+fn one_claims_and_the_others_wait_until_it_finishes_or_gives_up() {
+    let folder = tempdir().unwrap();
+    let (first, second, wanted) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB), object(1, MIB));
+    let fill = first.fill(&wanted).unwrap();
+    let stored = &chunks(&wanted)[0];
+    (0..4).for_each(|_| fill.write(0, stored, wanted.checksum(0, stored)));
+    assert!(matches!([&first, &second].map(|cache| cache.lookup(&wanted, false)), [Lookup::Filling, Lookup::Filling]));
+    drop(fill);
+    assert_eq!(first.are_filling(&[wanted]), [false]);
+    let fill = second.fill(&wanted).unwrap();
+    assert_eq!(first.are_filling(&[wanted, object(2, 1)]), [true, false]);
+    write(&fill, &wanted);
+    assert!(load(&first, &wanted));
+}
+
+#[test]
+fn a_silent_sharer_is_relieved_and_then_writes_nothing() {
+    let folder = tempdir().unwrap();
+    let (first, second) = (open(folder.path(), 2 * MIB), open(folder.path(), 2 * MIB));
+    let (wanted, other) = (object(1, MIB), object(2, MIB));
+    let late = first.fill(&wanted).unwrap();
+    assert!(matches!(second.lookup(&other, false), Lookup::Absent), "claims are not evicted");
+    // Its pulse stops with it.
+    drop(first);
+    assert!(!load(&second, &wanted) && !load(&second, &other));
+    write(&late, &wanted);
+    drop(late);
+    assert!(load(&second, &other));
+}
+
+#[test]
+fn what_is_reused_outlasts_a_scan() {
+    let folder = tempdir().unwrap();
+    let cache = open(folder.path(), 32 * MIB);
+    let hits = |numbers: std::ops::Range<u64>| numbers.filter(|number| load(&cache, &object(2 * number, MIB))).count();
+    assert_eq!([hits(0..20), hits(0..20), hits(100..400), hits(0..20)], [0, 20, 0, 20]);
+    // A new working set takes over, although it is too large for the room that the old one leaves.
+    assert_eq!([hits(500..520), hits(500..520), hits(500..520), hits(500..520)][3], 20);
+}
+
+#[test]
+fn compressed_objects_take_less_room() {
+    let folder = tempdir().unwrap();
+    let cache = open(folder.path(), 32 * MIB);
+    let hits = || (0..20).filter(|number| load(&cache, &object(2 * number + 1, 2 * MIB))).count();
+    assert_eq!([hits(), hits()], [0, 20]);
+}
+
+#[test]
+fn the_last_to_open_sets_the_size() {
+    let folder = tempdir().unwrap();
+    let large = open(folder.path(), 32 * MIB);
+    (0..40).for_each(|number| assert!(!load(&large, &object(number, MIB))));
+    let _small = open(folder.path(), 4 * MIB);
+    for number in 0..40 {
+        assert!(bytes_in(folder.path()) <= 4 * MIB);
+        load(&large, &object(number, MIB));
+    }
+    let _larger = open(folder.path(), 64 * MIB);
+    assert!(load(&large, &object(39, MIB)));
+    assert!(matches!(large.lookup(&object(0, 64 * MIB), false), Lookup::Absent));
+}
+
+#[test]
+fn a_planted_link_or_a_tiny_size_is_refused() {
+    let folder = tempdir().unwrap();
+    let open = |bytes| LocalCache::open(folder.path(), bytes, TenantId::of("acme"));
+    assert!(open(MIB - 1).is_err_and(|error| error.to_string().contains("1 MiB")));
+    symlink(folder.path().join("elsewhere"), folder.path().join("data-v1")).unwrap();
+    assert!(open(MIB).is_err() && !folder.path().join("elsewhere").exists());
+}
+
+/// Does one of the things that may happen to the folder.
+fn damage(folder: &Path, rng: &mut SmallRng) -> std::io::Result<()> {
+    let files: Vec<_> = fs::read_dir(folder)?.flatten().map(|entry| entry.path()).collect();
+    let Some(path) = files.get(rng.random_range(0..files.len().max(1))) else { return Ok(()) };
+    let file = fs::OpenOptions::new().write(true).open(path)?;
+    let at = rng.random_range(0..=file.metadata()?.len());
+    match rng.random_range(0..7) {
+        0 => fs::remove_dir_all(folder),
+        1 => fs::remove_file(path),
+        2 => file.set_len(at),
+        3 => file.set_len(0),
+        4 => file.write_all_at(&vec![0xff; file.metadata()?.len() as usize], 0),
+        _ => file.write_all_at(&[rng.random()], at),
+    }
+}
+
+fn assert_shared(sharers: &[LocalCache], object: &Identity) {
+    assert!(!load(&sharers[0], object) && sharers.iter().all(|sharer| load(sharer, object)));
+}
+
+#[test]
+fn after_each_kind_of_damage_the_sharers_agree_again() {
+    let folder = tempdir().unwrap();
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut sharers = vec![open(folder.path(), 4 * MIB), open(folder.path(), 4 * MIB)];
+    for round in 0..500 {
+        damage(folder.path(), &mut rng).unwrap();
+        if rng.random() {
+            sharers.insert(rng.random_range(0..=2), open(folder.path(), 4 * MIB));
+            sharers.remove(rng.random_range(0..=2));
+        }
+        (round - 3..round).for_each(|old| _ = load(&sharers[1], &object(old as u64 % 1000, 300_000)));
+        assert_shared(&sharers, &object((round as u64) + 1000, 300_000));
+    }
+}
+
+/// Runs sharers side by side over many generations of the log. Gives how many loads missed.
+fn crowd(folder: &Path, bytes: u64, objects: u64, meanwhile: impl Fn(&mut SmallRng) + Sync) -> usize {
+    let sharers: Vec<_> = (0..6).map(|_| open(folder, bytes)).collect();
+    let (misses, done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut rng = SmallRng::seed_from_u64(0);
+            while !done.load(Relaxed) {
+                meanwhile(&mut rng);
+                thread::sleep(Duration::from_millis(2));
+            }
+        });
+        let work = |(sharer, seed)| {
+            let (misses, mut rng) = (&misses, SmallRng::seed_from_u64(seed));
+            scope.spawn(move || {
+                for _ in 0..2000 {
+                    let number = rng.random_range(0..objects);
+                    misses.fetch_add(usize::from(!load(sharer, &object(number, 1 + number * 7919 % 300_000))), Relaxed);
+                }
+            })
+        };
+        let workers: Vec<_> = sharers.iter().zip(1..).map(work).collect();
+        let results: Vec<_> = workers.into_iter().map(|worker| worker.join()).collect();
+        done.store(true, Relaxed);
+        assert!(results.iter().all(Result::is_ok));
+    });
+    assert_shared(&sharers, &object(u64::MAX, 1000));
+    misses.into_inner()
+}
+
+#[test]
+fn a_crowd_fetches_each_object_once() {
+    let misses = crowd(tempdir().unwrap().path(), 32 * MIB, 100, |_| ());
+    // A busy machine can stall a sharer for long enough that another takes over.
+    assert!((100..110).contains(&misses), "{misses}");
+}
+
+#[test]
+fn a_crowd_stays_within_the_size() {
+    let folder = tempdir().unwrap();
+    for bytes in [MIB, 5 * MIB] {
+        let folder = folder.path().join(bytes.to_string());
+        crowd(&folder, bytes, 100, |_| assert!(bytes_in(&folder) <= bytes));
+    }
+}
+
+#[test]
+fn a_crowd_reads_only_right_bytes_from_a_folder_under_constant_damage() {
+    let folder = tempdir().unwrap();
+    crowd(folder.path(), 8 * MIB, 100, |rng| drop(damage(folder.path(), rng)));
+}
