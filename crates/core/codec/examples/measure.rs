@@ -1,8 +1,9 @@
-//! Prints the ratio and the speed on one core for each file named, on each instruction set that this CPU has.
+//! `measure [--threads N] [--pieces BYTES] FILE...` prints each file's ratio, and the median speed of one thread, on each
+//! instruction set that this CPU has. `--pieces` cuts the values into slices, as engines' buffers are.
 //!
-//! `--pieces BYTES` first cuts the values into slices of that length, as engines' buffers are. Speeds are in GB/s of the
-//! caller's bytes, which stream from memory, while the encoded bytes stay in the CPU's cache as they do in a client.
-//! `cached` is planning with the caller's bytes in that cache too, and `copy` is the plain copy that decoding replaces.
+//! Speeds are in GB/s of the caller's bytes, which stream from memory, while the encoded bytes stay in the CPU's cache as
+//! they do in a client. `cached` is planning with the caller's bytes in that cache too. `copy` is the plain copy that
+//! decoding replaces.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -44,27 +45,30 @@ fn measure(codec: &Codec, values: &[u8], back: &mut [u8], piece: usize) -> [f64;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1).peekable();
-    let piece = match arguments.next_if_eq("--pieces") {
-        Some(_) => arguments.next().ok_or("--pieces needs a length")?.parse()?,
-        None => MAX_CHUNK_BYTES,
+    let mut option = |name: &str, default| match arguments.next_if_eq(name) {
+        Some(_) => arguments.next().and_then(|value| value.parse().ok()).ok_or(format!("{name} needs a number")),
+        None => Ok(default),
     };
+    let (threads, piece) = (option("--threads", 1)?, option("--pieces", MAX_CHUNK_BYTES)?);
     println!("{:8} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", "", "ratio", "plan", "cached", "encode", "decode", "copy");
     for path in arguments {
         let file = std::fs::read(&path)?;
         let values = file.repeat(STREAM_BYTES.div_ceil(file.len().max(1)));
-        let mut back = vec![1; values.len()];
+        let mut buffers = vec![(values.clone(), vec![1; values.len()]); threads];
         for codec in Codec::supported() {
-            let runs = [(); 3].map(|()| measure(codec, &values, &mut back, piece));
-            let [ratio, plan, cached, encode, decode, copy] = std::array::from_fn(|column| {
-                let mut figures = runs.map(|run| run[column]);
-                figures.sort_by(f64::total_cmp);
-                figures[1]
+            let runs: Vec<_> = std::thread::scope(|scope| {
+                let start =
+                    |(values, back): &'_ mut (Vec<u8>, Vec<u8>)| [(); 3].map(|()| measure(codec, values, back, piece));
+                let threads: Vec<_> = buffers.iter_mut().map(|buffers| scope.spawn(move || start(buffers))).collect();
+                threads.into_iter().flat_map(|thread| thread.join().expect("it measured")).collect()
             });
-            let name = Path::new(&path).file_stem().unwrap_or_default().display();
-            println!(
-                "{:8} {ratio:6.3} {plan:6.1} {cached:6.1} {encode:6.1} {decode:6.1} {copy:6.1}  {name}",
-                codec.name()
-            );
+            let [ratio, plan, cached, encode, decode, copy] = std::array::from_fn(|column| {
+                let mut figures: Vec<_> = runs.iter().map(|run| run[column]).collect();
+                figures.sort_by(f64::total_cmp);
+                figures[figures.len() / 2]
+            });
+            let (set, name) = (codec.name(), Path::new(&path).file_stem().unwrap_or_default().display());
+            println!("{set:8} {ratio:6.3} {plan:6.1} {cached:6.1} {encode:6.1} {decode:6.1} {copy:6.1}  {name}");
         }
     }
     Ok(())
