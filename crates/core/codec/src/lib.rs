@@ -10,7 +10,6 @@
 mod block;
 mod float;
 mod slices;
-mod uncached;
 mod vector;
 
 use block::{BLOCK_BYTES, Scratch, Upcoming};
@@ -202,6 +201,7 @@ impl Codec {
         for len in pieces(chunk_len, BLOCK_BYTES) {
             let Some(&[kind, low, high]) = rest.split_off(..BLOCK_HEADER_BYTES) else { return Err(Damaged) };
             let body = rest.split_off(..u16::from_le_bytes([low, high]).into()).ok_or(Damaged)?;
+            scratch.upcoming = Upcoming::new(output.after(len));
             match Kind::from_byte(kind) {
                 Some(Kind::Plain) if body.len() == len => output.copy_from(body),
                 Some(Kind::Zeros) if body.is_empty() => output.copy_from(&ZEROS[..len]),

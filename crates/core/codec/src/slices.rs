@@ -93,18 +93,28 @@ impl<'a, 'b> Scatter<'a, 'b> {
 
     /// Has `write` produce the next `len` bytes. If it succeeds, it must have written them all.
     pub fn fill(&mut self, len: usize, write: impl FnOnce(&mut [u8]) -> Option<()>) -> Option<()> {
+        let first = self.next_run(len);
+        if first.len() == len {
+            return write(first);
+        }
         let mut joined = std::mem::take(&mut self.joined);
         joined.resize(len, 0);
         write(&mut joined)?;
-        self.copy_from(&joined);
+        first.copy_from_slice(&joined[..first.len()]);
+        self.copy_from(&joined[first.len()..]);
         self.joined = joined;
         Some(())
+    }
+
+    /// Some of what follows the next `len` bytes.
+    pub fn after(&self, len: usize) -> &[u8] {
+        after(self.current, self.later.as_slice(), len)
     }
 
     pub fn copy_from(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             let run = self.next_run(bytes.len());
-            crate::uncached::copy_slice(&bytes[..run.len()], run);
+            run.copy_from_slice(&bytes[..run.len()]);
             bytes = &bytes[run.len()..];
         }
     }
