@@ -158,7 +158,14 @@ fn a_tenant_is_no_operator_and_no_node() {
     let geometry = Geometry { data: Extent { offset: 1 << 20, length: 32 << 20 }, max_extents: 100 };
     let disk =
         mount::Disk { address: location.copies[0].address.clone(), host: "rival".into(), geometry, write_budget: None };
-    let takeover = Mount { instance: InstanceId::from(1), replaces: Some(before.generation), disk, seen: None };
+    let takeover = Mount {
+        instance: InstanceId::from(1),
+        replaces: Some(before.generation),
+        disk,
+        seen: None,
+        path: String::new(),
+        problems: Vec::new(),
+    };
     let answer = rival.say(ToMaster::Node(before.id, NodeMessage::Mount(takeover)));
     assert_eq!(answer, FromMaster::Node(before.id, NodeOrder::Refused(MountRefusal::NotAllowed)));
     assert!(holds(&acme, "secret"));

@@ -1,7 +1,8 @@
 //! The state machine. It checks each command again, and trusts nothing that the primary checked.
 
 use kvkeep_protocol::{
-    Epoch, Extent, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId, is_footprint,
+    Epoch, Extent, ExtentGeneration, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId,
+    is_footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{Disk, Mark},
     probe::{self, Guard},
@@ -11,6 +12,9 @@ use crate::{
     Catalog, Cause, Command, Doomed, Few, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, Record, Save,
     Slot, Standing, Tenant, TenantNumber, Usage,
 };
+
+/// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
+const RECOVERY_LEAP: u32 = 1024;
 
 /// What a command did, in the order that it happened.
 #[derive(Debug)]
@@ -40,8 +44,9 @@ pub enum Change {
     Barrier(u64),
 }
 
-/// A record that was removed.
+/// A record that was removed. Only the catalog makes one, so it is proof that the range is free.
 #[derive(Debug)]
+#[non_exhaustive]
 pub struct Gone {
     pub slot: Slot,
     pub namespace: NamespaceNumber,
@@ -112,13 +117,8 @@ impl Catalog {
                 }
             }
             Command::Forget { namespace, mount } => {
-                if let Some((number, mounted)) = self.mounted_mut(namespace, Some(mount)) {
-                    mounted.condemned = true;
-                    mounted.dormant_since_unix_s.get_or_insert(0);
-                    if self.namespace(number).usage.records > 0 {
-                        changes.push(Change::Hidden(number));
-                    }
-                    self.finish_forgetting(number, changes);
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
+                    self.condemn(number, changes);
                 }
             }
             Command::Drain { namespace, on } => {
@@ -148,6 +148,32 @@ impl Catalog {
             Command::SetQuota { tenant, bytes } => {
                 if let Some(number) = self.enrol(tenant) {
                     self.tenants[usize::from(number.0)].quota = bytes;
+                }
+            }
+            Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
+            Command::Purge { tenant, below } => {
+                if let Some(number) = self.tenant_number(tenant) {
+                    self.last_purge = self.last_purge.max(below);
+                    self.tenants[usize::from(number.0)].purged_below = self.last_purge;
+                }
+            }
+            Command::Erased { namespace, below } => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
+                    mounted.erased_below = mounted.erased_below.max(below);
+                }
+            }
+            Command::Recover => self.recover(previous, changes),
+            Command::Forced { times, at_start } => {
+                // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
+                self.position = previous;
+                if times > self.times_forced.replace(times).unwrap_or(at_start) {
+                    self.recover(previous, changes);
+                }
+            }
+            Command::SetPath { namespace, instance, ref path } => self.set_path(namespace, instance, path),
+            Command::NotReplaced(namespace) => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
+                    mounted.replaced = false;
                 }
             }
             Command::Used { .. } => {}
@@ -183,16 +209,28 @@ impl Catalog {
             return None;
         }
         let mount = MountGeneration(self.last_mount.0 + 1);
-        let (reported, draining, condemned) = (false, false, false);
-        let fresh =
-            Mounted { id, mount, instance, disk, owner, reported, dormant_since_unix_s: None, draining, condemned };
+        let fresh = Mounted {
+            id,
+            mount,
+            instance,
+            disk,
+            owner,
+            reported: false,
+            dormant_since_unix_s: None,
+            draining: false,
+            condemned: false,
+            path: String::new(),
+            replaced: false,
+            erased_below: ExtentGeneration(0),
+        };
         let number = match self.mounted_mut(id, None) {
             Some((number, old)) => {
                 if !old.yields_to(instance, replaces) || old.owner != owner {
                     probe::reached("catalog: a mount lost its compare-and-swap");
                     return None;
                 }
-                *old = Mounted { draining: old.draining, ..fresh };
+                *old =
+                    Mounted { draining: old.draining, path: old.path.clone(), erased_below: old.erased_below, ..fresh };
                 number
             }
             None => self.add_namespace(fresh),
@@ -213,6 +251,35 @@ impl Catalog {
         NamespaceNumber(at as u32)
     }
 
+    fn set_path(&mut self, id: NamespaceId, instance: InstanceId, path: &str) {
+        let Some((_, mounted)) = self.mounted_mut(id, None).filter(|(_, it)| it.instance == instance) else { return };
+        if std::mem::replace(&mut mounted.path, path.into()).is_empty() {
+            let new = mounted.clone();
+            for Namespace { mounted: old, .. } in self.namespaces.iter_mut().flatten() {
+                old.replaced |=
+                    old.id != id && (&old.disk.host, &old.path, old.owner) == (&new.disk.host, &new.path, new.owner);
+            }
+        }
+    }
+
+    fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
+        probe::reached("catalog: forgot every disk after lost history");
+        self.history.begin(Mark { epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)), position, reign: 0 });
+        for number in self.namespaces().map(|(number, _)| number).collect::<Vec<_>>() {
+            self.condemn(number, changes);
+        }
+    }
+
+    fn condemn(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
+        let Namespace { mounted, usage, .. } = self.namespace_mut(number);
+        mounted.condemned = true;
+        mounted.dormant_since_unix_s.get_or_insert(0);
+        if usage.records > 0 {
+            changes.push(Change::Hidden(number));
+        }
+        self.finish_forgetting(number, changes);
+    }
+
     fn finish_forgetting(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
         let empty = |namespace: &mut Namespace| namespace.mounted.condemned && namespace.usage.records == 0;
         if let Some(namespace) = self.namespaces[number.0 as usize].take_if(empty) {
@@ -229,7 +296,7 @@ impl Catalog {
         }
         if self.tenants.len() < MAX_TENANTS {
             self.tenant_numbers.insert(id, TenantNumber(self.tenants.len() as u16));
-            self.tenants.push(Tenant { id, name: None, quota: None, used: 0, uncompressed: 0 });
+            self.tenants.push(Tenant { id, ..Tenant::default() });
         }
         self.tenant_number(id)
     }
@@ -244,7 +311,12 @@ impl Catalog {
     fn admit(&self, tenant: TenantId, identity: Identity, place: &Place) -> Option<NamespaceNumber> {
         let number = self.namespace_number(place.namespace)?;
         let Namespace { mounted, occupied, .. } = self.namespace(number);
-        if place.generation.epoch() != self.epoch() || place.mount != mounted.mount || !mounted.is_confirmed() {
+        let is_purged = self.tenant_number(tenant).is_some_and(|it| place.generation < self.tenant(it).purged_below);
+        if place.generation.epoch() != self.epoch()
+            || place.mount != mounted.mount
+            || !mounted.is_confirmed()
+            || is_purged
+        {
             probe::reached("catalog: refused a stale grant");
             return None;
         }
@@ -282,7 +354,7 @@ impl Catalog {
     }
 
     fn add_copy(&mut self, name: Name, object: ObjectId, place: &Place, changes: &mut Vec<Change>) -> Option<()> {
-        let mut record = *self.holder(name).filter(|record| record.object == object)?;
+        let mut record = *self.holder(name).filter(|record| record.object == object && !self.is_dead(record))?;
         let home = self.admit(name.tenant, record.identity(), place)?;
         if place.footprint() != record.footprint() || self.copies(name).any(|slot| self.namespace_of(slot) == home) {
             return None;
@@ -320,17 +392,21 @@ impl Catalog {
     }
 
     fn drop_copy(&mut self, home: NamespaceNumber, doomed: Doomed, cause: Cause, changes: &mut Vec<Change>) {
-        let (mut named, mut heir, mut others) = (None, None, 0);
+        let (mut named, mut heir, mut survivors) = (None, None, 0);
         for slot in self.copies(doomed.name) {
             if self.namespace_of(slot) == home && self.record(slot).copy_id() == doomed.copy {
                 named = Some(slot);
             } else {
-                (heir, others) = (heir.or(Some(slot)), others + 1);
+                let mounted = &self.namespace(self.namespace_of(slot)).mounted;
+                survivors += u8::from(cause == Cause::SurplusV1 || mounted.is_confirmed() && !mounted.draining);
+                heir = heir.or(Some(slot));
             }
         }
-        let needed = |&slot: &Slot| cause == Cause::Surplus && others < self.record(slot).terms().copies.max(1);
+        let needed = |&slot: &Slot| {
+            matches!(cause, Cause::Surplus | Cause::SurplusV1) && survivors < self.record(slot).terms().copies.max(1)
+        };
         if let Some(slot) = named.filter(|slot| !needed(slot)) {
-            self.objects -= u64::from(others == 0);
+            self.objects -= u64::from(heir.is_none());
             self.remove(slot, cause, heir, changes);
         }
     }

@@ -11,7 +11,8 @@ use kvkeep_protocol::{
 
 use crate::{Few, apply::total_length};
 
-/// The version of log entries and of the snapshot's contents. In version 1 no copy is compressed.
+/// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
+/// compressed copies, and its snapshots lack what the newer commands set.
 pub const FORMAT_VERSION: u8 = 2;
 
 /// A key, with the tenant that it was asked for by.
@@ -84,6 +85,34 @@ pub enum Command {
     },
     /// Records what a known tenant is called, for operators. Its id is the digest of this name.
     NameTenant(String),
+    /// Moves the catalog's clock on to this second. Objects expire by that clock alone, so all masters agree on it.
+    Clock(u32),
+    /// Kills the tenant's copies that were granted below this generation, which no earlier grant has reached.
+    Purge {
+        tenant: TenantId,
+        below: ExtentGeneration,
+    },
+    /// What the purges up to this generation killed is gone from the namespace's records and from its disk.
+    Erased {
+        namespace: NamespaceId,
+        below: ExtentGeneration,
+    },
+    /// History may have been lost, and with it the removal of any object. Forgets every namespace.
+    Recover,
+    /// How often the masters' membership has been forced. If that has risen, it is a [`Command::Recover`]. A catalog
+    /// that has never been told compares it with the count when the proposer started.
+    Forced {
+        times: u32,
+        at_start: u32,
+    },
+    /// Where this instance has its file. A namespace's first path marks the others at that host and path as replaced.
+    SetPath {
+        namespace: NamespaceId,
+        instance: InstanceId,
+        path: String,
+    },
+    /// The namespace has been heard from, so it was not replaced after all.
+    NotReplaced(NamespaceId),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -154,12 +183,14 @@ pub enum Cause {
     /// Its record overlaps another or lies out of bounds.
     Corrupt,
     Forgotten,
-    /// More than were asked for. Void if the object is down to that number.
+    /// [`Cause::Surplus`] in a version 1 log, where every other copy counted.
+    SurplusV1,
+    /// More than were asked for. Void unless that many others are on disks that are confirmed and not draining.
     Surplus,
 }
 
 impl Command {
-    /// Calls `visit` with each key whose object this command may change.
+    /// Calls `visit` with each key that this command saves or removes by name.
     pub fn names(&self, mut visit: impl FnMut(Name)) {
         match self {
             Self::Save(save) => visit(Name { tenant: save.tenant, key: save.identity.key }),

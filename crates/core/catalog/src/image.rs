@@ -1,7 +1,8 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
-//! A snapshot's contents are a version byte, a [`Header`], and for each namespace its [`Mounted`] and then lists of
-//! [`Row`]s, the last of them empty. Nothing derived is stored: not the index, and not what is free.
+//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, and for each namespace its
+//! [`Mounted`] and then lists of [`Row`]s, the last of them empty.
+//! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
     io::{self, Write},
@@ -21,8 +22,12 @@ use crate::{
 pub struct Frozen {
     pub mounted: Mounted,
     pub(crate) pages: Vec<FrozenPage>,
-    pub(crate) tenants: Arc<[TenantId]>,
+    pub(crate) tenants: FrozenTenants,
+    pub(crate) clock_unix_s: u32,
 }
+
+/// Each one's id and latest purge.
+pub(crate) type FrozenTenants = Arc<[(TenantId, ExtentGeneration)]>;
 
 impl Frozen {
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
@@ -35,9 +40,14 @@ impl Frozen {
         })
     }
 
+    /// As [`Catalog::is_dead`] was at that moment.
+    pub fn is_dead(&self, record: &Record) -> bool {
+        record.is_dead(self.clock_unix_s, self.tenants[usize::from(record.tenant.0)].1)
+    }
+
     /// How a command would name this record.
     pub fn doom(&self, record: &Record) -> Doomed {
-        let name = Name { tenant: self.tenants[usize::from(record.tenant.0)], key: record.key };
+        let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].0, key: record.key };
         Doomed { name, copy: record.copy_id() }
     }
 }
@@ -50,6 +60,17 @@ pub(crate) struct Header {
     pub objects: u64,
     pub quotas: Vec<(TenantId, Option<u64>)>,
     pub namespaces: u32,
+}
+
+/// Its lists are in the order of the snapshot's tenants and namespaces.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Additions {
+    pub clock_unix_s: u32,
+    pub times_forced: Option<u32>,
+    /// Name and `purged_below`.
+    pub tenants: Vec<(Option<String>, ExtentGeneration)>,
+    /// Path, `replaced` and `erased_below`.
+    pub namespaces: Vec<(String, bool, ExtentGeneration)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -67,14 +88,14 @@ pub(crate) struct Row {
 #[derive(Clone, Debug)]
 pub struct Image {
     header: Header,
-    tenant_names: Vec<String>,
+    additions: Additions,
     namespaces: Vec<Frozen>,
 }
 
 impl Image {
     /// `rank` is what the eviction policy knows of a record.
     pub fn write(self, out: &mut impl Write, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header, &self.tenant_names).serialize(out)?;
+        (FORMAT_VERSION, &self.header, &self.additions).serialize(out)?;
         let mut bytes = Vec::new();
         for Frozen { mounted, pages, .. } in self.namespaces {
             mounted.serialize(out)?;
@@ -125,7 +146,7 @@ impl Catalog {
 
     /// 60 million records take one thread 20 ms to freeze.
     pub fn image_with(&self, run_all: RunAll) -> Image {
-        let tenants: Arc<[TenantId]> = self.tenants.iter().map(|tenant| tenant.id).collect();
+        let tenants = self.frozen_tenants();
         let numbers: Vec<_> = self.namespaces().map(|(number, _)| number).collect();
         let mut frozen: Vec<_> = shares(&numbers).map(|share| (share, Vec::new())).collect();
         let freeze = |&number: &NamespaceNumber| self.freeze_with(number, tenants.clone());
@@ -140,10 +161,13 @@ impl Catalog {
             quotas: self.tenants.iter().map(|tenant| (tenant.id, tenant.quota)).collect(),
             namespaces: namespaces.len() as u32,
         };
-        Image {
-            header,
-            tenant_names: self.tenants.iter().filter_map(|tenant| tenant.name.clone()).collect(),
-            namespaces,
-        }
+        let mounts = namespaces.iter().map(|frozen| &frozen.mounted);
+        let additions = Additions {
+            clock_unix_s: self.clock_unix_s,
+            times_forced: self.times_forced,
+            tenants: self.tenants.iter().map(|tenant| (tenant.name.clone(), tenant.purged_below)).collect(),
+            namespaces: mounts.map(|it| (it.path.clone(), it.replaced, it.erased_below)).collect(),
+        };
+        Image { header, additions, namespaces }
     }
 }

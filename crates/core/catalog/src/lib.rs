@@ -14,17 +14,15 @@ mod load;
 mod pages;
 mod record;
 mod rows;
+mod unapplied;
 mod warm;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use kvkeep_protocol::{
-    Epoch, Extent, InstanceId, KeyDigest, MountGeneration, NamespaceId, TenantId,
+    Epoch, Extent, ExtentGeneration, InstanceId, KeyDigest, MountGeneration, NamespaceId, TenantId,
     mount::{Disk, Mark},
 };
 use kvkeep_space::Occupied;
@@ -38,10 +36,12 @@ pub use few::Few;
 pub use image::{Frozen, Image};
 pub use load::{RunAll, Task, run_in_turn};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
+pub use unapplied::Unapplied;
 pub use warm::{Ahead, Held, Holdings};
 
 use crate::{
     history::History,
+    image::FrozenTenants,
     index::Index,
     pages::{Pages, Shelf},
 };
@@ -65,6 +65,16 @@ pub struct Mounted {
     pub draining: bool,
     /// Being forgotten. It is dormant, and can't be mounted until its records are gone.
     pub condemned: bool,
+    // Version 1 snapshots end here, so the rest is stored apart.
+    /// Empty until a node has given it.
+    #[borsh(skip)]
+    pub path: String,
+    /// A new disk has come up at its host and path, and it has not been heard from since.
+    #[borsh(skip)]
+    pub replaced: bool,
+    /// The last purge that is complete here.
+    #[borsh(skip)]
+    pub erased_below: ExtentGeneration,
 }
 
 impl Mounted {
@@ -112,10 +122,12 @@ impl Namespace {
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tenant {
     pub id: TenantId,
     pub name: Option<String>,
+    /// Its copies below this generation are dead.
+    pub purged_below: ExtentGeneration,
     pub quota: Option<u64>,
     /// Bytes of disk, over all copies.
     pub used: u64,
@@ -127,6 +139,9 @@ pub struct Catalog {
     /// The index of the last entry applied.
     position: u64,
     history: History,
+    clock_unix_s: u32,
+    times_forced: Option<u32>,
+    last_purge: ExtentGeneration,
     /// By number. A forgotten namespace leaves a hole for the next.
     namespaces: Vec<Option<Namespace>>,
     namespace_numbers: HashMap<NamespaceId, NamespaceNumber, FixedState>,
@@ -150,6 +165,9 @@ impl Catalog {
         Self {
             position: 0,
             history: History::default(),
+            clock_unix_s: 0,
+            times_forced: None,
+            last_purge: ExtentGeneration(0),
             namespaces: Vec::new(),
             namespace_numbers: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             namespaces_by_id: BTreeMap::new(),
@@ -176,6 +194,28 @@ impl Catalog {
 
     pub fn has_seen(&self, mark: Mark) -> bool {
         self.history.contains(mark)
+    }
+
+    /// The latest second that the log has reached. It never goes back.
+    pub fn clock_unix_s(&self) -> u32 {
+        self.clock_unix_s
+    }
+
+    /// What the last [`Command::Forced`] said.
+    pub fn times_forced(&self) -> Option<u32> {
+        self.times_forced
+    }
+
+    /// Whether the record has expired or been purged. It is then a miss for good, and only waits to be swept away.
+    #[inline]
+    pub fn is_dead(&self, record: &Record) -> bool {
+        record.is_dead(self.clock_unix_s, self.tenant(record.tenant).purged_below)
+    }
+
+    /// The latest purge of a tenant whose objects this namespace may hold.
+    pub fn last_purge(&self, mounted: &Mounted) -> ExtentGeneration {
+        let of_owner = |owner| self.tenant_number(owner).map(|it| self.tenant(it).purged_below).unwrap_or_default();
+        mounted.owner.map_or(self.last_purge, of_owner)
     }
 
     pub fn records(&self) -> u64 {
@@ -270,11 +310,20 @@ impl Catalog {
 
     /// A namespace's records as they are now, to be read on another thread.
     pub fn freeze(&self, number: NamespaceNumber) -> Frozen {
-        self.freeze_with(number, self.tenants.iter().map(|tenant| tenant.id).collect())
+        self.freeze_with(number, self.frozen_tenants())
     }
 
-    fn freeze_with(&self, number: NamespaceNumber, tenants: Arc<[TenantId]>) -> Frozen {
+    fn frozen_tenants(&self) -> FrozenTenants {
+        self.tenants.iter().map(|tenant| (tenant.id, tenant.purged_below)).collect()
+    }
+
+    fn freeze_with(&self, number: NamespaceNumber, tenants: FrozenTenants) -> Frozen {
         let namespace = self.namespace(number);
-        Frozen { mounted: namespace.mounted.clone(), pages: self.pages.freeze(&namespace.shelf), tenants }
+        Frozen {
+            mounted: namespace.mounted.clone(),
+            pages: self.pages.freeze(&namespace.shelf),
+            tenants,
+            clock_unix_s: self.clock_unix_s,
+        }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     Catalog, Mounted, NamespaceNumber, Record, Slot, TenantNumber,
     apply::well_formed,
     command::check_version,
-    image::{Header, Row},
+    image::{Additions, Header, Row},
     index::{Index, IndexPart},
 };
 
@@ -62,17 +62,25 @@ impl Catalog {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
         let Header { position, history, last_mount, objects, quotas, namespaces } = Header::deserialize_reader(input)?;
-        let mut catalog = Catalog { position, history, last_mount, objects, ..Catalog::new(hash_seed) };
+        let added = if version == 1 { Additions::default() } else { Additions::deserialize_reader(input)? };
+        let Additions { clock_unix_s, times_forced, .. } = added;
+        let mut catalog =
+            Catalog { position, history, clock_unix_s, times_forced, last_mount, objects, ..Catalog::new(hash_seed) };
         for (id, quota) in quotas {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;
         }
-        if version > 1 {
-            Vec::deserialize_reader(input)?.into_iter().for_each(|name| catalog.name_tenant(name));
-        }
         let ranks: Vec<_> =
             (0..namespaces).map(|_| catalog.read_namespace(input, run_all)).collect::<io::Result<_>>()?;
         catalog.pages.drop_spare();
+        for (tenant, added) in catalog.tenants.iter_mut().zip(added.tenants) {
+            (tenant.name, tenant.purged_below) = added;
+            catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
+        }
+        for (&(number, _), added) in ranks.iter().zip(added.namespaces) {
+            let mounted = &mut catalog.namespace_mut(number).mounted;
+            (mounted.path, mounted.replaced, mounted.erased_below) = added;
+        }
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }

@@ -81,6 +81,11 @@ impl Record {
     }
 
     #[inline]
+    pub(crate) fn is_dead(&self, clock_unix_s: u32, purged_below: ExtentGeneration) -> bool {
+        self.terms().expired(clock_unix_s) || self.generation < purged_below
+    }
+
+    #[inline]
     pub(crate) fn warm(&self) {
         prefetch_whole(self);
     }

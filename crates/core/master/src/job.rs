@@ -1,13 +1,12 @@
 //! Work that walks a whole namespace. It reads a frozen view on another thread, so that no request waits for it.
 
-use kvkeep_catalog::{Doomed, Frozen, Record, TenantNumber};
+use kvkeep_catalog::{Doomed, Frozen, Record};
+use kvkeep_namespace::{Rebuild, Rebuilt};
 use kvkeep_protocol::{
-    NamespaceId,
     limits::REPORT_PAGE,
     mount::{CopyId, Reported},
     probe::{self, Guard},
 };
-use kvkeep_space::FreeMap;
 
 /// Never reused by a process, so the result of a job that was overtaken matches nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,21 +39,19 @@ impl Report {
 
 pub(crate) enum Work {
     Merge(Frozen, Report),
-    Rebuild(Frozen),
+    Rebuild(Rebuild),
     Scan(Frozen, Filter),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Filter {
     All,
-    Tenant(TenantNumber),
-    Expired { unix_s: u32 },
+    Dead,
     Replicated,
 }
 
 pub struct Finished {
     pub(crate) id: JobId,
-    pub(crate) namespace: NamespaceId,
     pub(crate) outcome: Outcome,
 }
 
@@ -64,31 +61,29 @@ pub(crate) enum Outcome {
         missing: Vec<Doomed>,
         unknown: Vec<CopyId>,
     },
-    /// The error lists the records that overlap or lie out of bounds.
-    Rebuilt(Result<FreeMap, Vec<Doomed>>),
+    Rebuilt(Rebuilt),
     Scanned(Vec<Doomed>),
 }
 
 impl Job {
     pub fn run(self) -> Finished {
-        let (frozen, outcome) = match self.work {
-            Work::Merge(ref frozen, report) => (frozen, merge(frozen, report)),
-            Work::Rebuild(ref frozen) => (frozen, Outcome::Rebuilt(rebuild(frozen))),
-            Work::Scan(ref frozen, filter) => {
-                let chosen = frozen.records().filter(|(_, record)| filter.matches(record));
-                (frozen, Outcome::Scanned(chosen.map(|(_, record)| frozen.doom(record)).collect()))
+        let outcome = match self.work {
+            Work::Merge(frozen, report) => merge(&frozen, report),
+            Work::Rebuild(rebuild) => Outcome::Rebuilt(rebuild.run()),
+            Work::Scan(frozen, filter) => {
+                let chosen = frozen.records().filter(|(_, record)| filter.matches(&frozen, record));
+                Outcome::Scanned(chosen.map(|(_, record)| frozen.doom(record)).collect())
             }
         };
-        Finished { id: self.id, namespace: frozen.mounted.id, outcome }
+        Finished { id: self.id, outcome }
     }
 }
 
 impl Filter {
-    fn matches(self, record: &Record) -> bool {
+    fn matches(self, frozen: &Frozen, record: &Record) -> bool {
         match self {
             Self::All => true,
-            Self::Tenant(tenant) => record.tenant == tenant,
-            Self::Expired { unix_s } => record.terms().expired(unix_s),
+            Self::Dead => frozen.is_dead(record),
             Self::Replicated => record.terms().copies > 1,
         }
     }
@@ -111,14 +106,4 @@ fn merge(frozen: &Frozen, Report { pages, copies }: Report) -> Outcome {
     }
     unknown.extend(report);
     Outcome::Merged { missing, unknown }
-}
-
-fn rebuild(frozen: &Frozen) -> Result<FreeMap, Vec<Doomed>> {
-    let extents = frozen.extents().filter(|_| !probe::broken(Guard::RebuildFromRecords));
-    FreeMap::excluding(frozen.mounted.disk.geometry.data, extents.map(|(slot, extent)| (extent, slot.0))).map_err(
-        |conflict| {
-            let involved = frozen.records().filter(|(slot, _)| conflict.tags.binary_search(&slot.0).is_ok());
-            involved.map(|(_, record)| frozen.doom(record)).collect()
-        },
-    )
 }

@@ -6,6 +6,7 @@
 //! A driver passes in a batch of events, calls [`Master::flush`], and carries out the effects in order. It also has the
 //! duties that [`kvkeep_consensus`] lists.
 
+mod clock;
 mod config;
 mod effect;
 mod job;
@@ -64,6 +65,8 @@ pub struct Master {
     problem_log: status::ProblemLog,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
+    forced_at_start: u32,
+    clock: clock::Clock,
     unix_s: u32,
 }
 
@@ -75,6 +78,7 @@ impl Master {
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
+            forced_at_start: consensus.forced_recoveries(),
             news: true,
             lookups: Lookups::new(catalog),
             retention,
@@ -90,6 +94,7 @@ impl Master {
             problem_log: Default::default(),
             tenant_names: Default::default(),
             seed,
+            clock: Default::default(),
             unix_s,
         }
     }
@@ -147,10 +152,11 @@ impl Master {
     /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock serves only for times to live and
     /// the retention of dormant disks.
     pub fn tick(&mut self, now: Time, unix_s: u32) {
-        if unix_s != self.unix_s {
+        let logged_unix_s = self.catalog().clock_unix_s();
+        let unix_s = self.clock.read(now, unix_s, logged_unix_s);
+        if mem::replace(&mut self.unix_s, unix_s) != unix_s {
             self.log_tenant_names();
         }
-        self.unix_s = unix_s;
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));

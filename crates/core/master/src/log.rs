@@ -2,7 +2,7 @@
 
 use std::{io, mem};
 
-use kvkeep_catalog::{Catalog, Change, Command, Name};
+use kvkeep_catalog::{Catalog, Change, Command};
 use kvkeep_consensus::Output;
 use kvkeep_protocol::{Epoch, Time};
 
@@ -77,13 +77,6 @@ impl Master {
 
     fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
         self.lookups.read().catalog.warm_for(commands, &mut self.ahead);
-        if let Office::Primary(primary) = &self.office {
-            let saved = commands.iter().filter_map(|command| match command {
-                Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
-                _ => None,
-            });
-            primary.warm_for(saved, &self.ahead);
-        }
         let lookups = self.lookups.clone();
         let applied = &mut *lookups.write();
         commands.iter().for_each(|command| self.apply(now, &mut applied.catalog, position, command));

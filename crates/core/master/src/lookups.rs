@@ -9,17 +9,17 @@ use std::sync::{Arc, OnceLock};
 
 use kvkeep_catalog::{Catalog, Command, Name, Slot};
 use kvkeep_consensus::{Bytes, Consensus};
+use kvkeep_namespace::{Directory, look_up_on_standby};
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     admin::Totals,
     limits::MAX_BATCH,
-    objects::{CopyAt, Found, Lookup, Reply, Seat, Stored, View},
+    objects::{Found, Lookup, Reply, Seat, View},
     probe::{self, Guard},
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use rustc_hash::FxHashSet;
 
-use crate::primary::{Finder, Saving, Shown, Sights, find_readable};
+use crate::primary::{Finder, Saving};
 
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
@@ -45,7 +45,7 @@ pub(crate) struct Applied {
 
 /// What a master knows beside its catalog.
 pub(crate) enum Role {
-    Primary { sights: Arc<Sights>, saving: Saving },
+    Primary { directory: Arc<Directory>, saving: Saving },
     Standby(Unapplied),
     Abstaining,
 }
@@ -54,7 +54,7 @@ pub(crate) enum Role {
 pub(crate) struct Unapplied {
     entries: Vec<Bytes>,
     /// Decoded only if a lookup needs them, which is rare while there is a primary.
-    names: OnceLock<Option<FxHashSet<Name>>>,
+    decoded: OnceLock<Option<kvkeep_catalog::Unapplied>>,
 }
 
 /// What the primary's lookups have found.
@@ -110,7 +110,8 @@ impl Lookups {
 
     /// `primary` is given if this master is the primary.
     pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Role>, unix_s: u32) {
-        let (seat, role) = (consensus.seat(), primary.unwrap_or_else(|| Role::of_standby(consensus)));
+        let (seat, role) =
+            (consensus.seat(), primary.unwrap_or_else(|| Role::of_standby(consensus, &self.read().catalog)));
         let applied = &mut *self.write();
         (applied.seat, applied.role, applied.unix_s) = (seat, role, unix_s);
     }
@@ -131,14 +132,18 @@ impl Applied {
         let name = |key: &KeyDigest| Name { tenant, key: *key };
         match &self.role {
             Role::Abstaining => return None,
-            Role::Standby(unapplied) if lookup.keys.iter().any(|key| unapplied.may_change(name(key))) => return None,
+            Role::Standby(unapplied)
+                if lookup.keys.iter().any(|key| unapplied.may_change(&self.catalog, name(key))) =>
+            {
+                return None;
+            }
             _ => {}
         }
-        let (mut finder, mut readable) = (Finder::default(), Vec::new());
+        let mut finder = Finder::default();
         finder.find_some(&self.catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
         let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
         for (at, key) in lookup.keys.iter().enumerate() {
-            found.push(self.find(held.copies(at), &mut readable));
+            found.push(self.find(held.copies(at)));
             match (found.last(), &self.role) {
                 (Some(Found::Hit(_)), _) => continue,
                 _ if !lookup.prefix => continue,
@@ -152,35 +157,23 @@ impl Applied {
         Some(found)
     }
 
-    fn find(&self, slots: &[Slot], readable: &mut Vec<Slot>) -> Found {
-        let catalog = &self.catalog;
-        let shown = |home| match (&self.role, &catalog.namespace(home).mounted) {
-            (Role::Primary { sights, .. }, _) => sights[home].shown,
-            // Only the primary knows which nodes are silent or not yet open. Such a node refuses the read itself.
-            (_, mounted) if mounted.is_confirmed() => Shown::Visible,
-            (_, mounted) if mounted.is_dormant() => Shown::Hidden,
-            _ => Shown::Soon,
+    fn find(&self, slots: &[Slot]) -> Found {
+        let found = match &self.role {
+            Role::Primary { directory, .. } => directory.look_up(&self.catalog, slots),
+            _ => look_up_on_standby(&self.catalog, slots),
         };
-        readable.clear();
-        if let Err(otherwise) = find_readable(catalog, self.unix_s, slots, shown, readable) {
-            return otherwise;
-        }
-        let copy_at = |&slot: &Slot| {
-            let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
-            let generation = catalog.record(slot).generation;
-            CopyAt { namespace: mounted.id, address: mounted.disk.address.clone(), generation }
-        };
-        let record = catalog.record(readable[0]);
-        Found::Hit(Stored {
-            object: record.object,
-            size: record.size(),
-            copies: readable.iter().map(copy_at).collect(),
-        })
+        // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
+        let is_overdue = || self.catalog.record(slots[0]).terms().expired(self.unix_s);
+        if matches!(found, Found::Hit(_)) && is_overdue() { Found::Later } else { found }
     }
 }
 
 impl Role {
-    fn of_standby(consensus: &Consensus) -> Self {
+    fn of_standby(consensus: &Consensus, catalog: &Catalog) -> Self {
+        // The next primary will forget every record, since a forced recovery may have lost its removal.
+        if catalog.times_forced() != Some(consensus.forced_recoveries()) {
+            return Self::Abstaining;
+        }
         let Some(unapplied) = consensus.unapplied() else { return Self::Abstaining };
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for entry in unapplied {
@@ -190,25 +183,20 @@ impl Role {
             }
             entries.push(entry.clone());
         }
-        Self::Standby(Unapplied { entries, names: OnceLock::new() })
+        Self::Standby(Unapplied { entries, decoded: OnceLock::new() })
     }
 }
 
 impl Unapplied {
-    fn may_change(&self, name: Name) -> bool {
+    fn may_change(&self, catalog: &Catalog, name: Name) -> bool {
         let decode = || {
-            let mut names = FxHashSet::default();
+            let mut all = kvkeep_catalog::Unapplied::default();
             for entry in &self.entries {
-                for command in Command::decode_entry(entry).ok()? {
-                    command.names(|name| _ = names.insert(name));
-                    if let Command::AddCopy { name, .. } = command {
-                        names.insert(name);
-                    }
-                }
+                Command::decode_entry(entry).ok()?.iter().for_each(|command| all.add(command));
             }
-            Some(names)
+            Some(all)
         };
-        self.names.get_or_init(decode).as_ref().is_none_or(|names| names.contains(&name))
+        self.decoded.get_or_init(decode).as_ref().is_none_or(|all| all.may_change(name, catalog.holder(name)))
     }
 }
 

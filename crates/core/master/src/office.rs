@@ -31,13 +31,22 @@ impl Master {
         let (catalog, retention) = (&self.lookups.read().catalog, &mut self.retention);
         Some(act(
             primary,
-            &mut Turn { now, unix_s: self.unix_s, config: &self.config, catalog, retention, out: &mut self.out },
+            &mut Turn {
+                now,
+                unix_s: self.unix_s.max(catalog.clock_unix_s()),
+                config: &self.config,
+                catalog,
+                retention,
+                out: &mut self.out,
+            },
         ))
     }
 
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
         self.resign(now);
         let reign = self.out.rng.random();
+        self.out
+            .propose(&Command::Forced { times: self.consensus.forced_recoveries(), at_start: self.forced_at_start });
         self.out.propose(&Command::Promote { reign, at_least });
         self.office = Office::Promoting { reign };
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use kvkeep_catalog::Command;
 use kvkeep_consensus::Refused;
 use kvkeep_protocol::{
-    ConnectionId, Principal, RequestId, TenantId, Time,
+    ConnectionId, Epoch, Principal, RequestId, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     control::ToMaster,
     limits::MAX_BATCH,
@@ -52,7 +53,7 @@ impl Master {
             let reply = self.lookups.try_answer(tenant, &lookup, Duration::ZERO);
             self.out.reply(caller, reply.expect("only this thread writes"));
         } else {
-            let answered = !matches!(request, Request::Abort(_) | Request::Slow(_));
+            let answered = !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_));
             if self.as_primary(now, |primary, turn| primary.request(turn, caller, tenant, request)).is_none()
                 && answered
             {
@@ -73,8 +74,9 @@ impl Master {
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::Recover, Office::Standby) => self.consensus.force_recovery(),
             (AdminRequest::Recover, _) => {
-                if let Some(at_least) = self.as_primary(now, Primary::accept_lost_history).flatten() {
-                    self.promote(now, at_least);
+                if let Some(lost) = self.as_primary(now, |primary, _| primary.lost_epoch()).flatten() {
+                    self.out.propose(&Command::Recover);
+                    self.promote(now, Epoch(lost.0 + 1));
                 }
                 Ok(())
             }

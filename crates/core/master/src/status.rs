@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::Namespace;
+use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     Time,
     admin::{ClusterStatus, NamespaceState, NamespaceStatus, Problem, Role, TenantStatus},
@@ -25,10 +25,10 @@ pub(crate) struct ProblemLog {
 
 impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
-    fn problems(&self) -> Vec<Problem> {
+    fn problems(&self, catalog: &Catalog) -> Vec<Problem> {
         let mut problems = self.consensus.status().problems;
         if let Office::Primary(primary) = &self.office {
-            primary.problems(&mut problems);
+            primary.problems(catalog, &mut problems);
         }
         problems
     }
@@ -39,7 +39,8 @@ impl Master {
                 &mut self.problem_log,
                 ProblemLog { known: BTreeSet::new(), next_check: now + PROBLEM_CHECK },
             );
-            for Problem { kind, subject, message } in self.problems() {
+            let problems = self.problems(&self.catalog());
+            for Problem { kind, subject, message } in problems {
                 let name = (kind, subject);
                 if !earlier.known.contains(&name) {
                     tracing::warn!(problem = name.0, "{message}");
@@ -57,7 +58,7 @@ impl Master {
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
             if let Some(primary) = primary {
-                primary.describe(number, &mut status);
+                primary.describe(catalog, number, &mut status);
             }
             namespaces.push(status);
         }
@@ -76,7 +77,7 @@ impl Master {
             objects: catalog.objects(),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
-            problems: self.problems(),
+            problems: self.problems(catalog),
             masters,
             waiting_for: group.waiting_for,
             namespaces,
@@ -98,24 +99,19 @@ impl Master {
 fn logged_status(namespace: &Namespace, slices: u64) -> NamespaceStatus {
     let Namespace { mounted, usage, .. } = namespace;
     NamespaceStatus {
-        id: mounted.id,
-        address: mounted.disk.address.clone(),
-        host: mounted.disk.host.clone(),
         state: match (mounted.is_dormant(), mounted.reported) {
             (true, _) => NamespaceState::Dormant,
             (false, true) => NamespaceState::Open,
             (false, false) => NamespaceState::Quarantined,
         },
         generation: mounted.mount,
-        capacity: mounted.disk.geometry.data.length,
         used: usage.bytes,
         uncompressed: usage.uncompressed,
         objects: usage.records,
         silent: mounted.is_dormant(),
-        writable: false,
         draining: mounted.draining,
-        ahead: false,
         owner: mounted.owner,
         occupancy: namespace.occupancy(slices),
+        ..NamespaceStatus::unmounted(mounted.id, &mounted.disk)
     }
 }

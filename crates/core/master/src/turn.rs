@@ -27,6 +27,7 @@ const BACKED_UP_ENTRIES: usize = 16;
 /// The catalog is read-only here: the primary changes it only by proposing.
 pub(crate) struct Turn<'a> {
     pub now: Time,
+    /// See [`Clock`](crate::clock::Clock).
     pub unix_s: u32,
     pub config: &'a Config,
     pub catalog: &'a Catalog,
@@ -86,7 +87,7 @@ impl Outbox {
             Cause::Evicted => self.totals.evicted += 1,
             Cause::Lost(_) => self.totals.lost += 1,
             Cause::Corrupt => self.totals.corrupt += 1,
-            Cause::Removed | Cause::Forgotten | Cause::Surplus => {}
+            Cause::Removed | Cause::Forgotten | Cause::Surplus | Cause::SurplusV1 => {}
         }
     }
 

@@ -90,6 +90,13 @@ impl Copies {
         self.owners.overlapping(extents).collect()
     }
 
+    /// The first extent that ends after this offset, and its copy.
+    pub fn next_from(&self, offset: u64) -> Option<(Extent, &Entry)> {
+        let covering = self.owners.overlapping(&[Extent { offset, length: 1 }]).next();
+        let entry = &self.held[&covering.or_else(|| Some(self.owners.starting_from(offset).next()?.1))?].entry;
+        Some((*entry.extents.iter().filter(|extent| extent.end() > offset).min()?, entry))
+    }
+
     pub fn used_slots(&self) -> u32 {
         self.free.used()
     }

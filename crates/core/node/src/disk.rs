@@ -5,6 +5,8 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
+use kvkeep_protocol::Extent;
+
 /// A file of fixed size. A write may be lost or torn until a later `sync` succeeds.
 pub trait Disk {
     fn size(&self) -> io::Result<u64>;
@@ -15,6 +17,16 @@ pub trait Disk {
     fn sync(&self) -> io::Result<()>;
     /// Makes the disk at least this long, with its space reserved. Bytes that this adds read as zero.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Makes these bytes read as zero, as a write would.
+    fn zero(&self, extent: Extent) -> io::Result<()> {
+        self.write_zeros(extent)
+    }
+    /// [`Disk::zero`] for a disk that has no quicker way.
+    fn write_zeros(&self, extent: Extent) -> io::Result<()> {
+        let zeros = vec![0; extent.length.min(1 << 20) as usize];
+        let mut starts = (extent.offset..extent.end()).step_by(1 << 20);
+        starts.try_for_each(|at| self.write_at(at, &zeros[..zeros.len().min((extent.end() - at) as usize)]))
+    }
 }
 
 const SECTOR_BYTES: usize = 512;

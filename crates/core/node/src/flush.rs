@@ -3,6 +3,8 @@
 //! A body and its index entry share one sync. A crash may keep the entry and lose the body, but that write was never
 //! acknowledged, so no record names it.
 
+pub(crate) mod erase;
+
 use std::{io, time::Duration};
 
 use kvkeep_protocol::{
@@ -11,6 +13,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
+use self::erase::Step;
 use crate::{Access, Disk, Effect, Node, WriteId, index::SEGMENT_SLOTS, superblock::Superblock};
 
 /// How long cleared slots and a newer mark may wait for the disk. Nothing that was promised rests on either.
@@ -23,6 +26,7 @@ pub struct Flush {
     writes: Vec<(u64, Vec<u8>)>,
     covers: Vec<Access>,
     superblock: Option<Superblock>,
+    erasing: Option<Step>,
 }
 
 impl Flush {
@@ -33,6 +37,7 @@ impl Flush {
 
     /// The first half of [`Self::run`].
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
+        self.erasing.iter().flat_map(|step| &step.gaps).try_for_each(|&gap| disk.zero(gap))?;
         self.writes.iter().try_for_each(|(offset, bytes)| disk.write_at(*offset, bytes))
     }
 
@@ -71,7 +76,10 @@ impl Node {
             return false;
         }
         let lazy = self.copies.is_dirty() || self.superblock != self.flusher.durable;
-        let wanted = !self.fence_is_durable() || self.monitor.is_failing() || (lazy && now >= self.flusher.lazy_due);
+        let wanted = self.can_erase()
+            || !self.fence_is_durable()
+            || self.monitor.is_failing()
+            || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
 
@@ -92,14 +100,16 @@ impl Node {
             || (lazy_due && self.superblock != self.flusher.durable))
             .then(|| Superblock { sequence: self.superblock.sequence + 1, ..self.superblock.clone() });
 
+        let erasing = self.begin_erasing();
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
-        Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock })
+        Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock, erasing })
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {
         self.flusher.running_since = None;
+        flush.erasing.into_iter().for_each(|step| self.finish_erasing(step, succeeded));
         if !succeeded {
             // The kernel reports a lost page once and then calls it clean, so a later sync proves nothing about any
             // byte written so far. That includes writes that this flush did not cover.

@@ -11,7 +11,12 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Access, Disk, OpenError, WriteId, copies::Copies, flush::Flusher, health::Monitor, session::Session, store::Fence,
+    Access, Disk, OpenError, WriteId,
+    copies::Copies,
+    flush::{Flusher, erase::Eraser},
+    health::Monitor,
+    session::Session,
+    store::Fence,
     superblock::Superblock,
 };
 
@@ -21,6 +26,8 @@ pub struct Config {
     pub instance: InstanceId,
     pub address: Address,
     pub host: String,
+    /// The disk file's absolute path.
+    pub path: String,
     /// Bytes a day.
     pub write_budget: Option<u64>,
     /// Set for a lent disk, which holds only this tenant's objects.
@@ -64,6 +71,7 @@ pub struct Node {
     /// Body I/O in flight.
     pub(crate) pins: BTreeMap<u64, Access>,
     pub(crate) flusher: Flusher,
+    pub(crate) eraser: Eraser,
     pub(crate) monitor: Monitor,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
@@ -88,6 +96,7 @@ impl Node {
             copies,
             fence: None,
             pins: BTreeMap::new(),
+            eraser: Eraser::default(),
             monitor: Monitor::default(),
             stopped: None,
             effects: Vec::new(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvkeep_protocol::{
     ClusterId, ConnectionId, Epoch, InstanceId, MountGeneration, Time,
+    admin::Problem,
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
     limits::{HEARTBEAT, REPORT_PAGE},
@@ -16,8 +17,6 @@ use crate::{CopyOrder, Effect, Node, Stopped, store::Fence};
 
 /// Copy orders queued or under way. More are refused, and the primary asks again later.
 const MAX_COPYING: usize = 256;
-/// A report goes out 262,144 copies (8 MiB) to a heartbeat, so one of millions neither delays them nor floods the link.
-const PAGES_AT_ONCE: usize = 16;
 /// The least time between two mounts made only to report afresh.
 const AFRESH_EVERY: Duration = Duration::from_secs(2);
 
@@ -35,6 +34,7 @@ pub(crate) struct Session {
     next_heartbeat: Time,
     next_afresh: Time,
     copying: usize,
+    problems: Vec<Problem>,
 }
 
 impl Session {
@@ -50,6 +50,7 @@ impl Session {
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             copying: 0,
+            problems: Vec::new(),
         }
     }
 }
@@ -80,9 +81,16 @@ impl Node {
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now)));
-            self.report_more();
         }
         self.session.next_heartbeat
+    }
+
+    /// Passes on to the primary what is wrong with the other disks of this process.
+    pub fn set_problems(&mut self, now: Time, problems: &[Problem]) {
+        if self.session.problems != problems {
+            self.session.problems = problems.to_vec();
+            self.mount(now);
+        }
     }
 
     /// Reports how an [`Effect::Copy`] ended.
@@ -133,7 +141,8 @@ impl Node {
             write_budget: self.config.write_budget,
         };
         let Session { instance, replaces, .. } = self.session;
-        self.send(NodeMessage::Mount(Mount { instance, replaces, disk, seen: self.superblock.mark }));
+        let (seen, path, problems) = (self.superblock.mark, self.config.path.clone(), self.session.problems.clone());
+        self.send(NodeMessage::Mount(Mount { instance, replaces, disk, seen, path, problems }));
     }
 
     /// Mounts as a new instance, so that the primary asks for a report and releases what it does not know.
@@ -148,7 +157,8 @@ impl Node {
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
-            NodeOrder::SendReport { mount } => self.report(mount),
+            NodeOrder::SendReport { mount, first } => self.report(mount, first),
+            NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
                 let ready = self.fence_is_durable();
                 if let Some(fence) = &mut self.fence
@@ -166,8 +176,10 @@ impl Node {
                 }
             }
             // A deposed primary's word on what is in no record may be out of date.
-            NodeOrder::Release(_) if self.fence_epoch() != self.session.primary.map(|(_, epoch)| epoch) => {}
+            NodeOrder::Release(_) | NodeOrder::Erase { .. }
+                if self.fence_epoch() != self.session.primary.map(|(_, epoch)| epoch) => {}
             NodeOrder::Release(copies) => copies.into_iter().for_each(|copy| self.release(copy)),
+            NodeOrder::Erase { below, purges } => self.erase(below, purges),
             NodeOrder::Copy { tenant, identity, sources, grant } => {
                 let order = CopyOrder { tenant, sources, write: Write { identity, grant } };
                 self.session.copying += 1;
@@ -224,17 +236,10 @@ impl Node {
         }
     }
 
-    fn report(&mut self, mount: MountGeneration) {
-        if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
-            self.session.reporting = Some(0);
-            self.report_more();
-        }
-    }
-
-    fn report_more(&mut self) {
-        for _ in 0..PAGES_AT_ONCE {
-            let (Some(from), Some(Fence { mount, .. })) = (self.session.reporting, &self.fence) else { return };
-            let (mount, copies) = (*mount, self.copies.report_page(from));
+    fn report(&mut self, mount: MountGeneration, first: bool) {
+        let from = if first { Some(0) } else { self.session.reporting };
+        if let Some(from) = from.filter(|_| self.fence.as_ref().is_some_and(|fence| fence.mount == mount)) {
+            let copies = self.copies.report_page(from);
             self.session.reporting = copies.get(REPORT_PAGE - 1).map(|final_copy| final_copy.offset + 1);
             self.send(NodeMessage::Report { mount, copies, last: self.session.reporting.is_none() });
         }
@@ -254,7 +259,9 @@ impl Node {
                 tracing::error!(namespace = %self.namespace(), "{refusal}");
                 self.close();
             }
-            (MountRefusal::NotAllowed | MountRefusal::Invalid, _) => self.stop(Stopped::Refused(refusal)),
+            (MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::InUse, _) => {
+                self.stop(Stopped::Refused(refusal))
+            }
         }
     }
 

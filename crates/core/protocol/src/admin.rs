@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId};
+use crate::{Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId, mount::Disk};
 
 /// Any master answers `Status` and `Recover`. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -24,14 +24,14 @@ pub enum AdminRequest {
     AddMaster(Address),
     /// `Done` means that it has begun.
     RemoveMaster(Address),
-    /// Goes on although history may be lost. Without a primary, this master stops waiting for the others. The primary
-    /// empties the namespaces that have seen history which it lacks.
+    /// Goes on although history may be lost. Without a primary, this master stops waiting for the others. Either way
+    /// every disk is emptied, since what was lost may have removed any object.
     Recover,
     SetQuota {
         tenant: TenantId,
         bytes: Option<u64>,
     },
-    /// `Done` comes once all of the tenant's earlier objects are gone.
+    /// `Done` comes once the tenant's earlier objects are gone, and erased from every disk that is in service.
     Purge(TenantId),
     /// Tells the master a tenant's name, so that it can show that in place of its id.
     NameTenant(String),
@@ -114,6 +114,8 @@ pub struct NamespaceStatus {
     pub used: u64,
     pub uncompressed: u64,
     pub objects: u64,
+    /// Copies that have been granted room here, and are not yet saved or given up.
+    pub writing: u64,
     /// It has missed heartbeats or its disk has stalled, so it is in no lookup or placement.
     pub silent: bool,
     pub writable: bool,
@@ -124,6 +126,30 @@ pub struct NamespaceStatus {
     pub owner: Option<TenantId>,
     /// Percent in use of each of up to 64 equal slices of the disk.
     pub occupancy: Vec<u8>,
+}
+
+impl NamespaceStatus {
+    /// A disk of which nothing is known but its description.
+    pub fn unmounted(id: NamespaceId, disk: &Disk) -> Self {
+        Self {
+            id,
+            address: disk.address.clone(),
+            host: disk.host.clone(),
+            state: NamespaceState::Quarantined,
+            generation: MountGeneration(0),
+            capacity: disk.geometry.data.length,
+            used: 0,
+            uncompressed: 0,
+            objects: 0,
+            writing: 0,
+            silent: false,
+            writable: false,
+            draining: false,
+            ahead: false,
+            owner: None,
+            occupancy: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -45,6 +45,8 @@ pub struct Grant {
     pub extents: Vec<Extent>,
     /// From [`GrantKey::seal`], so that a client can neither forge nor alter a grant.
     pub seal: [u8; 16],
+    /// Higher for an object that is likelier to be read again. A hint, which the seal does not cover.
+    pub priority: u8,
 }
 
 /// A secret that the primary shares with one node in its fence.
@@ -58,7 +60,7 @@ impl std::fmt::Debug for GrantKey {
 }
 
 impl GrantKey {
-    /// Covers everything in the grant but its address and the seal itself.
+    /// Covers everything in the grant but its address, its priority and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
         let place = (grant.mount, grant.generation, &grant.extents);
         self.seal_encoded(

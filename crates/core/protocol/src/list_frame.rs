@@ -147,7 +147,7 @@ impl<'a> ListFrame<'a, Reserved> {
         let start = self.bytes.len();
         self.write(place);
         let place = start..self.bytes.len();
-        self.write([0u8; 16]);
+        self.write(([0u8; 16], 0u8));
         Unsealed { key, tenant, identity, namespace, place }
     }
 }
@@ -190,7 +190,15 @@ mod tests {
         let (key, tenant) = (GrantKey([6; 32]), TenantId::of("acme"));
         let grants = copies.map(|CopyAt { namespace, address, generation }| {
             let extents = vec![Extent { offset: 4096, length: 8192 }; generation.0 as usize];
-            let grant = Grant { namespace, address, mount: MountGeneration(3), generation, extents, seal: [0; 16] };
+            let grant = Grant {
+                namespace,
+                address,
+                mount: MountGeneration(3),
+                generation,
+                extents,
+                seal: [0; 16],
+                priority: 0,
+            };
             Grant { seal: key.seal(tenant, &identity, &grant), ..grant }
         });
         let mut built = ListFrame::reserved(RequestId(5), &mut bytes);

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Address, Epoch, ExtentGeneration, Geometry, Identity, InstanceId, KeyDigest, MountGeneration, ObjectId, TenantId,
+    admin::Problem,
     data::{Grant, GrantKey},
     objects::CopyAt,
 };
@@ -25,7 +26,7 @@ pub enum NodeMessage {
         epoch: Epoch,
         mount: MountGeneration,
     },
-    /// Every durable copy on the disk, in offset order, in pages of at most `REPORT_PAGE`.
+    /// One page, of at most `REPORT_PAGE`, of the durable copies on the disk in offset order.
     Report {
         mount: MountGeneration,
         copies: Vec<Reported>,
@@ -46,6 +47,10 @@ pub enum NodeMessage {
         copy: CopyId,
         durable: bool,
     },
+    /// Answers a [`NodeOrder::Ping`], and so shows that every earlier order has been read.
+    Pong(u64),
+    /// The [`NodeOrder::Erase`] with this bound is durable.
+    Erased(ExtentGeneration),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -57,8 +62,10 @@ pub enum NodeOrder {
         mount: MountGeneration,
         key: GrantKey,
     },
+    /// Send the first page of the report, or the next. The primary asks for each, so no report can flood a link.
     SendReport {
         mount: MountGeneration,
+        first: bool,
     },
     /// Serve, if this is the fence that the node holds.
     Open {
@@ -83,10 +90,17 @@ pub enum NodeOrder {
     /// This connection holds no live mount: its lease expired, say. Send `Mount` again.
     Remount,
     Refused(MountRefusal),
+    Ping(u64),
+    /// Drop each tenant's copies below its generation, and zero all that no copy covers. No grant below `below`, the
+    /// highest of those generations, can still commit. It is sent again until it is answered.
+    Erase {
+        below: ExtentGeneration,
+        purges: Vec<(TenantId, ExtentGeneration)>,
+    },
 }
 
-/// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or `replaces` is the current
-/// generation, or the namespace is unknown. A node that wants to report afresh, because its index has filled with
+/// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or
+/// `replaces` is the current generation and the current instance no longer answers. A node that wants to report afresh, because its index has filled with
 /// copies that were never released or has lost some, mounts with a new instance id.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Mount {
@@ -95,6 +109,10 @@ pub struct Mount {
     pub disk: Disk,
     /// The latest mark that the node has seen.
     pub seen: Option<Mark>,
+    /// The disk file's absolute path. A new disk at the host and path of one that stays away has replaced it.
+    pub path: String,
+    /// What is wrong with the node's other disks, which can't speak for themselves.
+    pub problems: Vec<Problem>,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -123,12 +141,15 @@ pub enum MountRefusal {
     #[error("another instance holds this disk, at mount generation {current}")]
     Held { current: MountGeneration },
     /// Stop serving. The primary says `Remount` once an operator has let it go on.
-    #[error("this disk has seen history that the masters have lost; `kvkeep recover` empties it and goes on")]
+    #[error("this disk has seen history that the masters have lost; `kvkeep recover` empties the cache and goes on")]
     HistoryLost,
     #[error("this disk belongs to another tenant, or this credential may not mount one")]
     NotAllowed,
     #[error("this disk's size or description is not valid")]
     Invalid,
+    /// Stop for good.
+    #[error("it is a copy of a disk that another process is serving; delete it, or stop that process first")]
+    InUse,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

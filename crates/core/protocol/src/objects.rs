@@ -23,6 +23,8 @@ pub enum Request {
     Remove { key: KeyDigest, object: Option<ObjectId> },
     /// Reads of these copies are crawling. A hint for placement and for hot copies. Not answered.
     Slow(Vec<(KeyDigest, NamespaceId)>),
+    /// This client can't connect to these disks' nodes. A hint for placement. Not answered.
+    Unreachable(Vec<NamespaceId>),
 }
 
 impl Request {
@@ -34,6 +36,7 @@ impl Request {
             Self::Commit(objects) => objects.len(),
             Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
+            Self::Unreachable(disks) => disks.len(),
             Self::Remove { .. } => 1,
         }
     }

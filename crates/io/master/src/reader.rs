@@ -134,7 +134,7 @@ fn work(message: &ToMaster) -> u32 {
         ToMaster::Request(_, request @ (Request::Commit(_) | Request::Abort(_))) => 24 * request.batch_len(),
         ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 4,
         ToMaster::Request(_, Request::Slow(copies)) => 2 * copies.len(),
-        ToMaster::Request(_, Request::Remove { .. }) | ToMaster::Node(..) => 8,
+        ToMaster::Request(_, Request::Remove { .. } | Request::Unreachable(_)) | ToMaster::Node(..) => 8,
         // A status lists every namespace.
         ToMaster::Admin(..) => WINDOW_WORK as usize,
     };

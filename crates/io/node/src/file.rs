@@ -8,6 +8,7 @@ use std::{
 };
 
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
+use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 
@@ -220,6 +221,14 @@ impl Disk for Descriptor<'_> {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn zero(&self, extent: Extent) -> io::Result<()> {
+        match rustix::fs::fallocate(self.0, FallocateFlags::ZERO_RANGE, extent.offset, extent.length) {
+            // A hole would give up space that is reserved.
+            Err(rustix::io::Errno::OPNOTSUPP) => self.write_zeros(extent),
+            outcome => Ok(outcome?),
+        }
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

@@ -242,6 +242,7 @@ fn open_volumes(config: &Config, address: &Address, copies: &Arc<CopyQueue>) -> 
             instance: random_id()?,
             address: address.clone(),
             host: config.host_label(),
+            path: std::path::absolute(&disk.path)?.to_string_lossy().into_owned(),
             write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
             only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
         };

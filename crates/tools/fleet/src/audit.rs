@@ -109,7 +109,8 @@ mod tests {
         for number in world.ledger.issue(3) {
             let generation = ExtentGeneration::new(epoch, number);
             let extents = vec![Extent { offset: BLOCK_BYTES, length: BLOCK_BYTES }];
-            let grant = Grant { namespace, address: "a:1".into(), mount, generation, extents, seal: [0; 16] };
+            let grant =
+                Grant { namespace, address: "a:1".into(), mount, generation, extents, seal: [0; 16], priority: 0 };
             assert!(world.write(&grant, number));
             world.ledger.saved.insert(number);
         }

@@ -46,6 +46,7 @@ pub struct Disk {
     open: bool,
     /// How often a primary has taken this disk's mount away while it was running.
     pub expiries: u64,
+    pub unsent_pages: std::collections::VecDeque<NodeMessage>,
 }
 
 /// Disks are numbered, so that a grant leads to its disk without a search.
@@ -76,6 +77,7 @@ impl Disk {
             fence: None,
             open: false,
             expiries: 0,
+            unsent_pages: Default::default(),
         }
     }
 
@@ -110,7 +112,14 @@ impl Disk {
 
     pub fn mount(&self) -> NodeMessage {
         let disk = self.description.clone();
-        NodeMessage::Mount(Mount { instance: self.instance, replaces: self.last_mount, disk, seen: self.seen })
+        NodeMessage::Mount(Mount {
+            instance: self.instance,
+            replaces: self.last_mount,
+            disk,
+            seen: self.seen,
+            path: "disk".into(),
+            problems: Vec::new(),
+        })
     }
 
     /// Whether the write was admitted.
@@ -142,6 +151,8 @@ impl Disk {
                 let copy = CopyId { generation: grant.generation, object: identity.object };
                 return Ok(vec![NodeMessage::Copied { tenant, key: identity.key, copy, durable }]);
             }
+            NodeOrder::Ping(ping) => return Ok(vec![NodeMessage::Pong(ping)]),
+            NodeOrder::Erase { below, .. } => return Ok(vec![NodeMessage::Erased(below)]),
             NodeOrder::Remount => {
                 self.expiries += u64::from(self.fence.is_some());
                 return Ok(vec![self.mount()]);

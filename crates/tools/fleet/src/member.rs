@@ -147,13 +147,17 @@ impl Member {
             LinkEvent::Message(FromMaster::Reply(request, reply)) => {
                 return self.worker.as_mut().map_or((), |worker| worker.replied(now, request, reply));
             }
-            LinkEvent::Message(FromMaster::Node(namespace, NodeOrder::SendReport { mount })) => {
+            LinkEvent::Message(FromMaster::Node(namespace, NodeOrder::SendReport { mount, first })) => {
                 let (world, sender) = (self.world.clone(), self.senders[master_of(link)].clone());
                 // Sorting an index takes milliseconds. On these threads it would hold up the lookups that are being timed.
                 REPORTERS.spawn(move || {
-                    let report = disk::report(&world.disks[disk::index_of(namespace)], mount);
-                    if let Some(sender) = sender {
-                        report.for_each(|message| _ = sender.send(&ToMaster::Node(namespace, message)));
+                    let disk = &world.disks[disk::index_of(namespace)];
+                    if first {
+                        let pages = disk::report(disk, mount).collect();
+                        disk.lock().unsent_pages = pages;
+                    }
+                    if let (Some(sender), Some(page)) = (sender, disk.lock().unsent_pages.pop_front()) {
+                        sender.send(&ToMaster::Node(namespace, page));
                     }
                 });
             }

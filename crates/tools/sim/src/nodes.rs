@@ -85,7 +85,14 @@ impl World {
     pub fn start_node(&mut self, host: HostId) {
         let only_tenant = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
         let (instance, address) = (self.rng.random::<u128>().into(), address(host));
-        let config = Config { instance, host: address.to_string(), address, write_budget: None, only_tenant };
+        let config = Config {
+            instance,
+            host: address.to_string(),
+            address,
+            path: "disk".into(),
+            write_budget: None,
+            only_tenant,
+        };
         let state = self.nodes.entry(host).or_default();
         state.disk.memory.set_failing(false);
         state.disk.misdirect_to.set(None);

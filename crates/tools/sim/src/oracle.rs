@@ -292,7 +292,7 @@ impl Oracle {
             Cause::Evicted | Cause::Forgotten => true,
             Cause::Removed => replaced || value.expires || self.ever_removed.contains(&value.name),
             Cause::Lost(_) => self.may_be_gone((namespace, copy)),
-            Cause::Surplus => !last,
+            Cause::Surplus | Cause::SurplusV1 => !last,
             Cause::Corrupt => false,
         };
         self.require(justified, Promise::NoLoss, || {

@@ -49,6 +49,7 @@ pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
         generation: ExtentGeneration::new(Epoch(epoch), 1),
         extents: Vec::new(),
         seal: [0; 16],
+        priority: 0,
     };
     Reserved::Granted(nodes.iter().map(grant).collect())
 }

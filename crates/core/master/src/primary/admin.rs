@@ -1,117 +1,94 @@
-//! An operator's requests of the primary.
+//! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command, NamespaceNumber};
-use kvkeep_protocol::{
-    Epoch, MountGeneration, NamespaceId,
-    admin::{AdminReply, AdminRequest, NamespaceState, NamespaceStatus, Problem},
-    mount::Health,
-};
+use kvkeep_catalog::{Catalog, Command};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply};
 
-use super::{Primary, Waiter, namespace::State, reads::Read};
+use super::{barriers::Barriers, purges::Purges};
 use crate::turn::{Caller, Turn};
 
-impl Primary {
-    pub fn admin(&mut self, turn: &mut Turn, caller: Caller, request: AdminRequest) {
-        if let Err(reason) = self.begin(turn, caller, request) {
-            turn.out.answer(caller, AdminReply::Refused(reason));
-        }
-    }
+/// What an answer waits for, once its command has been applied.
+#[derive(Clone, Copy)]
+enum Until {
+    Applied,
+    Forgotten(NamespaceId),
+    Purged(ExtentGeneration),
+}
 
-    fn begin(&mut self, turn: &mut Turn, caller: Caller, request: AdminRequest) -> Result<(), String> {
-        let catalog = turn.catalog;
-        let known = |id: NamespaceId| catalog.namespace_number(id).ok_or_else(|| format!("there is no namespace {id}"));
-        match request {
-            AdminRequest::Dump => self.confirm_first(turn, Read::Dump(caller)),
-            AdminRequest::Forget(namespace) => {
-                let number = known(namespace)?;
-                if !self.namespaces[number].silent {
-                    return Err(format!("namespace {namespace} is in use: stop its node first"));
-                }
-                turn.out.propose(&Command::Forget { namespace, mount: catalog.namespace(number).mounted.mount });
-                self.once_applied(turn, Waiter::Forget(caller, namespace));
-            }
-            AdminRequest::Drain { namespace, on } => {
-                known(namespace)?;
-                turn.out.propose(&Command::Drain { namespace, on });
-                self.once_applied(turn, Waiter::Drain(caller));
-            }
-            AdminRequest::SetQuota { tenant, bytes } => {
-                turn.out.propose(&Command::SetQuota { tenant, bytes });
-                self.once_applied(turn, Waiter::Admin(caller));
-            }
-            AdminRequest::HandOver(to) => self.prepare_handover(turn, caller, to)?,
-            AdminRequest::Purge(tenant) => self.once_applied(turn, Waiter::Purge(caller, tenant)),
-            other => unreachable!("{other:?} is for the master, not the primary"),
-        }
-        Ok(())
-    }
+#[derive(Default)]
+pub(super) struct Admin {
+    in_log: Barriers<(Caller, Until)>,
+    waiting: Vec<(Caller, Until)>,
+}
 
-    pub(super) fn forget_decided(&mut self, turn: &mut Turn, caller: Caller, id: NamespaceId) {
-        if turn.catalog.namespace_number(id).is_some_and(|number| !turn.catalog.namespace(number).mounted.condemned) {
-            turn.out.answer(caller, AdminReply::Refused(format!("namespace {id} has just been mounted again")));
-        } else {
-            self.sweeps.then_answer(caller);
-        }
-    }
+fn refuse(turn: &mut Turn, caller: Caller, reason: String) {
+    turn.out.answer(caller, AdminReply::Refused(reason));
+}
 
-    /// Forgets the disks that have seen lost history, since their records may be of objects that were removed in it.
-    /// Returns an epoch that is new to all of them.
-    pub fn accept_lost_history(&mut self, turn: &mut Turn) -> Option<Epoch> {
-        for &namespace in self.mounts.ahead.keys() {
-            if let Some(number) = turn.catalog.namespace_number(namespace) {
-                tracing::warn!(%namespace, "emptying a disk that has seen lost history");
+impl Admin {
+    pub fn forget(&mut self, turn: &mut Turn, namespaces: &Namespaces, caller: Caller, namespace: NamespaceId) {
+        match turn.catalog.namespace_number(namespace) {
+            None => refuse(turn, caller, format!("there is no namespace {namespace}")),
+            Some(number) if !namespaces[number].silent => {
+                refuse(turn, caller, format!("namespace {namespace} is in use: stop its node first"));
+            }
+            Some(number) => {
                 turn.out.propose(&Command::Forget { namespace, mount: turn.catalog.namespace(number).mounted.mount });
+                self.in_log.push(turn, (caller, Until::Forgotten(namespace)));
             }
         }
-        self.mounts.ahead.values().map(|ahead| Epoch(ahead.seen.epoch.0 + 1)).max()
     }
 
-    /// Adds what only the primary knows.
-    pub fn describe(&self, number: NamespaceNumber, status: &mut NamespaceStatus) {
-        let namespace = &self.namespaces[number];
-        status.state = match namespace.state {
-            State::Quarantined(_) => NamespaceState::Quarantined,
-            State::Serving(_) => NamespaceState::Open,
-            State::Dormant => NamespaceState::Dormant,
+    pub fn drain(&mut self, turn: &mut Turn, caller: Caller, namespace: NamespaceId, on: bool) {
+        match turn.catalog.namespace_number(namespace) {
+            None => refuse(turn, caller, format!("there is no namespace {namespace}")),
+            Some(_) => self.apply(turn, caller, &Command::Drain { namespace, on }),
+        }
+    }
+
+    pub fn purge(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
+        let below = namespaces.divide_grants();
+        turn.out.propose(&Command::Purge { tenant, below });
+        self.in_log.push(turn, (caller, Until::Purged(below)));
+    }
+
+    pub fn apply(&mut self, turn: &mut Turn, caller: Caller, command: &Command) {
+        turn.out.propose(command);
+        self.in_log.push(turn, (caller, Until::Applied));
+    }
+
+    /// Meanwhile a new copy of a purged object would get a generation above the purge's, and might escape erasure.
+    pub fn is_purge_in_log(&self) -> bool {
+        self.in_log.iter().any(|(_, until)| matches!(until, Until::Purged(_)))
+    }
+
+    /// Returns whether the barrier was an operator's.
+    pub fn passed(&mut self, turn: &mut Turn, token: u64) -> bool {
+        match self.in_log.passed(token) {
+            None => return false,
+            Some((caller, Until::Forgotten(id))) if is_condemned(turn.catalog, id) == Some(false) => {
+                refuse(turn, caller, format!("namespace {id} has just been mounted again"));
+            }
+            Some(waiter) => self.waiting.push(waiter),
+        }
+        true
+    }
+
+    pub fn answer_due(&mut self, turn: &mut Turn, namespaces: &Namespaces, purges: &Purges) {
+        let catalog = turn.catalog;
+        let is_due = |(_, until): &mut (Caller, Until)| match *until {
+            Until::Applied => true,
+            Until::Forgotten(id) => is_condemned(catalog, id) != Some(true),
+            Until::Purged(below) => purges.is_done(catalog, namespaces, below),
         };
-        status.silent = namespace.silent || namespace.health == Health::Stalled;
-        status.writable = status.state == NamespaceState::Open
-            && !status.silent
-            && namespace.health == Health::Good
-            && !status.draining;
-        status.ahead = self.mounts.ahead.contains_key(&namespace.id);
+        self.waiting.extract_if(.., is_due).for_each(|(caller, _)| turn.out.answer(caller, AdminReply::Done));
     }
 
-    /// What is wrong now, as far as only the primary can tell.
-    pub fn problems(&self, problems: &mut Vec<Problem>) {
-        problems.extend(self.mounts.ahead.iter().map(|(id, ahead)| {
-            let message = format!(
-                "Disk {id} at {} has seen history that the masters have lost, and waits for `kvkeep recover`.",
-                ahead.disk.address
-            );
-            Problem::new("history_lost", id, message)
-        }));
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.in_log.iter().chain(&self.waiting).map(|&(caller, _)| caller)
     }
+}
 
-    /// The disks that wait for `kvkeep recover` although the log has never heard of them.
-    pub fn unknown_and_ahead(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceStatus> {
-        let unknown = self.mounts.ahead.iter().filter(|(id, _)| catalog.namespace_number(**id).is_none());
-        unknown.map(|(&id, ahead)| NamespaceStatus {
-            id,
-            address: ahead.disk.address.clone(),
-            host: ahead.disk.host.clone(),
-            state: NamespaceState::Quarantined,
-            generation: MountGeneration(0),
-            capacity: ahead.disk.geometry.data.length,
-            used: 0,
-            uncompressed: 0,
-            objects: 0,
-            silent: false,
-            writable: false,
-            draining: false,
-            ahead: true,
-            owner: None,
-            occupancy: Vec::new(),
-        })
-    }
+fn is_condemned(catalog: &Catalog, id: NamespaceId) -> Option<bool> {
+    catalog.namespace_number(id).map(|number| catalog.namespace(number).mounted.condemned)
 }

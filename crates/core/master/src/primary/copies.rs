@@ -9,6 +9,7 @@ use std::{
 };
 
 use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot};
+use kvkeep_namespace::Visibility;
 use kvkeep_protocol::{
     ObjectId, Time,
     data::Grant,
@@ -19,7 +20,6 @@ use kvkeep_protocol::{
 
 use super::{
     Primary,
-    namespace::Visibility,
     placement::{Need, Unplaced},
 };
 use crate::turn::Turn;
@@ -74,10 +74,6 @@ impl Copies {
     pub fn is_idle(&self) -> bool {
         self.unchecked.is_empty()
     }
-
-    pub fn holds(&self) -> impl Iterator<Item = (NamespaceNumber, &Place)> {
-        self.under_way.values().map(|copying| (copying.home, &copying.place))
-    }
 }
 
 impl Primary {
@@ -103,10 +99,6 @@ impl Primary {
     }
 
     pub(super) fn settle_copies(&mut self, turn: &mut Turn) {
-        // A copy that moved during a purge could land on a disk that the purge has already passed.
-        if self.sweeps.is_purging() {
-            return;
-        }
         for _ in 0..CHECKS_PER_FLUSH {
             if self.copies.under_way.len() + self.copies.postponed.len() >= CONCURRENT_COPIES || turn.out.is_backed_up()
             {
@@ -136,7 +128,7 @@ impl Primary {
         if lasting.len() >= desired {
             readable.sort_by_key(|&slot| self.strain.is_strained(catalog.namespace_of(slot)));
             drop_surplus(turn, name, &readable, desired);
-        } else if !sources.is_empty() && !record.terms().expired(turn.unix_s) {
+        } else if !sources.is_empty() && !catalog.is_dead(record) {
             self.start_copy(turn, name, &lasting, sources);
         }
     }
@@ -154,7 +146,8 @@ impl Primary {
         let (place, key) = self.hold(turn.catalog, home, record.footprint());
         let Place { namespace, mount, generation, ref extents } = place;
         let address = turn.catalog.namespace(home).mounted.disk.address.clone();
-        let mut grant = Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal: [0; 16] };
+        let mut grant =
+            Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal: [0; 16], priority: 0 };
         grant.seal = key.seal(tenant, &identity, &grant);
         turn.out.order(link, namespace, NodeOrder::Copy { tenant, identity, sources, grant });
         self.copies.under_way.insert(
@@ -169,7 +162,7 @@ impl Primary {
         if copying.proposed || copying.home != home || ours != copy {
             return;
         }
-        if durable && !self.sweeps.is_purging() {
+        if durable {
             copying.proposed = true;
             turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
         } else {

@@ -141,16 +141,24 @@ impl Primary {
             Scope::Namespace(number) => {
                 let Some(serving) = self.namespaces.serving(number) else { return Shortfall::default() };
                 let logged = turn.catalog.namespace(number);
-                serving.awaits_review = false;
-                let holds_up_puts = serving.waiting_bytes > 0;
-                let (bytes, Usage { records, bytes: used, .. }) = (serving.take_bytes_to_evict(), logged.usage);
+                let room = self.evictions.room(number);
+                room.awaits_review = false;
+                let holds_up_puts = room.waiting_bytes > 0;
+                let (bytes, Usage { records, bytes: used, .. }) = (
+                    room.headroom.bytes_to_evict(
+                        serving.free_map(),
+                        room.freeing_bytes,
+                        mem::take(&mut room.waiting_bytes),
+                    ),
+                    logged.usage,
+                );
                 let (usual_bytes, burst) = ((used / records.max(1)).max(1), (records / BURSTS).min(MAX_BURST));
                 let bytes = if bytes > 0 { bytes.max(usual_bytes * burst) } else { 0 };
                 Shortfall {
                     bytes,
                     stocked: if burst >= LEAST_STOCK as u64 { bytes.div_ceil(usual_bytes) as usize } else { 0 },
                     extents: (logged.mounted.disk.geometry.max_extents / SLACK)
-                        .saturating_sub(serving.index_room(logged) + serving.freeing.extents),
+                        .saturating_sub(serving.index_room(logged) + room.freeing_extents),
                     holds_up_puts,
                 }
             }

@@ -4,6 +4,7 @@ use std::{mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Few, Held, Name, NamespaceNumber, Save, Slot, Standing, Terms};
 use kvkeep_eviction::Rank;
+use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
     KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed,
     limits::MAX_RESERVATION,
@@ -19,7 +20,6 @@ use super::{
     reads::Read,
     reservations::Reservation,
     reserves::{Prospect, Reserving, depth},
-    sights::Sights,
 };
 use crate::{
     Effect, Frames, Grants,
@@ -40,7 +40,7 @@ struct Granting<'a> {
     held: Held<'a>,
     /// Where each object should go, if that was planned.
     plan: &'a [Option<NamespaceNumber>],
-    sights: &'a Sights,
+    sights: &'a Directory,
     deadline: Time,
     frame: ListFrame<'a, Reserved>,
     unsealed: &'a mut Vec<Unsealed>,
@@ -96,7 +96,7 @@ impl Primary {
         if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
             return turn.out.reply(caller, Reply::Overloaded);
         }
-        let sights = self.namespaces.sights();
+        let sights = self.namespaces.directory();
         let mut granting = Granting {
             asked,
             held,
@@ -126,7 +126,7 @@ impl Primary {
         let mut readable = Vec::new();
         for (in_chain, wanted) in chain.iter().enumerate() {
             let copies = granting.held.copies(granting.at);
-            match granting.sights.find(turn.catalog, turn.unix_s, copies, &mut readable) {
+            match granting.sights.find(turn.catalog, copies, &mut readable) {
                 Ok(()) => {
                     if existing.len() == in_chain {
                         existing.push(wanted.identity.key);
@@ -187,7 +187,11 @@ impl Primary {
         let mut homes = Few::new();
         self.choose_homes(turn, granting, bytes, &mut homes)?;
         let within_budget = |&home: &NamespaceNumber| {
-            self.namespaces.budget(home).is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
+            self.evictions
+                .room(home)
+                .budget
+                .as_mut()
+                .is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
         };
         if !homes.iter().all(within_budget) {
             granting.cut = true;
@@ -199,8 +203,10 @@ impl Primary {
         let mut places = Few::new();
         for &home in &homes {
             let (place, key) = self.hold(turn.catalog, home, bytes);
-            let (site, at) =
-                ((place.namespace, &granting.sights[home].site), (place.mount, place.generation, &*place.extents));
+            let (site, at) = (
+                (place.namespace, granting.sights.site(home).expect("it is writable")),
+                (place.mount, place.generation, &*place.extents),
+            );
             granting.unsealed.push(granting.frame.push_grant((key, tenant, identity), site, at));
             places.push(place);
         }

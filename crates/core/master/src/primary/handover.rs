@@ -5,45 +5,37 @@ use std::time::Duration;
 
 use kvkeep_protocol::{Address, Time, admin::AdminReply};
 
-use super::Primary;
 use crate::turn::{Caller, Turn};
 
 /// A stalled writer holds a handover, and other puts, up for no longer than this.
 const WAIT_FOR_PUTS: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Handover {
+pub(crate) struct Handover {
     /// Asked for, and not yet begun.
-    pub wanted: Option<(Caller, Option<Address>)>,
+    wanted: Option<(Caller, Option<Address>)>,
     pub no_grants_until: Time,
 }
 
-impl Primary {
-    pub(super) fn prepare_handover(
-        &mut self,
-        turn: &mut Turn,
-        caller: Caller,
-        to: Option<Address>,
-    ) -> Result<(), String> {
-        if self.handover.wanted.is_some() {
-            return Err("a handover is already under way".into());
+impl Handover {
+    pub fn prepare(&mut self, turn: &mut Turn, caller: Caller, to: Option<Address>) {
+        if self.wanted.is_some() {
+            turn.out.answer(caller, AdminReply::Refused("a handover is already under way".into()));
         } else if to.as_ref() == Some(&turn.config.consensus.me) {
             turn.out.answer(caller, AdminReply::Done);
         } else {
-            self.handover = Handover { wanted: Some((caller, to)), no_grants_until: turn.now + WAIT_FOR_PUTS };
+            *self = Self { wanted: Some((caller, to)), no_grants_until: turn.now + WAIT_FOR_PUTS };
         }
-        Ok(())
     }
 
     /// The handover that may begin now. Grants stay paused for as long as it can take.
-    pub fn due_handover(&mut self, turn: &mut Turn) -> Option<(Caller, Option<Address>)> {
-        let quiet = self.reservations.len() == 0 || turn.now >= self.handover.no_grants_until;
-        let due = self.handover.wanted.take_if(|_| quiet)?;
-        self.handover.no_grants_until = turn.now + 2 * turn.config.consensus.timings.election;
+    pub fn take_due(&mut self, turn: &Turn, puts_under_way: usize) -> Option<(Caller, Option<Address>)> {
+        let due = self.wanted.take_if(|_| puts_under_way == 0 || turn.now >= self.no_grants_until)?;
+        self.no_grants_until = turn.now + 2 * turn.config.consensus.timings.election;
         Some(due)
     }
 
-    pub fn handover_refused(&mut self) {
-        self.handover = Handover::default();
+    pub fn caller(&self) -> Option<Caller> {
+        self.wanted.as_ref().map(|&(caller, _)| caller)
     }
 }

@@ -8,10 +8,11 @@ use std::{
 
 use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
+use kvkeep_namespace::Visibility;
 use kvkeep_protocol::{Time, limits::MAX_COPIES};
 use rand::Rng;
 
-use super::{Primary, namespace::Visibility};
+use super::Primary;
 use crate::turn::Turn;
 
 const HEAT_WINDOW: Duration = Duration::from_secs(1);

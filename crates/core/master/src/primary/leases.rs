@@ -1,76 +1,76 @@
-//! When to give up on a node. Giving up hides its records and never drops them, until the retention has run out.
+//! When to give up on a node. Giving up hides its records, and drops them only once the disk has been replaced or the
+//! retention has run out.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Command, NamespaceNumber};
+use kvkeep_catalog::{Command, Mounted, NamespaceNumber};
+use kvkeep_namespace::{Namespaces, Serving};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration,
-    limits::SILENT_AFTER,
+    ConnectionId, MountGeneration,
     mount::{Health, NodeOrder},
     probe,
 };
 
-use super::{Primary, ROUND, namespace::State};
 use crate::turn::Turn;
 
 /// Rounds further apart than this mean that the primary itself was stalled.
-const STALL: Duration = ROUND.saturating_mul(4);
+const STALL: Duration = Duration::from_millis(200);
 
-impl Primary {
-    pub(super) fn heartbeat(&mut self, turn: &mut Turn, link: ConnectionId, number: NamespaceNumber, health: Health) {
-        let namespace = &mut self.namespaces[number];
-        if namespace.silent || namespace.health != health {
-            tracing::info!(namespace = %namespace.id, ?health, "heard from");
-            self.placements.invalidate();
-            self.copies.audit_soon();
-        }
-        (namespace.heard, namespace.silent, namespace.health) = (turn.now, false, health);
-        let oldest_grant =
-            if let State::Serving(serving) = &namespace.state { serving.oldest_grant } else { ExtentGeneration(0) };
-        turn.out.order(link, namespace.id, NodeOrder::Alive { mark: turn.catalog.mark(), oldest_grant });
+#[derive(Default)]
+pub(super) struct Leases {
+    /// The mounts whose expiry, or if they are dormant whose forgetting, is in the log.
+    proposed: BTreeSet<(MountGeneration, bool)>,
+}
+
+pub(super) fn heartbeat(
+    turn: &mut Turn,
+    namespaces: &mut Namespaces,
+    link: ConnectionId,
+    number: NamespaceNumber,
+    health: Health,
+) {
+    let mounted = &turn.catalog.namespace(number).mounted;
+    if namespaces.heard(turn.now, number, health) {
+        tracing::info!(namespace = %mounted.id, ?health, "heard from");
     }
+    if mounted.replaced {
+        turn.out.propose(&Command::NotReplaced(mounted.id));
+    }
+    let oldest_grant = namespaces[number].serving().map(Serving::oldest_grant).unwrap_or_default();
+    turn.out.order(link, mounted.id, NodeOrder::Alive { mark: turn.catalog.mark(), oldest_grant });
+}
 
-    pub(super) fn review_leases(&mut self, turn: &mut Turn, gap: Duration) {
+impl Leases {
+    /// `gap` is the time since the last round.
+    pub fn review(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, gap: Duration) {
         if gap > STALL {
             probe::reached("master: forgave its own stall");
         }
-        for (number, namespace) in self.namespaces.iter_mut() {
-            if gap > STALL {
-                namespace.heard = turn.now.min(namespace.heard + gap);
-            }
-            let (unheard, mounted) = (turn.now - namespace.heard, &turn.catalog.namespace(number).mounted);
-            if unheard > SILENT_AFTER && !namespace.silent {
-                tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, "silent");
-                namespace.silent = true;
-            }
-            if namespace.leaving || mounted.condemned || unheard <= turn.config.lease {
-                continue;
-            }
-            let (id, mount) = (mounted.id, mounted.mount);
-            turn.out.propose(&match mounted.dormant_since_unix_s {
-                None => Command::Expire { namespace: id, mount, unix_s: turn.unix_s },
-                // The wall clock may have jumped, so part of the retention is also served on this primary's own clock.
-                Some(since)
-                    if u64::from(turn.unix_s.saturating_sub(since)) > turn.config.retention.as_secs()
-                        && unheard > turn.config.retention / 7 =>
-                {
-                    Command::Forget { namespace: id, mount }
+        for number in namespaces.review(turn.now, if gap > STALL { gap } else { Duration::ZERO }) {
+            let mounted = &turn.catalog.namespace(number).mounted;
+            tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, "silent");
+        }
+        let earlier = mem::take(&mut self.proposed);
+        for (number, namespace) in namespaces.iter() {
+            let mounted = &turn.catalog.namespace(number).mounted;
+            if let Some(command) = giving_up(turn, mounted, turn.now - namespace.heard) {
+                let step = (mounted.mount, mounted.is_dormant());
+                if !earlier.contains(&step) {
+                    turn.out.propose(&command);
                 }
-                Some(_) => continue,
-            });
-            namespace.leaving = true;
+                self.proposed.insert(step);
+            }
         }
     }
+}
 
-    pub(super) fn hidden(&mut self, turn: &mut Turn, number: NamespaceNumber) {
-        let mounted = &turn.catalog.namespace(number).mounted;
-        tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, forgetting = mounted.condemned, "dormant");
-        probe::reached("master: a namespace went dormant");
-        let namespace = &mut self.namespaces[number];
-        (namespace.state, namespace.link, namespace.silent, namespace.leaving) = (State::Dormant, None, true, false);
-        if mounted.condemned {
-            self.sweeps.empty(mounted.id);
-        }
-        self.copies.audit_soon();
-    }
+fn giving_up(turn: &Turn, mounted: &Mounted, unheard: Duration) -> Option<Command> {
+    let &Mounted { id: namespace, mount, .. } = mounted;
+    let Some(since) = mounted.dormant_since_unix_s else {
+        return (unheard > turn.config.lease).then_some(Command::Expire { namespace, mount, unix_s: turn.unix_s });
+    };
+    // The wall clock may have jumped, so part of the retention is also served on this primary's own clock.
+    let retention = turn.config.retention;
+    let has_run_out = u64::from(turn.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > retention / 7;
+    (!mounted.condemned && (mounted.replaced || has_run_out)).then_some(Command::Forget { namespace, mount })
 }

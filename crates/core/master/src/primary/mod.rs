@@ -1,7 +1,10 @@
 //! What only the primary knows. It is built empty at each promotion, with every namespace quarantined, and nothing in
 //! it outlives its epoch.
+//!
+//! [`Primary`] only passes each event to its parts. A part owns its state, and takes the parts that it needs as arguments.
 
 mod admin;
+mod barriers;
 mod copies;
 mod eviction;
 mod finder;
@@ -10,51 +13,48 @@ mod handover;
 mod heat;
 mod leases;
 mod mounts;
-mod namespace;
+mod opening;
 mod placement;
 mod plan;
-mod puts;
+mod purges;
 mod reads;
 mod reservations;
 mod reserves;
-mod sights;
 mod strain;
 mod sweeps;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Ahead, Catalog, Cause, Change, Command, Gone, Name};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Doomed, Gone, Mounted, Name, NamespaceNumber};
 use kvkeep_consensus::ReadTicket;
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, InstanceId, NamespaceId, TenantId, Time,
-    admin::AdminReply,
-    mount::NodeOrder,
-    objects::{Removed, Reply, Request, Written},
+    Address, ConnectionId, Epoch, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
+    admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
+    mount::{Health, NodeMessage},
+    objects::{Removed, Reply, Request},
+    probe,
 };
 
 use self::{
+    admin::Admin,
+    barriers::Barriers,
     copies::Copies,
     eviction::Evictions,
     handover::Handover,
     heat::HeatMeter,
-    mounts::Mounts,
-    namespace::Namespaces,
+    leases::Leases,
+    mounts::{MountRequest, Mounts},
+    opening::Openings,
     placement::Placements,
     plan::Runs,
+    purges::Purges,
     reads::{Read, Reads},
-    reservations::Reservations,
+    reservations::{Reservation, Reservations},
     reserves::Reserving,
     sweeps::Sweeps,
 };
-pub(crate) use self::{
-    finder::Finder,
-    reservations::Saving,
-    sights::{Shown, Sights, find_readable},
-};
+pub(crate) use self::{finder::Finder, reservations::Saving};
 use crate::{
     effect::Effect,
     job::{Finished, Outcome},
@@ -74,6 +74,8 @@ pub(crate) struct Primary {
     pub reads: Reads,
     namespaces: Namespaces,
     mounts: Mounts,
+    openings: Openings,
+    leases: Leases,
     placements: Placements,
     runs: Runs,
     /// Requests to reserve, until a flush that has the eviction policy at hand.
@@ -86,27 +88,14 @@ pub(crate) struct Primary {
     strain: strain::Strain,
     sweeps: Sweeps,
     handover: Handover,
-    /// By the token of their barrier.
-    waiters: BTreeMap<u64, Waiter>,
-    last_token: u64,
-    /// The highest in any namespace. One that opens counts on from here, since its disk may hold this epoch's grants.
-    last_grant: ExtentGeneration,
+    purges: Purges,
+    admin: Admin,
+    removals: Barriers<Caller>,
+    /// The version of `namespaces` that placement and copies last heard of.
+    seen_version: u64,
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
     last_round: Time,
-    secret: [u8; 32],
-}
-
-/// What to do once everything proposed so far has been applied.
-enum Waiter {
-    Commit { caller: Caller, tenant: TenantId, objects: Vec<Written> },
-    Remove(Caller),
-    Mount { connection: ConnectionId, namespace: NamespaceId, instance: InstanceId },
-    Admin(Caller),
-    Forget(Caller, NamespaceId),
-    Drain(Caller),
-    Purge(Caller, TenantId),
-    Backlog,
 }
 
 impl Primary {
@@ -115,7 +104,9 @@ impl Primary {
         Self {
             reads: Reads::default(),
             namespaces: Namespaces::quarantine_all(now, catalog),
-            mounts: Mounts::default(),
+            mounts: Mounts::new(secret),
+            openings: Openings::default(),
+            leases: Leases::default(),
             placements: Placements::default(),
             runs: Runs::default(),
             unreserved: Vec::new(),
@@ -125,35 +116,27 @@ impl Primary {
             strain: Default::default(),
             copies: Copies::new(now),
             heat: HeatMeter::new(now, hash_seed),
-            sweeps: Sweeps::new(now, catalog),
+            sweeps: Sweeps::new(catalog),
             handover: Handover::default(),
-            waiters: BTreeMap::new(),
-            last_token: 0,
-            last_grant: ExtentGeneration::new(catalog.epoch(), 0),
+            purges: Purges::default(),
+            admin: Admin::default(),
+            removals: Barriers::default(),
+            seen_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
-            secret,
         }
     }
 
     /// Clients need no answer: they ask again when the next primary announces itself.
     pub fn resign(&mut self, turn: &mut Turn) {
         self.evictions.restore_victims(turn);
-        let waiters = mem::take(&mut self.waiters).into_values();
-        let operators = waiters.filter_map(|waiter| match waiter {
-            Waiter::Admin(caller) | Waiter::Forget(caller, _) | Waiter::Drain(caller) | Waiter::Purge(caller, _) => {
-                Some(caller)
-            }
-            _ => None,
-        });
-        let operators = operators.chain(self.handover.wanted.take().map(|(caller, _)| caller));
-        for caller in operators.chain(self.sweeps.operators()).chain(self.reads.operators()) {
+        for caller in self.admin.callers().chain(self.handover.caller()).chain(self.reads.operators()) {
             turn.out.answer(caller, AdminReply::NotPrimary);
         }
     }
 
     pub fn role(&mut self) -> Role {
-        Role::Primary { sights: self.namespaces.sights(), saving: self.reservations.saving.clone() }
+        Role::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.clone() }
     }
 
     /// Tells the eviction policy what lookups have hit.
@@ -183,7 +166,7 @@ impl Primary {
         match request {
             Request::Lookup(_) => unreachable!("any master answers lookups"),
             Request::Reserve(reserve) => self.reserve(turn, caller, tenant, reserve),
-            Request::Commit(objects) => self.commit(turn, caller, tenant, objects),
+            Request::Commit(objects) => self.reservations.commit(turn, caller, tenant, objects),
             Request::Abort(objects) => {
                 self.assess_unreserved(turn);
                 self.grant_unreserved(turn);
@@ -191,15 +174,111 @@ impl Primary {
                 self.confirm_first(turn, Read::Abort(tenant, objects));
             }
             Request::Slow(copies) => self.strain.report(turn.catalog, tenant, &copies),
+            Request::Unreachable(_) => {}
             Request::Remove { key, object: None } => {
                 self.confirm_first(turn, Read::Holder(caller, Name { tenant, key }))
             }
             Request::Remove { .. } if turn.out.is_backed_up() => turn.out.reply(caller, Reply::Overloaded),
             Request::Remove { key, object: Some(object) } => {
                 turn.out.propose(&Command::Remove { name: Name { tenant, key }, object });
-                self.once_applied(turn, Waiter::Remove(caller));
+                self.removals.push(turn, caller);
             }
         }
+    }
+
+    fn abort(&mut self, tenant: TenantId, objects: &[(KeyDigest, ObjectId)]) {
+        for &(key, object) in objects {
+            if let Some(reservation) = self.reservations.take_aborted(Name { tenant, key }, object) {
+                self.end_reservation(&reservation, false);
+            }
+        }
+    }
+
+    fn cancel_reservations(&mut self, over: impl Fn(&Reservation) -> bool) {
+        self.reservations.take_lapsed(over).iter().for_each(|reservation| self.end_reservation(reservation, false));
+    }
+
+    fn end_reservation(&mut self, reservation: &Reservation, recorded: bool) {
+        if let Some(tenant) = reservation.charged {
+            self.evictions.refund(tenant, reservation.bytes());
+        }
+        for (home, place) in reservation.holds() {
+            self.namespaces.end_hold(home, place, reservation.save.identity.object, recorded);
+        }
+    }
+
+    pub fn node_message(
+        &mut self,
+        turn: &mut Turn,
+        link: ConnectionId,
+        owner: Option<TenantId>,
+        id: NamespaceId,
+        message: NodeMessage,
+    ) {
+        let (catalog, namespaces) = (turn.catalog, &mut self.namespaces);
+        let linked = catalog.namespace_number(id).filter(|&number| namespaces[number].link == Some(link));
+        let current = linked.map(|number| catalog.namespace(number).mounted.mount);
+        match (message, linked) {
+            (NodeMessage::Mount(mount), _) => {
+                let request = MountRequest { connection: link, owner, namespace: id, mount };
+                self.mounts.requested(&request);
+                self.confirm_first(turn, Read::Mount(Box::new(request)));
+            }
+            (NodeMessage::Heartbeat(_), None) => self.mounts.stray_heartbeat(turn, link, id),
+            (NodeMessage::Heartbeat(health), Some(number)) => leases::heartbeat(turn, namespaces, link, number, health),
+            (NodeMessage::Fenced { epoch, mount }, Some(number))
+                if (epoch, Some(mount)) == (catalog.epoch(), current) =>
+            {
+                self.openings.fenced(
+                    turn,
+                    namespaces,
+                    number,
+                    self.mounts.grant_key(&catalog.namespace(number).mounted),
+                );
+            }
+            (NodeMessage::Report { mount, copies, last }, Some(number)) if Some(mount) == current => {
+                self.openings.page(turn, link, number, copies, last);
+            }
+            (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
+                drop_lost(turn, number, Doomed { name: Name { tenant, key }, copy });
+            }
+            (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
+                self.copied(turn, number, Name { tenant, key }, copy, durable);
+            }
+            (NodeMessage::Pong(ping), Some(number)) => {
+                namespaces.ponged(number, ping);
+                self.mounts.ponged(turn, ping);
+            }
+            (NodeMessage::Erased(below), Some(number)) => self.purges.erased(turn, number, below),
+            _ => probe::reached("master: ignored an earlier instance's message"),
+        }
+    }
+
+    pub fn admin(&mut self, turn: &mut Turn, caller: Caller, request: AdminRequest) {
+        match request {
+            AdminRequest::Dump => self.confirm_first(turn, Read::Dump(caller)),
+            AdminRequest::Forget(namespace) => self.admin.forget(turn, &self.namespaces, caller, namespace),
+            AdminRequest::Drain { namespace, on } => self.admin.drain(turn, caller, namespace, on),
+            AdminRequest::SetQuota { tenant, bytes } => {
+                self.admin.apply(turn, caller, &Command::SetQuota { tenant, bytes })
+            }
+            AdminRequest::Purge(tenant) => self.admin.purge(turn, &mut self.namespaces, caller, tenant),
+            AdminRequest::HandOver(to) => self.handover.prepare(turn, caller, to),
+            other => unreachable!("{other:?} is for the master, not the primary"),
+        }
+    }
+
+    pub fn due_handover(&mut self, turn: &mut Turn) -> Option<(Caller, Option<Address>)> {
+        self.handover.take_due(turn, self.reservations.len())
+    }
+
+    pub fn handover_refused(&mut self) {
+        self.handover = Handover::default();
+    }
+
+    /// The latest epoch seen by a disk that has seen lost history, if there is one.
+    pub fn lost_epoch(&self) -> Option<Epoch> {
+        self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).max()
     }
 
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
@@ -220,13 +299,13 @@ impl Primary {
             Read::Reserve(asked) => reserves.push(asked),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
-                let holder = turn.catalog.holder(name).filter(|record| !record.terms().expired(turn.unix_s));
+                let holder = turn.catalog.holder(name).filter(|record| !turn.catalog.is_dead(record));
                 turn.out.reply(
                     caller,
                     Reply::Removed(holder.map_or(Removed::Miss, |record| Removed::Holds(record.object))),
                 );
             }
-            Read::Mount(request) => self.mount(turn, *request),
+            Read::Mount(request) => self.mounts.confirmed(turn, &mut self.namespaces, *request),
             Read::Dump(Caller { connection, request }) => {
                 turn.out.effects.push(Effect::Dump {
                     connection,
@@ -237,11 +316,16 @@ impl Primary {
         }
     }
 
-    pub fn finished(&mut self, turn: &mut Turn, Finished { id, namespace, outcome }: Finished) {
+    pub fn finished(&mut self, turn: &mut Turn, Finished { id, outcome }: Finished) {
+        let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
-            Outcome::Merged { missing, unknown } => self.merged(turn, id, namespace, missing, &unknown),
-            Outcome::Rebuilt(map) => self.rebuilt(turn, id, namespace, map),
-            Outcome::Scanned(found) => self.scanned(id, found),
+            Outcome::Merged { missing, unknown } => openings.merged(turn, namespaces, sweeps, id, &missing, unknown),
+            Outcome::Rebuilt(rebuilt) => {
+                if let Some(number) = openings.rebuilt(turn, namespaces, sweeps, rebuilt) {
+                    self.evictions.opened(turn, number);
+                }
+            }
+            Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
         }
     }
 
@@ -249,19 +333,25 @@ impl Primary {
         let gap = turn.now - self.last_round;
         if gap >= ROUND {
             self.last_round = turn.now;
-            self.review_leases(turn, gap);
-            self.review_reservations(turn);
+            self.leases.review(turn, &mut self.namespaces, gap);
+            self.openings.review();
+            self.cancel_reservations(|reservation| reservation.deadline <= turn.now);
             self.review_copies(turn);
             self.review_quotas(turn);
-            self.review_sweeps(turn);
-            self.namespaces.make_releases_due();
+            self.purges.review(turn, &self.namespaces, &mut self.sweeps);
+            self.admin.answer_due(turn, &self.namespaces, &self.purges);
             self.placements.invalidate();
             self.runs.end();
         }
+        self.sweeps.review_expiry(turn);
     }
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, turn: &mut Turn) {
+        if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
+            self.placements.invalidate();
+            self.copies.audit_soon();
+        }
         let has_policy = turn.retention.is_at_hand() || self.unreserved.len() >= MAX_UNRESERVED;
         // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
         let is_busy = turn.retention.is_busy();
@@ -279,38 +369,42 @@ impl Primary {
             let closed = mem::take(&mut self.closed);
             self.unreserved.retain(|asked| !closed.contains(&asked.caller.connection));
             self.namespaces.unlink(&closed);
-            self.mounts.unlink(&closed);
+            self.mounts.closed(&closed);
             self.reads.withdraw(&closed);
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
-        self.admit_reports(turn);
-        self.settle_copies(turn);
+        self.mounts.review_contenders(turn, &self.namespaces);
+        self.openings.admit_reports(turn, &self.namespaces);
+        if !self.admin.is_purge_in_log() {
+            self.settle_copies(turn);
+        }
         if has_policy && !is_busy {
             self.make_room(turn);
         }
-        self.advance_sweeps(turn);
+        self.sweeps.advance(turn, self.copies.is_idle());
         for used in turn.retention.take_news() {
             if !turn.out.is_backed_up() {
                 turn.out.propose(&used);
             }
         }
-        for (connection, namespace, copies) in self.namespaces.take_releases() {
-            turn.out.order(connection, namespace, NodeOrder::Release(copies));
-        }
-    }
-
-    pub fn warm_for(&self, saved: impl Iterator<Item = Name>, ahead: &Ahead) {
-        self.reservations.warm(saved);
-        self.evictions.warm(&ahead.slots);
-        self.namespaces.warm_releases(&ahead.leaving);
+        self.namespaces.send_releases(|link, namespace, order| turn.out.order(link, namespace, order));
     }
 
     pub fn observe(&mut self, turn: &mut Turn, change: &Change) {
         match *change {
-            Change::Mounted(number) => self.mounted(turn, number),
-            Change::Reported(number) => self.reported(turn, number),
+            Change::Mounted(number) => {
+                self.openings.abandon(number);
+                self.mounts.mounted(turn, &mut self.namespaces, number);
+            }
+            Change::Reported(number) => {
+                let key = self.mounts.grant_key(&turn.catalog.namespace(number).mounted);
+                self.openings.reported(turn, &mut self.namespaces, number, key);
+            }
             Change::Hidden(number) => self.hidden(turn, number),
-            Change::Forgotten(number, _) => self.namespaces.forget(number),
+            Change::Forgotten(number, _) => {
+                self.openings.abandon(number);
+                self.namespaces.forget(number);
+            }
             Change::Removed(ref gone) => self.removed(turn, gone),
             Change::Stored { name, object, accepted } => self.stored(turn, name, object, accepted),
             Change::Barrier(token) => self.passed(turn, token),
@@ -318,9 +412,19 @@ impl Primary {
         }
     }
 
-    /// The one place where a record's range becomes free: when the entry that removes it has committed.
+    fn hidden(&mut self, turn: &mut Turn, number: NamespaceNumber) {
+        let mounted = &turn.catalog.namespace(number).mounted;
+        tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, forgetting = mounted.condemned, "dormant");
+        probe::reached("master: a namespace went dormant");
+        self.openings.abandon(number);
+        self.namespaces.reset(turn.now, number, mounted);
+        if mounted.condemned {
+            self.sweeps.empty(mounted.id);
+        }
+    }
+
     fn removed(&mut self, turn: &mut Turn, gone: &Gone) {
-        let freed_early = self.evictions.finish(&mut self.namespaces, gone);
+        let freed_early = self.evictions.finish(&self.namespaces, gone);
         if !freed_early {
             self.namespaces.free_record(gone);
         }
@@ -329,33 +433,67 @@ impl Primary {
         }
     }
 
-    /// The waiter runs straight after the commands proposed before it, with nothing applied in between.
-    fn once_applied(&mut self, turn: &mut Turn, waiter: Waiter) {
-        self.last_token += 1;
-        self.waiters.insert(self.last_token, waiter);
-        turn.out.propose(&Command::Barrier(self.last_token));
+    /// The log's verdict on a put or a further copy.
+    fn stored(&mut self, turn: &mut Turn, name: Name, object: ObjectId, accepted: bool) {
+        let Some(reservation) = self.reservations.take_decided(name, object) else {
+            return self.copy_stored(turn, name, accepted);
+        };
+        turn.out.totals.saved += u64::from(accepted);
+        // Its disk may have begun to drain, and been scanned, since the grant.
+        if accepted && reservation.homes.iter().any(|&home| turn.catalog.namespace(home).mounted.draining) {
+            self.copies.check(name);
+        }
+        self.end_reservation(&reservation, accepted);
     }
 
     fn passed(&mut self, turn: &mut Turn, token: u64) {
-        match self.waiters.remove(&token).expect("only this primary's entries follow its promotion") {
-            Waiter::Commit { caller, tenant, objects } => puts::answer_commit(turn, caller, tenant, &objects),
-            Waiter::Remove(caller) => turn.out.reply(caller, Reply::Removed(Removed::Done)),
-            Waiter::Mount { connection, namespace, instance } => {
-                self.mount_decided(turn, connection, namespace, instance)
-            }
-            Waiter::Admin(caller) => turn.out.answer(caller, AdminReply::Done),
-            Waiter::Forget(caller, namespace) => self.forget_decided(turn, caller, namespace),
-            Waiter::Drain(caller) => {
-                self.copies.audit_soon();
-                turn.out.answer(caller, AdminReply::Done);
-            }
-            Waiter::Purge(caller, tenant) => {
-                if let Some(tenant) = turn.catalog.tenant_number(tenant) {
-                    self.sweeps.purge(turn.catalog, tenant);
-                }
-                self.sweeps.then_answer(caller);
-            }
-            Waiter::Backlog => self.sweeps.backlog_applied(),
+        self.reservations.passed(turn, token);
+        self.mounts.passed(turn, &mut self.namespaces, token);
+        self.sweeps.passed(token);
+        if let Some(caller) = self.removals.passed(token) {
+            turn.out.reply(caller, Reply::Removed(Removed::Done));
         }
+        if self.admin.passed(turn, token) {
+            self.copies.audit_soon();
+            self.admin.answer_due(turn, &self.namespaces, &self.purges);
+        }
+    }
+
+    /// Adds what only the primary knows.
+    pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
+        let namespace = &self.namespaces[number];
+        status.state = namespace.state();
+        status.silent = namespace.silent || namespace.health == Health::Stalled;
+        status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
+        status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
+        status.ahead = self.mounts.is_ahead(namespace.id);
+    }
+
+    /// The disks that wait for `kvkeep recover` although the log has never heard of them.
+    pub fn unknown_and_ahead(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceStatus> {
+        let unknown = self.mounts.ahead().filter(|ahead| catalog.namespace_number(ahead.namespace).is_none());
+        unknown.map(|ahead| NamespaceStatus {
+            ahead: true,
+            ..NamespaceStatus::unmounted(ahead.namespace, &ahead.mount.disk)
+        })
+    }
+
+    /// What is wrong now, as far as only the primary can tell.
+    pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
+        self.mounts.problems(problems);
+        self.openings.problems(self.last_round, &self.namespaces, problems);
+        self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
+    }
+}
+
+fn drop_lost(turn: &mut Turn, home: NamespaceNumber, lost: Doomed) {
+    let catalog = turn.catalog;
+    // Most come from readers that held a location across an eviction, and name no record.
+    if catalog.copies(lost.name).any(|it| catalog.namespace_of(it) == home && catalog.record(it).copy_id() == lost.copy)
+    {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
+        probe::reached("master: a node declared a copy lost");
+        turn.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
     }
 }

@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, mem};
 
 use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber, Place};
+use kvkeep_namespace::{Namespaces, Serving, Visibility};
 use kvkeep_protocol::{
     NamespaceId, TenantId,
     data::GrantKey,
@@ -13,10 +14,7 @@ use kvkeep_protocol::{
 };
 use kvkeep_space::{Candidate, Placement};
 
-use super::{
-    Primary,
-    namespace::{Namespaces, Serving, State, Visibility},
-};
+use super::Primary;
 use crate::turn::Turn;
 
 /// One draw over the nodes' disks, and one for each tenant's lent disks.
@@ -105,25 +103,25 @@ impl Primary {
             },
         };
         let serving = self.namespaces.serving(number).expect("it suits");
-        if !mem::replace(&mut serving.awaits_review, true) {
+        if !mem::replace(&mut self.evictions.room(number).awaits_review, true) {
             self.evictions.review(number);
         }
         if serving.can_allocate(turn.catalog.namespace(number), need.bytes) {
             return Ok(number);
         }
         probe::reached("master: a put waited for an eviction");
-        serving.waiting_bytes += need.bytes;
+        self.evictions.room(number).waiting_bytes += need.bytes;
         Err(Unplaced::Later)
     }
 
     fn own_disk(&self, catalog: &Catalog, need: &Need) -> Result<Option<NamespaceNumber>, Unplaced> {
         let Some(id) = need.own_disk.filter(|id| !need.avoid.contains(id)) else { return Ok(None) };
         let Some(number) = catalog.namespace_number(id) else {
-            return if self.mounts.ahead.contains_key(&id) { Ok(None) } else { Err(Unplaced::Later) };
+            return if self.mounts.is_ahead(id) { Ok(None) } else { Err(Unplaced::Later) };
         };
         let namespace = &self.namespaces[number];
-        let mounting = namespace.silent || !matches!(namespace.state, State::Serving(_));
-        if mounting && namespace.health == Health::Good && !self.mounts.ahead.contains_key(&id) {
+        let mounting = namespace.silent || namespace.serving().is_none();
+        if mounting && namespace.health == Health::Good && !self.mounts.is_ahead(id) {
             return Err(Unplaced::Later);
         }
         Ok(need.suits(&self.namespaces, catalog, number).map(|_| number))
@@ -171,7 +169,7 @@ impl Primary {
         let (logged, serving) = (catalog.namespace(home), self.namespaces.serving(home).expect("it was chosen"));
         let place = serving.allocate(logged, bytes).expect("it has room");
         self.evictions.granted += 1;
-        self.last_grant = self.last_grant.max(place.generation);
-        (place, serving.key)
+        self.evictions.room(home).headroom.saw_put(bytes);
+        (place, serving.key())
     }
 }

@@ -77,7 +77,8 @@ impl Primary {
                 }
             }
         }
-        let maps = takes.iter().filter_map(|&(home, bytes)| Some((self.namespaces.free_map(home)?, bytes)));
+        let maps =
+            takes.iter().filter_map(|&(home, bytes)| Some((self.namespaces.get(home)?.serving()?.free_map(), bytes)));
         FreeMap::warm_takes(&maps.collect::<SmallVec<[_; 2 * WARMED_KEYS]>>());
     }
 }

@@ -1,20 +1,26 @@
-//! The keys that are being put: one reservation a key at a time.
+//! The puts under way, from grant to commit: one reservation a key at a time.
 //!
-//! Reservations are large, and thousands are live, so they lie apart from an index that stays in the CPU's cache.
+//! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
+//! or the range: no abort, disconnect or deadline does.
 
-use std::{collections::HashSet, hash::BuildHasher, mem, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet, hash_map::Entry},
+    mem,
+    sync::Arc,
+};
 
 use foldhash::fast::FixedState;
-use hashbrown::HashTable;
 use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
-use kvkeep_protocol::{ConnectionId, Time, objects::Written, prefetch_whole};
+use kvkeep_protocol::{
+    ConnectionId, ObjectId, TenantId, Time,
+    objects::{Committed, Reply, Written},
+    probe,
+};
+
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
-use crate::WARMED_KEYS;
-
-/// How many inserts ahead a vacancy is read.
-const VACANCIES_AHEAD: usize = 3;
+use super::barriers::Barriers;
+use crate::turn::{Caller, Turn};
 
 pub(super) struct Reservation {
     /// What its commit will propose.
@@ -40,6 +46,17 @@ impl Reservation {
     pub fn holds(&self) -> impl Iterator<Item = (NamespaceNumber, &Place)> {
         self.homes.iter().copied().zip(&self.save.places)
     }
+
+    fn is_for(&self, written: &Written) -> bool {
+        let Place { namespace, generation, .. } = self.save.places[0];
+        (self.save.identity.object, namespace, generation) == (written.object, written.namespace, written.generation)
+    }
+}
+
+struct Commit {
+    caller: Caller,
+    tenant: TenantId,
+    objects: Vec<Written>,
 }
 
 /// The keys that have a reservation, for lookups on other threads.
@@ -52,96 +69,94 @@ impl Saving {
     }
 }
 
+/// Whoever takes a reservation out must end its holds.
 pub(super) struct Reservations {
     pub saving: Saving,
-    all: Vec<Option<Reservation>>,
-    vacant: Vec<u32>,
-    /// Each one's hash, and its place in `all`.
-    index: HashTable<(u32, u32)>,
-    hasher: FixedState,
-}
-
-/// The table takes a bucket from the low bits, and a tag from the high ones.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+    by_name: HashMap<Name, Box<Reservation>, FixedState>,
+    commits: Barriers<Commit>,
 }
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
         let saving = Saving(Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(hash_seed)))));
-        Self {
-            saving,
-            all: Vec::new(),
-            vacant: Vec::new(),
-            index: HashTable::new(),
-            hasher: FixedState::with_seed(hash_seed),
-        }
+        Self { saving, by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)), commits: Barriers::default() }
     }
 
     pub fn len(&self) -> usize {
-        self.index.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
-        self.all.iter().flatten()
-    }
-
-    fn hash(&self, name: Name) -> u32 {
-        self.hasher.hash_one((u128::from_ne_bytes(name.tenant.0), u128::from_ne_bytes(name.key.0))) as u32
-    }
-
-    fn position(&self, name: Name) -> Option<usize> {
-        let hash = self.hash(name);
-        let is_it = |at: u32| self.all[at as usize].as_ref().is_some_and(|held| held.name() == name);
-        self.index.find(widen(hash), |&(held, at)| held == hash && is_it(at)).map(|&(_, at)| at as usize)
-    }
-
-    pub fn warm(&self, names: impl Iterator<Item = Name>) {
-        let hashes: SmallVec<[_; WARMED_KEYS]> = names.map(|name| self.hash(name)).collect();
-        let find = |&hash: &u32| self.index.find(widen(hash), |&(held, _)| held == hash);
-        let found: SmallVec<[_; WARMED_KEYS]> = hashes.iter().filter_map(find).collect();
-        found.into_iter().for_each(|&(_, at)| prefetch_whole(&self.all[at as usize]));
+        self.by_name.len()
     }
 
     pub fn has(&self, name: Name) -> bool {
-        self.position(name).is_some()
+        self.by_name.contains_key(&name)
     }
 
-    /// The key's reservation, if it is the one that was written.
-    pub fn get_mut(&mut self, name: Name, written: &Written) -> Option<&mut Reservation> {
-        self.position(name).and_then(|at| self.all[at].as_mut()).filter(|Reservation { save, .. }| {
-            (save.identity.object, save.places[0].namespace, save.places[0].generation)
-                == (written.object, written.namespace, written.generation)
+    pub fn insert(&mut self, reservation: Reservation) {
+        self.saving.0.lock().insert(reservation.name());
+        let earlier = self.by_name.insert(reservation.name(), Box::new(reservation));
+        assert!(earlier.is_none(), "reserved one key twice");
+    }
+
+    pub fn commit(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
+        let mut in_log = false;
+        for written in &objects {
+            let name = Name { tenant, key: written.key };
+            let Some(reservation) = self.by_name.get_mut(&name).filter(|held| held.is_for(written)) else {
+                probe::reached("master: a commit had no reservation");
+                continue;
+            };
+            in_log = true;
+            if !mem::replace(&mut reservation.proposed, true) {
+                reservation.save.append_to(turn.out.open_entry());
+            }
+        }
+        let commit = Commit { caller, tenant, objects };
+        if in_log { self.commits.push(turn, commit) } else { commit.answer(turn) }
+    }
+
+    pub fn passed(&mut self, turn: &mut Turn, token: u64) {
+        if let Some(commit) = self.commits.passed(token) {
+            commit.answer(turn);
+        }
+    }
+
+    /// The log has given its verdict on this object.
+    pub fn take_decided(&mut self, name: Name, object: ObjectId) -> Option<Box<Reservation>> {
+        self.take(name, object, true)
+    }
+
+    pub fn take_aborted(&mut self, name: Name, object: ObjectId) -> Option<Box<Reservation>> {
+        self.take(name, object, false)
+    }
+
+    fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
+        let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
+        (held.get().save.identity.object == object && held.get().proposed == proposed).then(|| {
+            self.saving.0.lock().remove(&name);
+            held.remove()
         })
     }
 
-    /// Its key must have none.
-    pub fn insert(&mut self, reservation: Reservation) {
-        let hash = self.hash(reservation.name());
-        self.saving.0.lock().insert(reservation.name());
-        let at = self.vacant.pop().unwrap_or_else(|| {
-            self.all.push(None);
-            self.all.len() as u32 - 1
-        });
-        self.vacant.iter().nth_back(VACANCIES_AHEAD).inspect(|&&soon| prefetch_whole(&self.all[soon as usize]));
-        self.all[at as usize] = Some(reservation);
-        self.index.insert_unique(widen(hash), (hash, at), |&(hash, _)| widen(hash));
+    /// Those that are `over`, and whose commit has not been proposed.
+    pub fn take_lapsed(&mut self, over: impl Fn(&Reservation) -> bool) -> Vec<Reservation> {
+        self.by_name.shrink_to(4 * self.by_name.len() + 4096);
+        let lapsed = self.by_name.extract_if(|_, held| !held.proposed && over(held));
+        let take = |(name, held): (Name, Box<Reservation>)| {
+            probe::reached("master: a reservation lapsed");
+            self.saving.0.lock().remove(&name);
+            *held
+        };
+        lapsed.map(take).collect()
     }
+}
 
-    pub fn remove_if(&mut self, name: Name, is_over: impl Fn(&Reservation) -> bool) -> Option<Reservation> {
-        let (at, hash) = (self.position(name)?, self.hash(name));
-        let reservation = self.all[at].take_if(|held| is_over(held))?;
-        self.index.find_entry(widen(hash), |&held| held == (hash, at as u32)).expect("it was just found").remove();
-        self.vacant.push(at as u32);
-        self.saving.0.lock().remove(&name);
-        Some(reservation)
-    }
-
-    /// A table left large by a burst would miss the CPU's cache at every step.
-    pub fn shrink(&mut self) {
-        if self.all.len() > 8 * self.len() + 8192 {
-            (self.index, self.vacant) = Default::default();
-            mem::take(&mut self.all).into_iter().flatten().for_each(|reservation| self.insert(reservation));
-        }
+impl Commit {
+    /// What is applied is committed, so even a deposed primary's "saved" is true.
+    fn answer(self, turn: &mut Turn) {
+        let verdict = |&Written { key, object, .. }| match turn.catalog.holder(Name { tenant: self.tenant, key }) {
+            Some(record) if record.object == object => Committed::Saved,
+            _ => Committed::Gone,
+        };
+        let verdicts = self.objects.iter().map(verdict).collect();
+        turn.out.reply(self.caller, Reply::Committed(verdicts));
     }
 }

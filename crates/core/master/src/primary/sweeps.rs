@@ -1,80 +1,64 @@
-//! Work over many records: forgetting a disk, purging a tenant, times to live, and audits of copies.
+//! Work over many records: emptying a forgotten disk, removing dead records, and listing copies to check.
 //!
 //! One namespace is scanned at a time, on another thread. What it finds enters the log a few thousand records at a time,
-//! each lot once the last has been applied, so no master is kept from its requests.
+//! each batch once the last has been applied, so no master is kept from its requests.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Command, Doomed, TenantNumber};
+use kvkeep_catalog::{Catalog, Cause, Command, Doomed, Name};
 use kvkeep_protocol::{NamespaceId, Time};
 
-use super::{Primary, Waiter};
+use super::barriers::Barriers;
 use crate::{
     job::{Filter, JobId, Work},
-    turn::{Caller, Turn},
+    turn::Turn,
 };
 
 const RECORDS_PER_DROP: usize = 1024;
-const RECORDS_PER_LOT: usize = 4096;
+const RECORDS_PER_BATCH: usize = 4096;
 /// An expired object is a miss at once. This is only how soon its space comes back.
 const EXPIRY_GAP: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Purpose {
     Forget,
-    Purge(TenantNumber),
-    Expire,
+    RemoveDead,
     Audit,
 }
 
-enum Step {
-    Scan(NamespaceId, Purpose),
-    /// Tell the operator that the steps before this have been applied.
-    Answer(Caller),
-}
-
+#[derive(Default)]
 pub(super) struct Sweeps {
-    steps: VecDeque<Step>,
-    /// These wait for `steps`, since an audit can take minutes.
+    queue: VecDeque<(NamespaceId, Purpose)>,
+    /// These wait for `queue`, since an audit can take minutes.
     audits: VecDeque<NamespaceId>,
     scanning: Option<(JobId, NamespaceId, Purpose)>,
     backlog: VecDeque<Command>,
-    lot_in_log: bool,
-    purging: bool,
-    last_expiry: Time,
+    in_log: Barriers<()>,
+    next_expiry: Time,
+    /// The second of the last look at times to live.
+    clock_unix_s: u32,
 }
 
 impl Sweeps {
-    pub fn new(now: Time, catalog: &Catalog) -> Self {
+    pub fn new(catalog: &Catalog) -> Self {
         let condemned = catalog.namespaces().filter(|(_, namespace)| namespace.mounted.condemned);
-        Self {
-            steps: condemned.map(|(_, namespace)| Step::Scan(namespace.mounted.id, Purpose::Forget)).collect(),
-            audits: VecDeque::new(),
-            scanning: None,
-            backlog: VecDeque::new(),
-            lot_in_log: false,
-            purging: false,
-            last_expiry: now,
-        }
+        Self { queue: condemned.map(|(_, it)| (it.mounted.id, Purpose::Forget)).collect(), ..Self::default() }
     }
 
     pub fn empty(&mut self, namespace: NamespaceId) {
-        self.steps.push_front(Step::Scan(namespace, Purpose::Forget));
+        self.queue.push_front((namespace, Purpose::Forget));
     }
 
-    pub fn purge(&mut self, catalog: &Catalog, tenant: TenantNumber) {
-        self.purging = true;
-        self.steps.extend(
-            catalog.namespaces().map(|(_, namespace)| Step::Scan(namespace.mounted.id, Purpose::Purge(tenant))),
-        );
+    pub fn remove_dead(&mut self, namespace: NamespaceId) {
+        self.queue.push_back((namespace, Purpose::RemoveDead));
     }
 
-    pub fn is_purging(&self) -> bool {
-        self.purging
-    }
-
-    pub fn then_answer(&mut self, caller: Caller) {
-        self.steps.push_back(Step::Answer(caller));
+    /// Whether all that was asked for, audits aside, has been applied.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+            && self.scanning.is_none_or(|(.., purpose)| purpose == Purpose::Audit)
+            && self.backlog.is_empty()
+            && self.in_log.iter().next().is_none()
     }
 
     /// Starts a look at every object that may have too few copies or too many, unless one is under way.
@@ -99,62 +83,52 @@ impl Sweeps {
     }
 
     fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[Doomed]) {
-        self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(|copies| Command::Drop {
-            namespace,
-            cause,
-            copies: copies.to_vec(),
-        }));
+        let drop = |copies: &[Doomed]| Command::Drop { namespace, cause, copies: copies.to_vec() };
+        self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(drop));
     }
 
-    pub fn backlog_applied(&mut self) {
-        self.lot_in_log = false;
-    }
-
-    pub fn operators(&self) -> impl Iterator<Item = Caller> {
-        self.steps.iter().filter_map(|step| if let Step::Answer(caller) = step { Some(*caller) } else { None })
-    }
-}
-
-impl Primary {
-    pub(super) fn review_sweeps(&mut self, turn: &Turn) {
-        let sweeps = &mut self.sweeps;
-        if turn.now - sweeps.last_expiry >= EXPIRY_GAP && sweeps.steps.is_empty() {
-            sweeps.last_expiry = turn.now;
-            let expiring = turn.catalog.namespaces().filter(|(_, namespace)| namespace.usage.expiring > 0);
-            sweeps.steps.extend(expiring.map(|(_, namespace)| Step::Scan(namespace.mounted.id, Purpose::Expire)));
-        }
-    }
-
-    pub(super) fn advance_sweeps(&mut self, turn: &mut Turn) {
-        if self.sweeps.lot_in_log {
+    /// While any object has a time to live, logs each second, and now and then sweeps the expired away.
+    pub fn review_expiry(&mut self, turn: &mut Turn) {
+        if std::mem::replace(&mut self.clock_unix_s, turn.unix_s) == turn.unix_s {
             return;
         }
-        if !self.sweeps.backlog.is_empty() {
-            return self.propose_lot(turn);
+        let mut expiring = turn.catalog.namespaces().filter(|(_, it)| it.usage.expiring > 0).peekable();
+        if expiring.peek().is_some() {
+            turn.out.propose(&Command::Clock(turn.unix_s));
         }
-        while self.sweeps.scanning.is_none() {
-            match self.sweeps.steps.pop_front() {
-                Some(Step::Scan(namespace, purpose)) => self.scan(turn, namespace, purpose),
-                Some(Step::Answer(caller)) => self.once_applied(turn, Waiter::Admin(caller)),
-                None => {
-                    self.sweeps.purging = false;
-                    let Some(namespace) = self.sweeps.audits.pop_front_if(|_| self.copies.is_idle()) else { break };
-                    self.scan(turn, namespace, Purpose::Audit);
-                }
-            }
+        if turn.now >= self.next_expiry && self.is_idle() {
+            self.next_expiry = turn.now + EXPIRY_GAP;
+            expiring.for_each(|(_, namespace)| self.remove_dead(namespace.mounted.id));
         }
     }
 
-    fn propose_lot(&mut self, turn: &mut Turn) {
+    pub fn advance(&mut self, turn: &mut Turn, may_audit: bool) {
+        if self.in_log.iter().next().is_some() {
+            return;
+        }
+        if !self.backlog.is_empty() {
+            return self.propose_batch(turn);
+        }
+        while self.scanning.is_none() {
+            let audit = || Some((self.audits.pop_front_if(|_| may_audit)?, Purpose::Audit));
+            let Some((namespace, purpose)) = self.queue.pop_front().or_else(audit) else { break };
+            self.scan(turn, namespace, purpose);
+        }
+    }
+
+    fn propose_batch(&mut self, turn: &mut Turn) {
         let mut records = 0;
-        while records < RECORDS_PER_LOT
-            && let Some(command) = self.sweeps.backlog.pop_front()
+        while records < RECORDS_PER_BATCH
+            && let Some(command) = self.backlog.pop_front()
         {
-            records += if let Command::Drop { copies, .. } = &command { copies.len() } else { 1 };
+            records += command.weight();
             turn.out.propose(&command);
         }
-        self.sweeps.lot_in_log = true;
-        self.once_applied(turn, Waiter::Backlog);
+        self.in_log.push(turn, ());
+    }
+
+    pub fn passed(&mut self, token: u64) {
+        self.in_log.passed(token);
     }
 
     fn scan(&mut self, turn: &mut Turn, id: NamespaceId, purpose: Purpose) {
@@ -164,23 +138,20 @@ impl Primary {
             // The namespace was forgotten meanwhile, and this is its disk, back under the same id.
             Purpose::Forget if !mounted.condemned => return,
             Purpose::Forget => Filter::All,
-            Purpose::Purge(tenant) => Filter::Tenant(tenant),
-            Purpose::Expire => Filter::Expired { unix_s: turn.unix_s },
+            Purpose::RemoveDead => Filter::Dead,
             Purpose::Audit if mounted.draining => Filter::All,
             Purpose::Audit => Filter::Replicated,
         };
-        self.sweeps.scanning = Some((turn.out.run(Work::Scan(turn.catalog.freeze(number), filter)), id, purpose));
+        self.scanning = Some((turn.out.run(Work::Scan(turn.catalog.freeze(number), filter)), id, purpose));
     }
 
-    pub(super) fn scanned(&mut self, job: JobId, found: Vec<Doomed>) {
-        let Some((_, namespace, purpose)) = self.sweeps.scanning.take_if(|(ours, ..)| *ours == job) else { return };
+    /// Calls `check` with each key that an audit lists.
+    pub fn scanned(&mut self, job: JobId, found: Vec<Doomed>, check: impl FnMut(Name)) {
+        let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
         match purpose {
-            Purpose::Forget => self.sweeps.drop(namespace, Cause::Forgotten, &found),
-            Purpose::Purge(_) | Purpose::Expire => {
-                let remove = |Doomed { name, copy }| Command::Remove { name, object: copy.object };
-                self.sweeps.backlog.extend(found.into_iter().map(remove));
-            }
-            Purpose::Audit => found.into_iter().for_each(|doomed| self.copies.check(doomed.name)),
+            Purpose::Forget => self.drop(namespace, Cause::Forgotten, &found),
+            Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),
+            Purpose::Audit => found.into_iter().map(|doomed| doomed.name).for_each(check),
         }
     }
 }

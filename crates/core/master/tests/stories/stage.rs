@@ -116,7 +116,14 @@ impl Stage {
     pub fn add_disk(&mut self, id: NamespaceId, bytes: u64, max_extents: u64) {
         let geometry = Geometry { data: Extent { offset: 4096, length: bytes }, max_extents };
         let disk = Disk { address: "node:1".into(), host: id.to_string(), geometry, write_budget: None };
-        let mount = Mount { instance: InstanceId::default(), replaces: None, disk, seen: None };
+        let mount = Mount {
+            instance: InstanceId::default(),
+            replaces: None,
+            disk,
+            seen: None,
+            path: "disk".into(),
+            problems: Vec::new(),
+        };
         let link = ConnectionId(0);
         self.nodes
             .insert(id, FakeNode { link, mount, copies: Vec::new(), beating: true, reports: true, refusal: None });
@@ -128,6 +135,7 @@ impl Stage {
     }
 
     pub fn restart_node(&mut self, id: NamespaceId) {
+        self.master.closed(self.nodes[&id].link);
         self.nodes.get_mut(&id).unwrap().mount.instance = u128::from(self.fresh()).into();
         self.connect(id);
     }
@@ -221,7 +229,7 @@ impl Stage {
                 (node.mount.replaces, node.mount.seen, node.refusal) = (Some(mount), Some(mark), None);
                 NodeMessage::Fenced { epoch: mark.epoch, mount }
             }
-            NodeOrder::SendReport { mount } if node.reports => NodeMessage::Report {
+            NodeOrder::SendReport { mount, .. } if node.reports => NodeMessage::Report {
                 mount,
                 copies: node.copies.iter().map(|&copy| Reported { offset: 0, copy }).collect(),
                 last: true,
@@ -231,6 +239,8 @@ impl Stage {
                 node.copies.push(copy);
                 NodeMessage::Copied { tenant, key: identity.key, copy, durable: true }
             }
+            NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
+            NodeOrder::Erase { below, .. } => NodeMessage::Erased(below),
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
             NodeOrder::Alive { mark, .. } => return node.mount.seen = Some(mark),
             NodeOrder::Release(released) => {
@@ -265,6 +275,9 @@ impl Stage {
     pub fn admin(&mut self, request: AdminRequest) -> AdminReply {
         let id = RequestId(self.fresh());
         self.send(OPERATOR, ToMaster::Admin(id, request));
+        for _ in 0..100 {
+            self.pass_ms(if self.replies.contains_key(&id) { 0 } else { 10 });
+        }
         let Some(FromMaster::Admin(_, reply)) = self.replies.remove(&id) else { panic!("no answer") };
         reply
     }

@@ -28,7 +28,14 @@ pub struct Rig {
 }
 
 pub fn config() -> Config {
-    Config { instance: 1.into(), address: "node:1".into(), host: "host".into(), write_budget: None, only_tenant: None }
+    Config {
+        instance: 1.into(),
+        address: "node:1".into(),
+        host: "host".into(),
+        path: "disk".into(),
+        write_budget: None,
+        only_tenant: None,
+    }
 }
 
 pub fn formatted(size: u64) -> MemoryDisk {
@@ -140,12 +147,15 @@ impl Rig {
 
     pub fn report(&mut self) -> Vec<CopyId> {
         self.sent();
-        self.order(NodeOrder::SendReport { mount: self.mount });
-        let pages = self.sent().into_iter().map(|message| match message {
-            NodeMessage::Report { copies, .. } => copies,
-            other => panic!("unexpected {other:?}"),
-        });
-        pages.flatten().map(|reported| reported.copy).collect()
+        let mut report = Vec::new();
+        loop {
+            self.order(NodeOrder::SendReport { mount: self.mount, first: report.is_empty() });
+            let [NodeMessage::Report { copies, last, .. }] = &self.sent()[..] else { panic!("expected one page") };
+            report.extend(copies.iter().map(|reported| reported.copy));
+            if *last {
+                return report;
+            }
+        }
     }
 
     /// A grant of one extent, from this block of the data area.
@@ -166,6 +176,7 @@ impl Rig {
             generation: ExtentGeneration::new(self.epoch, self.counter),
             extents: blocks.iter().map(extent).collect(),
             seal: [0; 16],
+            priority: 0,
         };
         grant.seal = self.key().seal(TENANT, &identity, &grant);
         Write { identity, grant }

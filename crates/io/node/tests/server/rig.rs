@@ -155,6 +155,7 @@ impl Rig {
             generation: ExtentGeneration::new(self.mark.epoch, self.counter),
             extents: [first, second].into_iter().filter(|extent| extent.length > 0).collect(),
             seal: [0; 16],
+            priority: 0,
         };
         grant.seal = KEY.seal(tenant(), &identity, &grant);
         Write { identity, grant }

@@ -9,16 +9,19 @@ use std::{
 };
 
 use kvkeep_catalog::{Doomed, Gone, Move, NamespaceNumber, Slot, TenantNumber};
+use kvkeep_eviction::WriteBudget;
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     MountGeneration, TenantId,
     objects::NoRoom,
     probe::{self, Guard},
 };
+use kvkeep_space::Headroom;
 use rustc_hash::FxHashMap;
 
 use super::record_limit::Rivals;
 use crate::{
-    primary::{Primary, namespace::Namespaces, placement::Unplaced},
+    primary::{Primary, placement::Unplaced},
     retention::Scope,
     turn::Turn,
 };
@@ -41,8 +44,23 @@ pub(super) struct Account {
     pub(super) waiting: u64,
 }
 
+/// What eviction knows of an open namespace.
+#[derive(Default)]
+pub(in crate::primary) struct Room {
+    pub headroom: Headroom,
+    /// Of victims whose removal has not committed yet.
+    pub freeing_bytes: u64,
+    pub freeing_extents: u64,
+    /// Of puts turned away since eviction last ran.
+    pub waiting_bytes: u64,
+    /// It is listed for eviction to look at.
+    pub awaits_review: bool,
+    pub budget: Option<WriteBudget>,
+}
+
 #[derive(Default)]
 pub(in crate::primary) struct Evictions {
+    rooms: FxHashMap<NamespaceNumber, Room>,
     /// Each with the mount whose `freeing` counts it, if its namespace was serving.
     pub(super) victims: FxHashMap<Slot, Option<MountTag>>,
     pub(super) accounts: FxHashMap<TenantNumber, Account>,
@@ -56,6 +74,18 @@ pub(in crate::primary) struct Evictions {
 }
 
 impl Evictions {
+    pub fn opened(&mut self, turn: &Turn, number: NamespaceNumber) {
+        let disk = &turn.catalog.namespace(number).mounted.disk;
+        let capacity = disk.geometry.data.length;
+        let budget =
+            disk.write_budget.map(|bytes| WriteBudget::new(turn.now, capacity, bytes as f64 / capacity as f64));
+        self.rooms.insert(number, Room { budget, ..Room::default() });
+    }
+
+    pub fn room(&mut self, number: NamespaceNumber) -> &mut Room {
+        self.rooms.get_mut(&number).expect("the namespace is open")
+    }
+
     pub fn review(&mut self, number: NamespaceNumber) {
         self.to_review.insert(Scope::Namespace(number));
     }
@@ -95,16 +125,15 @@ impl Evictions {
     }
 
     /// Notes that a record has gone. Returns whether its range is free already, which only a broken guard causes.
-    pub fn finish(&mut self, namespaces: &mut Namespaces, gone: &Gone) -> bool {
+    pub fn finish(&mut self, namespaces: &Namespaces, gone: &Gone) -> bool {
         let Some(counted_by) = self.victims.remove(&gone.slot) else { return false };
         self.accounts.entry(gone.record.tenant).or_default().freeing -= gone.record.footprint();
-        let Some(serving) =
-            namespaces.serving(gone.namespace).filter(|serving| Some(MountTag::of(serving.mount())) == counted_by)
-        else {
+        if counted_by.is_none() || namespaces[gone.namespace].serving().map(|it| MountTag::of(it.mount())) != counted_by
+        {
             return false;
-        };
-        serving.freeing.bytes -= gone.record.footprint();
-        serving.freeing.extents -= gone.record.extent_count();
+        }
+        self.room(gone.namespace).freeing_bytes -= gone.record.footprint();
+        self.room(gone.namespace).freeing_extents -= gone.record.extent_count();
         probe::broken(Guard::FreeAfterCommit)
     }
 
@@ -141,14 +170,12 @@ impl Primary {
             return;
         }
         let (record, home) = (turn.catalog.record(slot), turn.catalog.namespace_of(slot));
-        let counted_by = self.namespaces.serving(home).map(|serving| {
-            serving.freeing.bytes += record.footprint();
-            serving.freeing.extents += record.extent_count();
-            if probe::broken(Guard::FreeAfterCommit) {
-                serving.release(turn.catalog.extents(slot));
-            }
-            MountTag::of(serving.mount())
-        });
+        let counted_by = self.namespaces[home].serving().map(|serving| MountTag::of(serving.mount()));
+        if counted_by.is_some() {
+            self.evictions.room(home).freeing_bytes += record.footprint();
+            self.evictions.room(home).freeing_extents += record.extent_count();
+            self.namespaces.free_too_early(turn.catalog, slot);
+        }
         self.evictions.victims.insert(slot, counted_by);
         self.evictions.accounts.entry(record.tenant).or_default().freeing += record.footprint();
         self.evictions.unproposed.push((home, Doomed { name: turn.catalog.name_of(slot), copy: record.copy_id() }));

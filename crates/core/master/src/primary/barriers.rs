@@ -1,0 +1,34 @@
+//! Waiting for the log.
+
+use std::collections::VecDeque;
+
+use kvkeep_catalog::Command;
+use rand::Rng;
+
+use crate::turn::Turn;
+
+/// Values that each wait until all that was proposed before them has been applied.
+pub(super) struct Barriers<T>(VecDeque<(u64, T)>);
+
+impl<T> Default for Barriers<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> Barriers<T> {
+    pub fn push(&mut self, turn: &mut Turn, value: T) {
+        let token = turn.out.rng.random();
+        turn.out.propose(&Command::Barrier(token));
+        self.0.push_back((token, value));
+    }
+
+    /// The value, if this barrier is one of these. Nothing has been applied since the commands before it.
+    pub fn passed(&mut self, token: u64) -> Option<T> {
+        self.0.pop_front_if(|(ours, _)| *ours == token).map(|(_, value)| value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().map(|(_, value)| value)
+    }
+}

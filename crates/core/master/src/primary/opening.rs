@@ -1,0 +1,227 @@
+//! The road out of quarantine, once a node has answered its fence: report, merge, drop, rebuild, open. A promotion and a
+//! remount both take it, and a promotion skips only a report that the log already holds.
+
+use std::{collections::BTreeMap, mem};
+
+use kvkeep_catalog::{Cause, Command, Doomed, Mounted, NamespaceNumber};
+use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
+use kvkeep_protocol::{
+    ConnectionId, Time,
+    admin::{NamespaceState, Problem},
+    data::GrantKey,
+    limits::LEASE,
+    mount::{CopyId, MountRefusal, NodeOrder, Reported},
+    probe,
+};
+
+use super::sweeps::Sweeps;
+use crate::{
+    job::{JobId, Report, Work},
+    turn::Turn,
+};
+
+/// Reports being received or merged at once: 100 MB at 100,000 copies each.
+const CONCURRENT_REPORTS: usize = 32;
+/// Each has one page of 512 KiB in flight, and the node's heartbeats wait behind those.
+const REPORTS_PER_LINK: usize = 2;
+const MAX_REPORTED_COPIES: usize = 1 << 24;
+
+enum Stage {
+    Queued,
+    Receiving(ConnectionId, Report),
+    Merging(JobId),
+    /// Until the drops that it needs, and then `Reported`, have committed.
+    Dropping,
+}
+
+/// The namespaces that are between their fence and their rebuild.
+#[derive(Default)]
+pub(super) struct Openings {
+    stages: BTreeMap<NamespaceNumber, Stage>,
+    /// A queued report may have become admissible.
+    changed: bool,
+}
+
+impl Openings {
+    pub fn fenced(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+        if namespaces[number].serving().is_some() {
+            order_open(turn, namespaces, number);
+        } else if let Some(Stage::Merging(_) | Stage::Dropping) = self.stages.get(&number) {
+            // The fence was sent again because the node has reconnected, and its report is already here.
+        } else if turn.catalog.namespace(number).mounted.reported {
+            rebuild(turn, namespaces, number, key);
+        } else {
+            self.set(number, Stage::Queued);
+        }
+    }
+
+    fn set(&mut self, number: NamespaceNumber, stage: Stage) {
+        self.stages.insert(number, stage);
+        self.changed = true;
+    }
+
+    /// The namespace has been mounted again, has gone dormant or is gone.
+    pub fn abandon(&mut self, number: NamespaceNumber) {
+        self.changed |= self.stages.remove(&number).is_some();
+    }
+
+    /// Call once a round, since a node may have gone silent or come back.
+    pub fn review(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn admit_reports(&mut self, turn: &mut Turn, namespaces: &Namespaces) {
+        if !mem::take(&mut self.changed) {
+            return;
+        }
+        // One that went silent mid-report gives up its turn.
+        let link_of = |number: &NamespaceNumber| namespaces[*number].link.filter(|_| !namespaces[*number].silent);
+        let (mut active, mut links) = (0, Vec::new());
+        for (number, stage) in &self.stages {
+            match *stage {
+                Stage::Receiving(link, _) if link_of(number) == Some(link) => links.push(link),
+                Stage::Merging(_) => active += 1,
+                _ => {}
+            }
+        }
+        for (number, stage) in &mut self.stages {
+            if let (Stage::Queued, Some(link)) = (&stage, link_of(number))
+                && active + links.len() < CONCURRENT_REPORTS
+                && links.iter().filter(|&&busy| busy == link).count() < REPORTS_PER_LINK
+            {
+                *stage = Stage::Receiving(link, Report::default());
+                links.push(link);
+                let &Mounted { id, mount, .. } = &turn.catalog.namespace(*number).mounted;
+                turn.out.order(link, id, NodeOrder::SendReport { mount, first: true });
+            }
+        }
+    }
+
+    pub fn page(
+        &mut self,
+        turn: &mut Turn,
+        from: ConnectionId,
+        number: NamespaceNumber,
+        page: Vec<Reported>,
+        last: bool,
+    ) {
+        let Some(Stage::Receiving(link, report)) = self.stages.get_mut(&number) else { return };
+        let &Mounted { id, mount, .. } = &turn.catalog.namespace(number).mounted;
+        if *link != from {
+            probe::reached("master: ignored an earlier instance's message");
+        } else if report.add(page) > MAX_REPORTED_COPIES {
+            self.abandon(number);
+            turn.out.order(from, id, NodeOrder::Refused(MountRefusal::Invalid));
+        } else if last {
+            let job = turn.out.run(Work::Merge(turn.catalog.freeze(number), mem::take(report)));
+            self.set(number, Stage::Merging(job));
+        } else {
+            turn.out.order(from, id, NodeOrder::SendReport { mount, first: false });
+        }
+    }
+
+    /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
+    pub fn merged(
+        &mut self,
+        turn: &mut Turn,
+        namespaces: &mut Namespaces,
+        sweeps: &mut Sweeps,
+        job: JobId,
+        missing: &[Doomed],
+        unknown: Vec<CopyId>,
+    ) {
+        let Some((&number, _)) =
+            self.stages.iter().find(|(_, stage)| matches!(stage, Stage::Merging(ours) if *ours == job))
+        else {
+            return probe::reached("master: a merge was overtaken");
+        };
+        namespaces.release_all(number, unknown);
+        let mounted = &turn.catalog.namespace(number).mounted;
+        if !missing.is_empty() {
+            tracing::warn!(namespace = %mounted.id, copies = missing.len(), "the disk no longer has some copies");
+            probe::reached("master: a report lacked records");
+        }
+        self.drop_then_rebuild(turn, sweeps, number, Cause::Lost(mounted.mount), missing);
+    }
+
+    fn drop_then_rebuild(
+        &mut self,
+        turn: &mut Turn,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        cause: Cause,
+        copies: &[Doomed],
+    ) {
+        let &Mounted { id: namespace, mount, .. } = &turn.catalog.namespace(number).mounted;
+        self.set(number, Stage::Dropping);
+        let reported = Command::Reported { namespace, mount };
+        if copies.is_empty() {
+            turn.out.propose(&reported)
+        } else {
+            sweeps.drop_then(namespace, cause, copies, reported)
+        }
+    }
+
+    pub fn reported(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+        if let Some(Stage::Dropping) = self.stages.get(&number) {
+            self.stages.remove(&number);
+            rebuild(turn, namespaces, number, key);
+        }
+    }
+
+    /// Gives the namespace, if it has opened.
+    pub fn rebuilt(
+        &mut self,
+        turn: &mut Turn,
+        namespaces: &mut Namespaces,
+        sweeps: &mut Sweeps,
+        rebuilt: Rebuilt,
+    ) -> Option<NamespaceNumber> {
+        match namespaces.finish_rebuild(rebuilt) {
+            Opening::Open(number) => {
+                let took = turn.now - namespaces[number].since;
+                tracing::info!(namespace = %namespaces[number].id, ?took, "open");
+                metrics::histogram!("kvkeep_master_rebuild_seconds").record(took);
+                order_open(turn, namespaces, number);
+                return Some(number);
+            }
+            Opening::Corrupt(number, involved) => {
+                let (namespace, records) = (namespaces[number].id, involved.len());
+                tracing::error!(%namespace, records, "CORRUPT METADATA: dropping records that overlap or lie out of bounds");
+                probe::reached("master: a rebuild found corrupt records");
+                self.drop_then_rebuild(turn, sweeps, number, Cause::Corrupt, &involved);
+            }
+            Opening::Overtaken => probe::reached("master: a rebuild was overtaken"),
+        }
+        None
+    }
+
+    pub fn problems(&self, now: Time, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
+        for (number, namespace) in namespaces.iter() {
+            let waited = now - namespace.since;
+            if namespace.state() == NamespaceState::Quarantined && waited > LEASE {
+                let step = match self.stages.get(&number) {
+                    None => "its node to store a fence",
+                    Some(Stage::Queued | Stage::Receiving(..)) => "its node's report",
+                    Some(Stage::Merging(_) | Stage::Dropping) => "its report to be merged",
+                };
+                let message =
+                    format!("Disk {} has not opened in {} s. It waits for {step}.", namespace.id, waited.as_secs());
+                problems.push(Problem::new("disk_not_opening", namespace.id, message));
+            }
+        }
+    }
+}
+
+fn rebuild(turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+    if let Some(rebuild) = namespaces.begin_rebuild(turn.catalog, number, key) {
+        turn.out.run(Work::Rebuild(rebuild));
+    }
+}
+
+fn order_open(turn: &mut Turn, namespaces: &Namespaces, number: NamespaceNumber) {
+    let &Mounted { id, mount, .. } = &turn.catalog.namespace(number).mounted;
+    if let Some(link) = namespaces[number].link {
+        turn.out.order(link, id, NodeOrder::Open { epoch: turn.catalog.epoch(), mount });
+    }
+}

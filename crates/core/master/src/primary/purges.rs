@@ -1,0 +1,83 @@
+//! Finishing purges.
+//!
+//! A purge takes effect with its one log entry, which kills the tenant's records. What is left is to sweep those records
+//! away, and then to have each disk erase its free space. The catalog says which disks have, so any primary carries on.
+
+use std::time::Duration;
+
+use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber};
+use kvkeep_namespace::{Namespaces, Visibility};
+use kvkeep_protocol::{ExtentGeneration, Time, admin::Problem, limits::LEASE, mount::NodeOrder};
+
+use super::sweeps::Sweeps;
+use crate::turn::Turn;
+
+/// How often a disk that has not finished is told again.
+const REPEAT_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Purges {
+    /// The latest purge that this primary has begun to sweep for, and when.
+    begun: (ExtentGeneration, Time),
+    /// The latest whose records are all gone.
+    swept: ExtentGeneration,
+    next_orders: Time,
+}
+
+/// The namespaces that have yet to erase some purged tenant's bytes.
+fn unerased(catalog: &Catalog) -> impl Iterator<Item = (NamespaceNumber, &Mounted)> {
+    let all = catalog.namespaces().map(|(number, namespace)| (number, &namespace.mounted));
+    all.filter(|(_, mounted)| mounted.erased_below < catalog.last_purge(mounted) && !mounted.condemned)
+}
+
+impl Purges {
+    pub fn review(&mut self, turn: &mut Turn, namespaces: &Namespaces, sweeps: &mut Sweeps) {
+        let catalog = turn.catalog;
+        let Some(latest) = unerased(catalog).map(|(_, mounted)| catalog.last_purge(mounted)).max() else { return };
+        if latest > self.begun.0 {
+            self.begun = (latest, turn.now);
+            unerased(catalog).for_each(|(_, mounted)| sweeps.remove_dead(mounted.id));
+        } else if sweeps.is_idle() {
+            self.swept = self.begun.0;
+        }
+        if self.swept < latest || turn.now < self.next_orders {
+            return;
+        }
+        self.next_orders = turn.now + REPEAT_EVERY;
+        for (number, mounted) in unerased(catalog) {
+            let (namespace, below) = (&namespaces[number], catalog.last_purge(mounted));
+            // A write under an earlier grant could put purged bytes back behind the eraser.
+            if let Some(link) = namespace.link
+                && namespace.serving().is_some_and(|serving| serving.oldest_grant() > below)
+            {
+                let purged = catalog.tenants().iter().filter(|tenant| {
+                    tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
+                });
+                let purges = purged.map(|tenant| (tenant.id, tenant.purged_below)).collect();
+                turn.out.order(link, mounted.id, NodeOrder::Erase { below, purges });
+            }
+        }
+    }
+
+    pub fn erased(&self, turn: &mut Turn, number: NamespaceNumber, below: ExtentGeneration) {
+        let mounted = &turn.catalog.namespace(number).mounted;
+        if mounted.erased_below < below && below <= self.swept {
+            turn.out.propose(&Command::Erased { namespace: mounted.id, below });
+        }
+    }
+
+    /// Whether the purge with this bound is complete, but for disks that are out of service.
+    pub fn is_done(&self, catalog: &Catalog, namespaces: &Namespaces, below: ExtentGeneration) -> bool {
+        let mut behind = unerased(catalog).filter(|(_, it)| it.erased_below < below && catalog.last_purge(it) >= below);
+        behind.all(|(number, _)| self.swept >= below && matches!(namespaces[number].visibility(), Visibility::Hidden))
+    }
+
+    pub fn problems(&self, now: Time, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
+        for (number, Mounted { id, disk, .. }) in unerased(catalog) {
+            if namespaces[number].silent || now - self.begun.1.max(namespaces[number].since) > LEASE {
+                let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
+                problems.push(Problem::new("purge_unfinished", id, message));
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What a lookup may know of the namespaces, as a value that other threads can read.
+
+use kvkeep_catalog::{Catalog, NamespaceNumber, Slot};
+use kvkeep_protocol::{
+    NamespaceId, Site,
+    mount::Health,
+    objects::{CopyAt, Found, Stored},
+    probe::{self, Guard},
+};
+
+use crate::{Namespace, Visibility};
+
+#[derive(Default)]
+pub struct Directory {
+    /// By the catalog's numbers.
+    entries: Vec<Entry>,
+}
+
+enum Entry {
+    /// Taken from a [`Serving`](crate::Serving), as no other state has a site.
+    Open(Site),
+    Soon,
+    Hidden,
+    /// Hidden, on a lent disk that has not failed.
+    Unmounted(NamespaceId),
+}
+
+impl Directory {
+    pub(crate) fn of(namespaces: &[Option<Namespace>]) -> Self {
+        let entry = |namespace: &Namespace| match namespace.visibility() {
+            Visibility::Visible(serving) => Entry::Open(serving.site.clone()),
+            Visibility::Soon if probe::broken(Guard::Quarantine) => {
+                Entry::Open(Site::new(namespace.id, &namespace.address))
+            }
+            Visibility::Soon => Entry::Soon,
+            Visibility::Hidden if namespace.is_lent && namespace.health == Health::Good => {
+                Entry::Unmounted(namespace.id)
+            }
+            Visibility::Hidden => Entry::Hidden,
+        };
+        Self { entries: namespaces.iter().map(|namespace| namespace.as_ref().map_or(Entry::Hidden, entry)).collect() }
+    }
+
+    /// Where to read, if the namespace is open and its node answers.
+    #[inline]
+    pub fn site(&self, number: NamespaceNumber) -> Option<&Site> {
+        if let Entry::Open(site) = self.entries.get(number.0 as usize)? { Some(site) } else { None }
+    }
+
+    /// The primary's answer for a key with these copies.
+    pub fn look_up(&self, catalog: &Catalog, copies: &[Slot]) -> Found {
+        answer(catalog, copies, |home| self.access(home))
+    }
+
+    /// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
+    pub fn find(&self, catalog: &Catalog, copies: &[Slot], readable: &mut Vec<Slot>) -> Result<(), Found> {
+        each_readable(catalog, copies, |home| self.access(home), |slot| readable.push(slot))
+    }
+
+    fn access(&self, home: NamespaceNumber) -> Result<(), Found> {
+        match self.entries.get(home.0 as usize) {
+            Some(Entry::Open(_)) => Ok(()),
+            Some(Entry::Soon) | None => Err(Found::Later),
+            Some(Entry::Hidden) => Err(Found::Hidden),
+            Some(&Entry::Unmounted(id)) => Err(Found::Unmounted(id)),
+        }
+    }
+}
+
+/// A standby has no table, and goes by the log. A node that has been fenced and not yet opened refuses the read itself.
+pub fn look_up_on_standby(catalog: &Catalog, copies: &[Slot]) -> Found {
+    answer(catalog, copies, |home| match &catalog.namespace(home).mounted {
+        mounted if mounted.is_confirmed() => Ok(()),
+        mounted if mounted.is_dormant() => Err(Found::Hidden),
+        _ => Err(Found::Later),
+    })
+}
+
+fn answer(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Result<(), Found>) -> Found {
+    let mut located = Vec::new();
+    let locate = |slot| {
+        let (mounted, record) = (&catalog.namespace(catalog.namespace_of(slot)).mounted, catalog.record(slot));
+        located.push(CopyAt {
+            namespace: mounted.id,
+            address: mounted.disk.address.clone(),
+            generation: record.generation,
+        });
+    };
+    each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
+        let record = catalog.record(copies[0]);
+        Found::Hit(Stored { object: record.object, size: record.size(), copies: located })
+    })
+}
+
+fn each_readable(
+    catalog: &Catalog,
+    copies: &[Slot],
+    access: impl Fn(NamespaceNumber) -> Result<(), Found>,
+    mut visit: impl FnMut(Slot),
+) -> Result<(), Found> {
+    if copies.first().is_none_or(|&slot| catalog.is_dead(catalog.record(slot))) {
+        return Err(Found::Miss);
+    }
+    // The best that any copy offers.
+    let mut best = Err(Found::Hidden);
+    for &slot in copies {
+        let this = access(catalog.namespace_of(slot)).map(|()| visit(slot));
+        if matches!((&best, &this), (_, Ok(())) | (Err(Found::Hidden), _) | (Err(_), Err(Found::Later))) {
+            best = this;
+        }
+    }
+    best
+}

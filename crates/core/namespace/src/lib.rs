@@ -1,0 +1,88 @@
+//! The primary's table of namespaces.
+//!
+//! Only a [`Serving`] namespace can allocate or locate. The only way to one is to freeze a quarantined namespace's
+//! records, run the [`Rebuild`] over them, and hand the result back. Each epoch and each mount begins in quarantine.
+//!
+//! ```
+//! # use kvkeep_namespace::*;
+//! # fn road(namespaces: &mut Namespaces, catalog: &kvkeep_catalog::Catalog, number: kvkeep_catalog::NamespaceNumber) {
+//! # let key = kvkeep_protocol::data::GrantKey([0; 32]);
+//! let rebuild = namespaces.begin_rebuild(catalog, number, key).unwrap();
+//! namespaces.finish_rebuild(rebuild.run());
+//! let place = namespaces.serving(number).unwrap().allocate(catalog.namespace(number), 4096);
+//! let site = namespaces.directory().site(number).cloned();
+//! # }
+//! ```
+//!
+//! This is a crate of its own so that the master sees no more of it than these examples do. None of them compiles.
+//!
+//! Opening a namespace by assigning its state:
+//! ```compile_fail,E0616
+//! # fn wrong(mut namespace: kvkeep_namespace::Namespace) {
+//! namespace.state = todo!();
+//! # }
+//! ```
+//! Changing one in the table, say to swap it for another:
+//! ```compile_fail,E0596
+//! # fn wrong(namespaces: &mut kvkeep_namespace::Namespaces, number: kvkeep_catalog::NamespaceNumber) {
+//! let _ = &mut namespaces[number];
+//! # }
+//! ```
+//! Making an open namespace from a free map of one's own, or giving it one:
+//! ```compile_fail,E0624
+//! let _ = kvkeep_namespace::Serving::new;
+//! ```
+//! ```compile_fail,E0616
+//! # fn wrong(serving: &mut kvkeep_namespace::Serving, empty: kvkeep_space::FreeMap) {
+//! serving.free = empty;
+//! # }
+//! ```
+//! Rebuilding from other records, or altering the result:
+//! ```compile_fail,E0616
+//! # fn wrong(mut rebuild: kvkeep_namespace::Rebuild, other: kvkeep_catalog::Frozen) {
+//! rebuild.records = other;
+//! # }
+//! ```
+//! ```compile_fail,E0616
+//! # fn wrong(mut rebuilt: kvkeep_namespace::Rebuilt, empty: kvkeep_space::FreeMap) {
+//! rebuilt.free = Ok(empty);
+//! # }
+//! ```
+//! Using one result twice:
+//! ```compile_fail,E0382
+//! # fn wrong(namespaces: &mut kvkeep_namespace::Namespaces, rebuilt: kvkeep_namespace::Rebuilt) {
+//! namespaces.finish_rebuild(rebuilt);
+//! namespaces.finish_rebuild(rebuilt);
+//! # }
+//! ```
+//! Allocating in a namespace that may not be open:
+//! ```compile_fail,E0599
+//! # fn wrong(namespace: &mut kvkeep_namespace::Namespace, logged: &kvkeep_catalog::Namespace) {
+//! namespace.allocate(logged, 4096);
+//! # }
+//! ```
+//! Freeing the range of a record that the log has not removed:
+//! ```compile_fail,E0639
+//! # fn wrong(gone: kvkeep_catalog::Gone, extents: kvkeep_catalog::Few<kvkeep_protocol::Extent>) {
+//! let forged = kvkeep_catalog::Gone { extents, ..gone };
+//! # }
+//! ```
+//! Showing lookups a namespace that is not open:
+//! ```compile_fail,E0616
+//! # fn wrong(directory: &mut kvkeep_namespace::Directory) {
+//! directory.entries.push(todo!());
+//! # }
+//! ```
+
+mod directory;
+mod namespace;
+mod rebuild;
+mod releases;
+mod serving;
+mod table;
+
+pub use directory::{Directory, look_up_on_standby};
+pub use namespace::{Namespace, Visibility};
+pub use rebuild::{Rebuild, Rebuilt};
+pub use serving::Serving;
+pub use table::{Namespaces, Opening};

@@ -1,0 +1,88 @@
+//! One namespace: its state, and what has been heard from its node.
+
+use kvkeep_catalog::Mounted;
+use kvkeep_protocol::{Address, ConnectionId, NamespaceId, Time, admin::NamespaceState, mount::Health};
+
+use crate::{Serving, rebuild::Rebuilding, releases::Releases};
+
+pub(crate) enum State {
+    /// No record can be added in quarantine: every grant from before it is of another epoch or mount.
+    Quarantined(Option<Rebuilding>),
+    Serving(Serving),
+    Dormant,
+}
+
+/// The table lends it out only to be read.
+pub struct Namespace {
+    pub id: NamespaceId,
+    /// The connection that the current instance last mounted on, while it stays open.
+    pub link: Option<ConnectionId>,
+    pub heard: Time,
+    /// Its link has closed, or its heartbeats have stopped.
+    pub silent: bool,
+    pub health: Health,
+    /// When it last entered quarantine.
+    pub since: Time,
+    pub(crate) state: State,
+    pub(crate) address: Address,
+    pub(crate) is_lent: bool,
+    /// The log is known to have lost history, so any record may be of a removed object.
+    pub(crate) is_suspect: bool,
+    pub(crate) releases: Releases,
+}
+
+/// How a namespace's records look to a client.
+pub enum Visibility<'a> {
+    Visible(&'a Serving),
+    Soon,
+    Hidden,
+}
+
+impl Namespace {
+    pub(crate) fn new(now: Time, mounted: &Mounted, is_suspect: bool) -> Self {
+        Self {
+            id: mounted.id,
+            link: None,
+            heard: now,
+            silent: mounted.is_dormant(),
+            health: Health::Good,
+            since: now,
+            state: if mounted.is_dormant() { State::Dormant } else { State::Quarantined(None) },
+            address: mounted.disk.address.clone(),
+            is_lent: mounted.owner.is_some(),
+            is_suspect,
+            releases: Releases::new(mounted.disk.geometry),
+        }
+    }
+
+    pub fn state(&self) -> NamespaceState {
+        match self.state {
+            State::Quarantined(_) => NamespaceState::Quarantined,
+            State::Serving(_) => NamespaceState::Open,
+            State::Dormant => NamespaceState::Dormant,
+        }
+    }
+
+    /// Whether or not its node answers.
+    pub fn serving(&self) -> Option<&Serving> {
+        if let State::Serving(serving) = &self.state { Some(serving) } else { None }
+    }
+
+    #[inline]
+    pub fn visibility(&self) -> Visibility<'_> {
+        match (&self.state, self.health) {
+            _ if self.silent || self.is_suspect => Visibility::Hidden,
+            (State::Serving(serving), Health::Good | Health::ReadOnly) => Visibility::Visible(serving),
+            // A disk that can't write can't persist a fence either.
+            (State::Quarantined(_), Health::Good) => Visibility::Soon,
+            _ => Visibility::Hidden,
+        }
+    }
+
+    pub fn writable(&self, mounted: &Mounted) -> Option<&Serving> {
+        match self.visibility() {
+            Visibility::Visible(serving) if self.health == Health::Good && !mounted.draining => Some(serving),
+            _ => None,
+        }
+    }
+}

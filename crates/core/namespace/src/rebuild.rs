@@ -1,0 +1,53 @@
+//! Deriving a free map from a namespace's records, on any thread.
+
+use kvkeep_catalog::{Doomed, Frozen, NamespaceNumber};
+use kvkeep_protocol::{
+    Extent, MountGeneration,
+    data::GrantKey,
+    probe::{self, Guard},
+};
+use kvkeep_space::FreeMap;
+
+/// Tells a rebuild from any other, of this primary or an earlier one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Ticket {
+    pub reign: u64,
+    pub serial: u64,
+    pub number: NamespaceNumber,
+}
+
+/// What the table keeps while a rebuild runs.
+pub(crate) struct Rebuilding {
+    pub ticket: Ticket,
+    pub mount: MountGeneration,
+    pub key: GrantKey,
+    /// Of records that went after the rebuild's were frozen.
+    pub freed: Vec<Extent>,
+}
+
+#[must_use]
+pub struct Rebuild {
+    pub(crate) ticket: Ticket,
+    pub(crate) records: Frozen,
+}
+
+#[must_use]
+pub struct Rebuilt {
+    pub(crate) ticket: Ticket,
+    /// The error lists the records that overlap or lie out of bounds.
+    pub(crate) free: Result<FreeMap, Vec<Doomed>>,
+}
+
+impl Rebuild {
+    pub fn run(self) -> Rebuilt {
+        let Self { ticket, records } = self;
+        let extents = records.extents().filter(|_| !probe::broken(Guard::RebuildFromRecords));
+        let free =
+            FreeMap::excluding(records.mounted.disk.geometry.data, extents.map(|(slot, extent)| (extent, slot.0)));
+        let free = free.map_err(|conflict| {
+            let involved = records.records().filter(|(slot, _)| conflict.tags.binary_search(&slot.0).is_ok());
+            involved.map(|(_, record)| records.doom(record)).collect()
+        });
+        Rebuilt { ticket, free }
+    }
+}

@@ -1,0 +1,248 @@
+//! Every namespace, by the catalog's numbers. Each change of state is one of these methods.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use kvkeep_catalog::{Catalog, Doomed, Gone, Mounted, NamespaceNumber, Place};
+use kvkeep_protocol::{
+    ConnectionId, ExtentGeneration, NamespaceId, ObjectId, Site, Time,
+    data::GrantKey,
+    limits::SILENT_AFTER,
+    mount::{CopyId, Health, NodeOrder},
+};
+
+use crate::{
+    Directory, Namespace, Rebuild, Rebuilt, Serving,
+    namespace::State,
+    rebuild::{Rebuilding, Ticket},
+    releases::WINDOW_PING,
+};
+
+#[derive(Default)]
+pub struct Namespaces {
+    all: Vec<Option<Namespace>>,
+    version: u64,
+    /// With the version that it shows.
+    directory: (u64, Arc<Directory>),
+    /// A namespace that opens counts on from here, since its disk may hold this epoch's earlier grants.
+    past_grants: ExtentGeneration,
+    rebuilds: u64,
+    releases_due: Vec<NamespaceNumber>,
+    are_suspect: bool,
+}
+
+/// What came of a rebuild.
+pub enum Opening {
+    Open(NamespaceNumber),
+    /// These records overlap or lie out of bounds. The namespace stays in quarantine.
+    Corrupt(NamespaceNumber, Vec<Doomed>),
+    /// The namespace was mounted again or went dormant meanwhile.
+    Overtaken,
+}
+
+impl Namespaces {
+    pub fn quarantine_all(now: Time, catalog: &Catalog) -> Self {
+        let mut namespaces = Self { past_grants: ExtentGeneration::new(catalog.epoch(), 0), ..Self::default() };
+        catalog.namespaces().for_each(|(number, logged)| namespaces.reset(now, number, &logged.mounted));
+        namespaces
+    }
+
+    /// Rises whenever a namespace changes its state, its silence or its health.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn directory(&mut self) -> Arc<Directory> {
+        if self.directory.0 != self.version {
+            self.directory = (self.version, Arc::new(Directory::of(&self.all)));
+        }
+        self.directory.1.clone()
+    }
+
+    pub fn get(&self, number: NamespaceNumber) -> Option<&Namespace> {
+        self.all.get(number.0 as usize)?.as_ref()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NamespaceNumber, &Namespace)> {
+        (0..).map(NamespaceNumber).zip(&self.all).filter_map(|(number, namespace)| Some((number, namespace.as_ref()?)))
+    }
+
+    pub fn serving(&mut self, number: NamespaceNumber) -> Option<&mut Serving> {
+        match &mut self.all.get_mut(number.0 as usize)?.as_mut()?.state {
+            State::Serving(serving) => Some(serving),
+            _ => None,
+        }
+    }
+
+    fn at(&mut self, number: NamespaceNumber) -> &mut Namespace {
+        self.all[number.0 as usize].as_mut().expect("the table has every namespace in the catalog")
+    }
+
+    /// Begins the namespace afresh, after a mount or an expiry. All that was known of it goes, its free map above all.
+    pub fn reset(&mut self, now: Time, number: NamespaceNumber, mounted: &Mounted) {
+        self.all.resize_with(self.all.len().max(number.0 as usize + 1), || None);
+        let since =
+            self.get(number).filter(|old| matches!(old.state, State::Quarantined(_))).map_or(now, |old| old.since);
+        self.forget(number);
+        self.all[number.0 as usize] = Some(Namespace { since, ..Namespace::new(now, mounted, self.are_suspect) });
+    }
+
+    pub fn forget(&mut self, number: NamespaceNumber) {
+        self.version += 1;
+        if let Some(Namespace { state: State::Serving(serving), .. }) = self.all[number.0 as usize].take() {
+            self.past_grants = self.past_grants.max(serving.last_grant);
+        }
+    }
+
+    /// Hides every namespace, or shows them again.
+    pub fn set_suspect(&mut self, are_suspect: bool) {
+        if mem::replace(&mut self.are_suspect, are_suspect) != are_suspect {
+            self.version += 1;
+            self.all.iter_mut().flatten().for_each(|namespace| namespace.is_suspect = are_suspect);
+        }
+    }
+
+    /// `None` unless the namespace is quarantined, its report is in the log, and no rebuild is under way. Its node must
+    /// have answered the fence that gave it `key`.
+    pub fn begin_rebuild(&mut self, catalog: &Catalog, number: NamespaceNumber, key: GrantKey) -> Option<Rebuild> {
+        self.rebuilds += 1;
+        let ticket = Ticket { reign: catalog.mark().reign, serial: self.rebuilds, number };
+        let mounted = &catalog.namespace(number).mounted;
+        let State::Quarantined(rebuilding @ None) = &mut self.at(number).state else { return None };
+        mounted.is_confirmed().then(|| {
+            *rebuilding = Some(Rebuilding { ticket, mount: mounted.mount, key, freed: Vec::new() });
+            Rebuild { ticket, records: catalog.freeze(number) }
+        })
+    }
+
+    pub fn finish_rebuild(&mut self, Rebuilt { ticket, free }: Rebuilt) -> Opening {
+        let Some(Some(namespace)) = self.all.get_mut(ticket.number.0 as usize) else { return Opening::Overtaken };
+        let State::Quarantined(rebuilding) = &mut namespace.state else { return Opening::Overtaken };
+        match (rebuilding.take_if(|ours| ours.ticket == ticket), free) {
+            (None, _) => Opening::Overtaken,
+            (Some(_), Err(involved)) => Opening::Corrupt(ticket.number, involved),
+            (Some(rebuilding), Ok(free)) => {
+                let site = Site::new(namespace.id, &namespace.address);
+                namespace.state = State::Serving(Serving::new(free, rebuilding, site, self.past_grants));
+                self.version += 1;
+                Opening::Open(ticket.number)
+            }
+        }
+    }
+
+    /// A generation above every grant so far, in any namespace, and below every grant to come.
+    pub fn divide_grants(&mut self) -> ExtentGeneration {
+        let latest = self.iter().filter_map(|(_, namespace)| Some(namespace.serving()?.last_grant));
+        self.past_grants = latest.fold(self.past_grants, Ord::max).next();
+        for namespace in self.all.iter_mut().flatten() {
+            if let State::Serving(serving) = &mut namespace.state {
+                serving.last_grant = self.past_grants;
+            }
+        }
+        self.past_grants
+    }
+
+    /// Ends a grant, which has either become a record or never will. A later mount's free map never held it.
+    pub fn end_hold(&mut self, home: NamespaceNumber, place: &Place, object: ObjectId, recorded: bool) {
+        let Some(serving) = self.serving(home).filter(|serving| serving.mount() == place.mount) else { return };
+        serving.end_grant(place, recorded);
+        if !recorded {
+            self.release(home, CopyId { generation: place.generation, object });
+        }
+    }
+
+    /// The one place where a record's range becomes free: when the entry that removes it has committed.
+    pub fn free_record(&mut self, gone: &Gone) {
+        match &mut self.at(gone.namespace).state {
+            State::Serving(serving) => gone.extents.iter().for_each(|&extent| serving.free.release(extent)),
+            State::Quarantined(Some(rebuilding)) => rebuilding.freed.extend(&gone.extents),
+            State::Quarantined(None) | State::Dormant => {}
+        }
+        self.release(gone.namespace, gone.record.copy_id());
+    }
+
+    /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.
+    pub fn free_too_early(&mut self, catalog: &Catalog, slot: kvkeep_catalog::Slot) {
+        if kvkeep_protocol::probe::broken(kvkeep_protocol::probe::Guard::FreeAfterCommit)
+            && let Some(serving) = self.serving(catalog.namespace_of(slot))
+        {
+            catalog.extents(slot).for_each(|extent| serving.free.release(extent));
+        }
+    }
+
+    /// The node may drop these copies, which are in no record and never will be.
+    pub fn release_all(&mut self, number: NamespaceNumber, copies: Vec<CopyId>) {
+        self.at(number).releases.append(copies);
+        self.releases_due.push(number);
+    }
+
+    fn release(&mut self, number: NamespaceNumber, copy: CopyId) {
+        let namespace = self.at(number);
+        if !matches!(namespace.state, State::Dormant) && namespace.releases.push(copy) {
+            self.releases_due.push(number);
+        }
+    }
+
+    pub fn send_releases(&mut self, mut order: impl FnMut(ConnectionId, NamespaceId, NodeOrder)) {
+        for number in self.releases_due.drain(..) {
+            if let Some(Namespace { link: Some(link), id, releases, .. }) = &mut self.all[number.0 as usize] {
+                releases.send(|message| order(*link, *id, message));
+            }
+        }
+    }
+
+    /// The current instance has mounted on this connection.
+    pub fn link(&mut self, now: Time, number: NamespaceNumber, link: ConnectionId) {
+        self.at(number).link = Some(link);
+        self.at(number).releases.open_window();
+        self.heard(now, number, self[number].health);
+    }
+
+    pub fn unlink(&mut self, closed: &BTreeSet<ConnectionId>) {
+        for namespace in self.all.iter_mut().flatten() {
+            if namespace.link.take_if(|link| closed.contains(link)).is_some() {
+                namespace.silent = true;
+                self.version += 1;
+            }
+        }
+    }
+
+    /// Returns whether that is news.
+    pub fn heard(&mut self, now: Time, number: NamespaceNumber, health: Health) -> bool {
+        let namespace = self.at(number);
+        let is_news = namespace.silent || namespace.health != health;
+        (namespace.heard, namespace.silent, namespace.health) = (now, false, health);
+        self.version += u64::from(is_news);
+        is_news
+    }
+
+    pub fn ponged(&mut self, number: NamespaceNumber, ping: u64) {
+        if ping == WINDOW_PING {
+            self.at(number).releases.open_window();
+            self.releases_due.push(number);
+        }
+    }
+
+    /// Call once a round. Gives the namespaces that have just gone silent. Time that the primary itself spent `stalled`
+    /// counts against nobody.
+    pub fn review(&mut self, now: Time, stalled: Duration) -> Vec<NamespaceNumber> {
+        let mut silenced = Vec::new();
+        for (number, namespace) in (0..).map(NamespaceNumber).zip(&mut self.all) {
+            let Some(namespace) = namespace else { continue };
+            self.releases_due.push(number);
+            namespace.heard = now.min(namespace.heard + stalled);
+            if now - namespace.heard > SILENT_AFTER && !mem::replace(&mut namespace.silent, true) {
+                self.version += 1;
+                silenced.push(number);
+            }
+        }
+        silenced
+    }
+}
+
+impl std::ops::Index<NamespaceNumber> for Namespaces {
+    type Output = Namespace;
+
+    fn index(&self, number: NamespaceNumber) -> &Namespace {
+        self.get(number).expect("the table has every namespace in the catalog")
+    }
+}
