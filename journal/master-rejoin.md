@@ -86,13 +86,14 @@ A is demoted, B dies, and A returns. The group waited for an operator, though C 
 voters, held every commit. Plain Raft would have gone on. The tests missed it because they bring every master back before
 they look for progress.
 
-C may now win with the votes of a majority of all members, and opens its term with those as the voters. It can't use a
+C may now win with the votes of a majority of all members, and opens its term with every member as a voter. It can't use a
 joint step, which would need B. The model checks the rule, and finds these shortcuts unsafe:
 
 | Shortcut | How it fails |
 |---|---|
 | A recovering voter may replace the other | It may have an old disk |
 | Any one learner is enough | With five masters, each of the two voters finds a learner |
+| Only those that backed it become voters | We built this first. With five masters, two such sets of three share one master, and their majorities none |
 | A disk may go bad before B has heard of its replacement | Below |
 
 The last is a real price, and no rule avoids it. Let B be replaced, and A and C commit. If C then comes back on a copy of its

@@ -60,9 +60,10 @@ impl Membership {
         Self { voters, outgoing: self.voters.clone(), learners, ..*self }
     }
 
-    /// These voters at once, with no joint step.
-    pub fn only(&self, voters: BTreeSet<Address>) -> Self {
-        Self { outgoing: BTreeSet::new(), ..self.towards(voters) }
+    /// Every member votes, with no joint step.
+    pub fn with_all_voting(&self) -> Self {
+        let voters = self.members().into_iter().cloned().collect();
+        Self { voters, outgoing: BTreeSet::new(), learners: BTreeSet::new(), ..*self }
     }
 
     pub fn is_valid(&self) -> bool {

@@ -29,6 +29,8 @@ enum Shortcut {
     ColdReplacement,
     /// Any one learner is enough for a replacement, without a majority of all members.
     AnyLearnerReplaces,
+    /// After a replacement, only those that backed it are voters.
+    OnlyBackersVote,
     /// A disk goes bad while a replaced voter still knows nothing of its replacement.
     BadDiskDuringReplacement,
 }
@@ -281,7 +283,8 @@ impl Rule {
         state.terms_led |= 1 << me.term;
         (me.recovering, me.acknowledged) = (false, Some([0; ALL]));
         if won == Some(Won::Replacement) {
-            me.log.push((me.term, Payload::Voters { new: ballot.votes, old: 0 }));
+            let new = if self.takes(Shortcut::OnlyBackersVote) { ballot.votes } else { (1 << self.masters) - 1 };
+            me.log.push((me.term, Payload::Voters { new, old: 0 }));
         }
         me.log.push((me.term, Payload::Opening { voted, boots }));
     }
@@ -442,18 +445,18 @@ fn the_rule_holds() {
 #[test]
 #[ignore = "takes minutes"]
 fn the_rule_holds_in_wider_bounds() {
+    assert_eq!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 1, 0], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [3, 1, 0, 0], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 0, 1], None), None);
+    assert_eq!(search(3, TWO_AND_A_LEARNER, [1, 2, 1, 1], None), None);
+    assert_eq!(search(3, THREE, [1, 1, 1, 2], None), None);
     assert_eq!(search(3, Start::First, [2, 1, 1, 0], None), None);
     assert_eq!(search(3, THREE, [2, 1, 1, 0], None), None);
     assert_eq!(search(3, THREE, [1, 2, 1, 0], None), None);
-    assert_eq!(search(3, THREE, [1, 1, 1, 2], None), None);
-    assert_eq!(search(3, TWO_AND_A_LEARNER, [1, 2, 1, 1], None), None);
-    assert_eq!(search(5, Start::Running(0b11111), [1, 1, 1, 0], None), None);
     assert_eq!(search(3, THREE, [2, 2, 0, 0], None), None);
-    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 0, 1], None), None);
     assert_eq!(search(3, THREE, [3, 1, 0, 0], None), None);
-    assert_eq!(search(3, TWO_AND_A_LEARNER, [2, 1, 1, 0], None), None);
-    assert_eq!(search(3, TWO_AND_A_LEARNER, [3, 1, 0, 0], None), None);
-    assert_eq!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], None), None);
+    assert_eq!(search(5, Start::Running(0b11111), [1, 1, 1, 0], None), None);
 }
 
 #[test]
@@ -469,7 +472,9 @@ fn every_shortcut_fails() {
         (Shortcut::ColdReplacement, TWO_AND_A_LEARNER, [1, 1, 1, 0]),
         (Shortcut::BadDiskDuringReplacement, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
     ];
-    assert!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], Some(Shortcut::AnyLearnerReplaces)).is_some());
+    for shortcut in [Shortcut::AnyLearnerReplaces, Shortcut::OnlyBackersVote] {
+        assert!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], Some(shortcut)).is_some(), "{shortcut:?}");
+    }
     let survivors: Vec<_> =
         cases.iter().filter(|(it, start, budget)| search(3, *start, *budget, Some(*it)).is_none()).collect();
     assert!(survivors.is_empty(), "{survivors:?}");

@@ -242,8 +242,9 @@ impl Consensus {
         let knows_better = |who: &Address| {
             self.is_reachable(who) && self.peers.get(who).is_some_and(|peer| peer.voter_since > self.log().last().term)
         };
+        let has_just_started = self.clock < self.config.timings.election;
         let no_witness = votes.values().all(|vote| vote.recovering)
-            && self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact)
+            && (has_just_started || self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact))
             && learners.iter().any(|who| !self.is_reachable(who));
         self.members.is_pair() && (no_witness || learners.iter().any(knows_better))
     }
@@ -362,7 +363,7 @@ impl Consensus {
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
         let opening = match replaces {
-            true => Some(self.members.only(ballot.votes.into_keys().collect())),
+            true => Some(self.members.with_all_voting()),
             false => self.opening_membership(survivors),
         };
         self.begin_leading(voted, opening);

@@ -79,7 +79,7 @@ struct Peer {
     heard: Option<Duration>,
     /// Its link closed, and nothing has come since.
     closed: bool,
-    /// From its last `Hello`.
+    /// From its last `Hello`. Until the first, it may have been a voter in any term.
     unheard: BTreeSet<Address>,
     voter_since: u64,
 }
@@ -87,7 +87,7 @@ struct Peer {
 impl Peer {
     fn new(address: &Address) -> Self {
         let (standing, unheard) = Default::default();
-        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since: 0 }
+        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since: u64::MAX }
     }
 }
 
