@@ -29,6 +29,8 @@ class Client:
         listen: Where other clients read the lent disk from.
         advertise: How they reach `listen`, if not by that address.
         streams: How many reads run at once, and as many writes.
+        local_cache: A folder, in memory or on a local drive, through which this machine's clients share objects.
+        local_cache_size: The most that the folder holds for all of them, in bytes or as text.
     """
 
     def __init__(
@@ -43,13 +45,20 @@ class Client:
         listen: str | None = None,
         advertise: str | None = None,
         streams: int | None = None,
+        local_cache: str | os.PathLike[str] | None = None,
+        local_cache_size: int | str | None = None,
     ) -> None:
         if disk is None and (disk_size, listen, advertise) != (None, None, None):
             raise ConfigError("disk_size, listen and advertise describe a lent disk, so they need disk=")
         addresses = masters.split(",") if isinstance(masters, str) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
         lent = None if disk is None else (disk, _size("disk_size", disk_size), listen, advertise)
-        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, _positive("streams", streams))
+        local_size = _size("local_cache_size", local_cache_size)
+        if (local_cache is None) != (local_size is None):
+            raise ConfigError("local_cache and local_cache_size go together: give both or neither")
+        local = None if local_cache is None or local_size is None else (local_cache, local_size)
+        streams = _positive("streams", streams)
+        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams, local)
         self._timeout = timeout
 
     @property

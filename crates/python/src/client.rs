@@ -3,7 +3,7 @@
 
 use std::{path::PathBuf, time::Instant};
 
-use kvkeep::{Address, Answer, Config, Disk, Operation, Sink};
+use kvkeep::{Address, Answer, Config, Disk, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
@@ -75,6 +75,7 @@ fn run(
 #[pymethods]
 impl Client {
     #[new]
+    #[expect(clippy::too_many_arguments, reason = "one for each setting")]
     fn new(
         py: Python<'_>,
         masters: Vec<String>,
@@ -83,6 +84,7 @@ impl Client {
         credentials: Option<PathBuf>,
         disk: Option<LentDisk>,
         streams: Option<usize>,
+        local_cache: Option<(PathBuf, u64)>,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -96,6 +98,7 @@ impl Client {
             let parsed = |text: Option<String>| text.as_deref().map(address).transpose();
             config.disk = Some(Disk { path, size, listen: parsed(listen)?, advertise: parsed(advertise)? });
         }
+        config.local_cache = local_cache.map(|(folder, size)| LocalCache::new(folder, size));
         py.detach(|| kvkeep::Client::new(config)).map(Self).map_err(raised)
     }
 

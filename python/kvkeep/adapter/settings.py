@@ -58,6 +58,7 @@ class Settings:
             ("listen", "disk"),
             ("advertise", "disk"),
             ("local_cache_size", "local_cache"),
+            ("local_cache", "local_cache_size"),
         ):
             if name in options and needed not in options:
                 raise Unsupported(f'"{name}" needs "{needed}"')

@@ -19,6 +19,7 @@ pub struct Config {
     /// The tenant's file from `kvkeep credentials`. A cluster on loopback needs none.
     pub credentials: Option<PathBuf>,
     pub disk: Option<Disk>,
+    pub local_cache: Option<LocalCache>,
     pub settings: Settings,
 }
 
@@ -30,8 +31,24 @@ impl Config {
             timeout: Duration::from_secs(5),
             credentials: None,
             disk: None,
+            local_cache: None,
             settings: Settings::default(),
         }
+    }
+}
+
+/// A cache on this machine. Clients that name the same folder share it.
+#[derive(Clone, Debug)]
+pub struct LocalCache {
+    /// In memory or on a local drive. It is made if it is missing.
+    pub folder: PathBuf,
+    /// In bytes, for all of its clients together.
+    pub size: u64,
+}
+
+impl LocalCache {
+    pub fn new(folder: impl Into<PathBuf>, size: u64) -> Self {
+        Self { folder: folder.into(), size }
     }
 }
 

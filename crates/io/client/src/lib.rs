@@ -28,7 +28,7 @@ mod workers;
 
 pub use buffer::{Sink, Source};
 pub use client::Client;
-pub use config::{Config, Disk};
+pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
 pub use kvkeep_client_core::{Answer, CallError, Cause, Location, PutOptions, Settings, Status};
 pub use kvkeep_protocol::{Address, KeyDigest, NamespaceId, ObjectId, limits, objects::CopyAt};

@@ -20,9 +20,23 @@ fn page_name(key: &str, page: usize) -> Vec<u8> {
 pub fn make(key: &str, version: u64, size: usize) -> Vec<u8> {
     let mut body = vec![0; size];
     for (page, bytes) in body.chunks_mut(PAGE).enumerate() {
-        Value::new(&page_name(key, page), version).fill(bytes);
+        fill_page(&page_name(key, page), version, bytes);
     }
     body
+}
+
+/// Two versions in three look like bfloat16 values of four exponents, so that they are stored compressed.
+fn fill_page(name: &[u8], version: u64, page: &mut [u8]) {
+    Value::new(name, version).fill(page);
+    if !version.is_multiple_of(3) {
+        page.iter_mut().skip(LEAST + 1).step_by(2).for_each(|high| *high = *high & 0x81 | 0x3e);
+    }
+}
+
+fn version_of(name: &[u8], page: &[u8]) -> Option<u64> {
+    let (version, expected) = (Value::version_of(name, page.get(..LEAST)?)?, &mut [0; PAGE][..page.len()]);
+    fill_page(name, version, expected);
+    (page == expected).then_some(version)
 }
 
 /// What a get of an object of `size` bytes left in a buffer that was blank. Clients deliver whole
@@ -31,7 +45,7 @@ pub fn inspect(key: &str, size: usize, buffer: &[u8]) -> Contents {
     let (body, beyond) = buffer.split_at(size);
     let (mut version, mut whole) = (None, true);
     for (page, bytes) in body.chunks(PAGE).enumerate() {
-        match Value::version_of(&page_name(key, page), bytes) {
+        match version_of(&page_name(key, page), bytes) {
             Some(found) if *version.get_or_insert(found) == found => {}
             None if is_blank(bytes) => whole = false,
             _ => return Contents::Foreign,
@@ -64,6 +78,12 @@ mod tests {
         assert_eq!(after(|_| {}), Contents::Whole(7));
         assert_eq!(after(|buffer| buffer[..2 * PAGE].fill(MARKER)), Contents::Part(7));
         assert_eq!(after(|buffer| buffer.fill(MARKER)), Contents::Untouched);
+    }
+
+    #[test]
+    fn some_versions_compress() {
+        let shrinks = |version| kvkeep_codec::plan(&make("key", version, SIZE)).encoded_len() < SIZE * 3 / 4;
+        assert_eq!([6, 7, 8].map(shrinks), [false, true, true]);
     }
 
     #[test]

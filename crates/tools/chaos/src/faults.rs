@@ -3,7 +3,7 @@
 //! Invariant: a round spoils at most one master's disk, and the next begins only when every master has recovered. More
 //! than that may lose history, as the masters' documentation says.
 
-use std::{collections::HashMap, path::PathBuf, thread, time::Duration};
+use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
 
 use anyhow::Result;
 use kvkeep_cluster::damage;
@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
     history::{Event, Micros, Recorder, now},
-    stage::{LEASE, Stage},
+    stage::{LEASE, LOCAL_CACHE, Stage},
 };
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,6 +65,9 @@ impl<'a> Faults<'a> {
                 _ => undos.push(self.kill(index)?),
             }
             self.pause(Duration::from_millis(300));
+        }
+        if self.rng.random() {
+            self.spoil_local_cache()?;
         }
         let longest = if self.rng.random_ratio(1, 4) { 2 * LEASE } else { LEASE / 3 };
         self.pause(longest);
@@ -148,6 +151,23 @@ impl<'a> Faults<'a> {
         }
         self.recorder.record(&Event::DiskLost { at: now(), namespace, since: 0 })?;
         process.wake();
+        Ok(())
+    }
+
+    /// Deletes, cuts short or damages each file of the workers' local cache, while they use it.
+    fn spoil_local_cache(&mut self) -> Result<()> {
+        self.recorder.record(&Event::Fault { at: now(), what: "spoil the local cache".into() })?;
+        for entry in fs::read_dir(self.stage.cluster.dir().join(LOCAL_CACHE)).into_iter().flatten() {
+            let path = entry?.path();
+            // The workers replace its files as they go.
+            let Ok(file) = fs::OpenOptions::new().write(true).open(&path) else { continue };
+            let at = self.rng.random_range(0..=file.metadata()?.len());
+            match self.rng.random_range(0..3) {
+                0 => drop(fs::remove_file(path)),
+                1 => file.set_len(at)?,
+                _ => (at % 9973..at).step_by(9973).try_for_each(|at| file.write_all_at(&[self.rng.random()], at))?,
+            }
+        }
         Ok(())
     }
 

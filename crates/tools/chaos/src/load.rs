@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep::{Address, Client, Config, Disk};
+use kvkeep::{Address, Client, Config, Disk, LocalCache};
 use kvkeep_cluster::{catch_interrupts, dump, interrupted};
 use kvkeep_net::{Admin, ConnectArgs};
 use kvkeep_units::{parse_duration, parse_size};
@@ -67,6 +67,11 @@ pub struct Args {
     /// How others reach --listen.
     #[arg(long, value_name = "HOST:PORT", requires = "disk")]
     pub advertise: Option<Address>,
+    /// A folder through which this machine's clients share what they load and save.
+    #[arg(long, value_name = "DIR")]
+    pub local_cache: Option<PathBuf>,
+    #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = parse_size)]
+    pub local_cache_size: u64,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -105,6 +110,7 @@ fn connect(args: &Args, tenant: usize) -> Result<Client> {
         advertise: args.advertise.clone(),
         ..Disk::new(path, args.disk_size)
     });
+    config.local_cache = args.local_cache.as_ref().map(|folder| LocalCache::new(folder, args.local_cache_size));
     Ok(Client::new(config)?)
 }
 

@@ -17,6 +17,9 @@ const NODES: usize = 4;
 const WORKERS: usize = 3;
 /// The first workers lend a disk.
 const LENDERS: usize = 2;
+/// The others share a local cache, in this folder of the cluster's.
+const WORKER_WITHOUT_CACHE: usize = 0;
+pub const LOCAL_CACHE: &str = "local-cache";
 
 pub struct Stage {
     /// Before the cluster, which deletes their directory.
@@ -51,6 +54,9 @@ impl Stage {
             let words = ["chaos", "load", "--masters", &relayed, "--duration", "1year", "--seed", &seed];
             let argv = [&[program().into()], &words.map(OsString::from)[..], load_args].concat();
             let mut process = Process::new(name, port, disk.clone(), argv);
+            if worker != WORKER_WITHOUT_CACHE {
+                process.argv.extend(["--local-cache".into(), cluster.dir().join(LOCAL_CACHE).into()]);
+            }
             if worker < LENDERS {
                 process.argv.extend(["--disk".into(), disk.into()]);
                 process
