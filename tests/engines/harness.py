@@ -29,12 +29,22 @@ def wait_for(condition, what, seconds=120):
     return value
 
 
+_claims = []
+
+
 def free_port():
-    """Below the ephemeral range, so that no outgoing connection takes it before it is used."""
+    """Below the ephemeral range, so that no outgoing connection takes it before it is used.
+
+    vLLM binds late and shares its port without complaint, so each is also claimed against other tests by a name.
+    """
     while True:
+        port, claim = random.SystemRandom().randrange(10_000, 20_000), socket.socket(socket.AF_UNIX)
         with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 20_000)))
-            return probe.getsockname()[1]
+            claim.bind(f"\0kvkeep-test-port-{port}")
+            probe.bind(("127.0.0.1", port))
+            _claims.append(claim)
+            return port
+        claim.close()
 
 
 def end(process):
@@ -89,23 +99,26 @@ class Cluster(LocalCluster):
         self.start()
 
 
-class Vllm:
-    """An OpenAI-compatible server on the CPU. It starts in the background."""
+def connector(options, role="kv_both"):
+    """vLLM's `--kv-transfer-config`."""
+    names = {"kv_connector": "KvkeepConnector", "kv_connector_module_path": "kvkeep.vllm"}
+    return names | {"kv_role": role, "kv_connector_extra_config": options}
 
-    def __init__(self, log, options, *flags, model=MODEL, threads=2):
+
+class Vllm:
+    """An OpenAI-compatible server on the CPU. It starts in the background, and has no connector without `options`."""
+
+    def __init__(self, log, options, *flags, model=MODEL, threads=2, role="kv_both", env=None):
         self._log = Path(log)
         self._url = f"http://127.0.0.1:{(port := free_port())}"
-        connector = {
-            "kv_connector": "KvkeepConnector",
-            "kv_connector_module_path": "kvkeep.vllm",
-            "kv_role": "kv_both",
-            "kv_connector_extra_config": options,
-        }
         command = [sys.executable, "-m", "vllm.entrypoints.openai.api_server", "--model", str(model)]
         command += ["--host", "127.0.0.1", "--port", str(port), "--served-model-name", "model"]
         command += ["--enforce-eager", "--max-model-len", "4096"]
-        command += ["--kv-transfer-config", json.dumps(connector), *flags]
+        if options:
+            command += ["--kv-transfer-config", json.dumps(connector(options, role))]
+        command += flags
         environment = os.environ | {
+            "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")]),
             "VLLM_NO_USAGE_STATS": "1",
             # A lone worker then runs in the engine's process, which saves importing vLLM once more.
             "VLLM_ENABLE_V1_MULTIPROCESSING": "0",
@@ -115,6 +128,12 @@ class Vllm:
             "VLLM_CPU_KVCACHE_SPACE": "1",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "OMP_NUM_THREADS": str(threads),
+            "VLLM_SERVER_DEV_MODE": "1",
+            # The newest vLLM has no CPU build. Its model runner's Triton kernels are interpreted instead.
+            "VLLM_TARGET_DEVICE": "cpu",
+            "CUDA_VISIBLE_DEVICES": "",
+            "TRITON_INTERPRET": "1",
+            **(env or {}),
         }
         with self._log.open("w") as output:
             self.process = subprocess.Popen(
@@ -145,16 +164,25 @@ class Vllm:
             return self._call("/health") is not None
 
     def complete(self, prompt, max_tokens=12, **fields):
+        """The first choice, with the reply's `kv_transfer_params`."""
         body = {"model": "model", "prompt": prompt, "max_tokens": max_tokens, "temperature": 0}
         body |= {"logprobs": 1, "ignore_eos": True, "return_token_ids": True}
         body |= {"return_tokens_as_token_ids": True} | fields
-        return json.loads(self._call("/v1/completions", body))["choices"][0]
+        reply = json.loads(self._call("/v1/completions", body))
+        return reply["choices"][0] | {"kv_transfer_params": reply.get("kv_transfer_params")}
+
+    def post(self, path, **body):
+        return self._call(path, body)
 
     def ask(self, prompt, **fields):
         """The completion, and how many prompt tokens vLLM says it had from the connector."""
         before = self.loaded_tokens()
         answer = self.complete(prompt, **fields)
         return answer, self.loaded_tokens() - before
+
+    def settle(self):
+        """Waits until the saves have ended."""
+        wait_for(lambda: self.metric("kv_cache_usage_perc") == 0, "the saves to end")
 
     def loaded_tokens(self):
         return self.metric("prompt_tokens_by_source_total", "external")
@@ -169,6 +197,15 @@ class Vllm:
         request = urllib.request.Request(self._url + path, data, {"Content-Type": "application/json"})
         with urllib.request.urlopen(request, timeout=300) as reply:
             return reply.read().decode()
+
+
+@contextlib.contextmanager
+def together(*servers):
+    """Servers that start side by side. All are stopped, even if one fails to start."""
+    with contextlib.ExitStack() as stack:
+        for server in servers:
+            stack.callback(server.stop)
+        yield [stack.enter_context(server) for server in servers]
 
 
 def assert_same(answer, expected):

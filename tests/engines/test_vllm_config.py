@@ -1,20 +1,24 @@
 """vLLM's real configuration objects, with no server: the facts in a key, the refusals, and when transfers start."""
 
 import copy
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
 import pytest
 import torch
-from harness import tiny_model, wait_for
+from harness import connector, tiny_model, wait_for
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
-from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec, SlidingWindowSpec
+from vllm.v1.core.single_type_kv_cache_manager import CrossAttentionManager
+from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
 
-from kvkeep.adapter.identity import Unsupported
+from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.vllm import KvkeepConnector, identity
-from kvkeep.vllm.messages import Plan, Transfer
+from kvkeep.vllm.groups import describe_groups
+from kvkeep.vllm.messages import Load, Plan, Save, Transfer
 
 BLOCKS = 16
 
@@ -28,9 +32,7 @@ def engine_config(tmp_path_factory):
 
 
 @pytest.fixture
-def config(engine_config, monkeypatch):
-    for group in ("get_tp_group", "get_pp_group"):
-        monkeypatch.setattr(identity, group, lambda: SimpleNamespace(rank_in_group=0, world_size=2))
+def config(engine_config):
     config = copy.deepcopy(engine_config)
     use_backend(config, "CPU_ATTN")
     return config
@@ -41,58 +43,71 @@ def use_backend(config, name):
     config.compilation_config.static_forward_context["layer"] = SimpleNamespace(get_attn_backend=lambda: backend)
 
 
-def cache(kind=FullAttentionSpec, layout="LBHNC", groups=1, **changes):
-    spec = kind(**{"block_size": 32, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float16} | changes)
-    return KVCacheConfig(BLOCKS, [], [KVCacheGroupSpec(["layer"], spec)] * groups, kv_cache_layout=layout)
+def cache(layout="LBHNC", replicas=1, **changes):
+    spec = FullAttentionSpec(**{"block_size": 32, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float16} | changes)
+    groups = [KVCacheGroupSpec(["layer"], spec)]
+    return KVCacheConfig(BLOCKS, [], groups, kv_cache_layout=layout, kv_tp_replicas=replicas)
+
+
+def model_key(config, model_id=None):
+    return identity.model_keyspace(config, identity.checkpoint(config, config.model_config, model_id), model_id)
 
 
 def test_each_fact_of_the_model_makes_another_key(config):
-    keys = [identity.model_keyspace(config, None), identity.model_keyspace(config, "a name")]
-    assert identity.model_keyspace(copy.deepcopy(config), None) == keys[0]
+    keys = [model_key(config), model_key(config, "a name")]
+    config.model_config.max_model_len = 2000
+    assert model_key(config) == keys[0]
     for part, name, value in [
         (config.model_config, "quantization", "fp8"),
         (config.cache_config, "cache_dtype", "fp8_e4m3"),
         (config.cache_config, "cache_dtype", "fp8_e5m2"),
-        (config.model_config, "max_model_len", 1000),
         (config.model_config.hf_config, "rms_norm_eps", 0.1),
+        (config.model_config.hf_config, "rope_parameters", {"rope_type": "longrope"}),
+        (config.model_config, "max_model_len", 1000),
     ]:
         setattr(part, name, value)
-        keys.append(identity.model_keyspace(config, None))
+        keys.append(model_key(config))
     assert len(set(keys)) == len(keys)
 
 
-def test_each_fact_of_a_worker_makes_another_key(config, monkeypatch):
-    def key(**changes):
-        return identity.worker_keyspace(config, cache(**changes), {"layer": torch.empty(BLOCKS, 2, 32, 128)})
+def test_a_draft_model_counts_by_its_weights(config, tmp_path):
+    def key(seed):
+        tiny_model(seed).save_pretrained(tmp_path / "draft")
+        time.sleep(0.1)
+        draft = {"method": "draft_model", "model": str(tmp_path / "draft"), "num_speculative_tokens": 2}
+        arguments = EngineArgs(config.model_config.model, skip_tokenizer_init=True, speculative_config=draft)
+        return model_key(arguments.create_engine_config())
 
-    keys = [key(), key(layout="LBNHC"), key(block_size=64), key(dtype=torch.bfloat16)]
-    assert key() == keys[0]
-    for group in ("get_tp_group", "get_pp_group"):
-        monkeypatch.setattr(identity, group, lambda: SimpleNamespace(rank_in_group=1, world_size=2))
-        keys.append(key())
+    assert key(1) == key(1) != key(2) != model_key(config)
+
+
+def test_each_fact_of_a_worker_makes_another_key(config):
+    def key(rank=0, **changes):
+        return identity.shard_keyspace(config, cache(**changes), {"layer": torch.empty(BLOCKS, 2, 32, 128)}, rank)
+
+    keys = [key(), key(layout="LBNHC"), key(block_size=64), key(dtype=torch.bfloat16), key(rank=1)]
+    assert key() == keys[0] == key(rank=1, replicas=2)
+    config.parallel_config.tensor_parallel_size = 2
+    keys.append(key())
     use_backend(config, "FLASH_ATTN")
     keys.append(key())
     assert len(set(keys)) == len(keys)
 
 
 def connect(config, options, kv_cache):
-    config.kv_transfer_config = KVTransferConfig("KvkeepConnector", kv_role="kv_both")
-    config.kv_transfer_config.kv_connector_extra_config = options
+    config.kv_transfer_config = KVTransferConfig(**connector(options))
     return KvkeepConnector(config, KVConnectorRole.WORKER, kv_cache)
 
 
 def test_refuses_what_it_cannot_cache(config, dead_options):
-    for kv_cache, reason in [
-        (cache(groups=2), "hybrid"),
-        (cache(SlidingWindowSpec, sliding_window=64), "full attention"),
-        (cache(non_causal=True), "causal"),
-    ]:
-        with pytest.raises(Unsupported, match=reason):
-            connect(config, dead_options, kv_cache)
+    with pytest.raises(Unsupported, match="causal"):
+        connect(config, dead_options, cache(non_causal=True))
+    with pytest.raises(Unsupported, match="CrossAttentionManager"):
+        describe_groups(cache(), [object.__new__(CrossAttentionManager)])
     # In the reverse of the order in which they are checked, since each change stays.
     for part, name, value, reason in [
+        (config.scheduler_config, "scheduler_cls", "PrefixLMScheduler", "plain prefix"),
         (config.cache_config, "prefix_caching_hash_algo", "xxhash", "collide"),
-        (config, "speculative_config", SimpleNamespace(method="eagle"), "draft model"),
         (config.parallel_config, "decode_context_parallel_size", 2, "context parallelism"),
     ]:
         setattr(part, name, value)
@@ -100,21 +115,31 @@ def test_refuses_what_it_cannot_cache(config, dead_options):
             connect(config, dead_options, cache())
 
 
+@pytest.mark.parametrize("version", ["0.31.0", "0.37.0"])
+def test_other_releases_are_refused_by_name(tmp_path, version):
+    (tmp_path / "vllm.py").write_text(f"__version__ = {version!r}")
+    ran = subprocess.run([sys.executable, "-c", "import kvkeep.vllm"], cwd=tmp_path, capture_output=True, text=True)
+    assert f"vLLM {version} is not supported; this kvkeep works with vLLM 0.32 to 0.36" in ran.stderr
+
+
 def test_a_load_starts_before_the_forward_pass_and_a_save_after_it(config, options):
     """On a GPU, a transfer follows all the work that was queued when it started."""
     pool = torch.zeros(BLOCKS, 2, 32, 128, dtype=torch.float16)
-    connector = connect(config, options, cache())
-    connector.register_kv_caches({"layer": pool})
+    worker = connect(config, options, cache())
+    worker.register_kv_caches({"layer": pool})
 
-    connector.bind_connector_metadata(plan := Plan(saves={0: Transfer([b"chunk"], [[0, 1, 2, 3]])}))
-    connector.start_load_kv(None)
-    assert plan.saves
+    worker.bind_connector_metadata(Plan(saves={0: Save(Keyspace(), [Transfer(0, [b"chunk"], [[0, 1, 2, 3]])])}))
+    worker.start_load_kv(None)
+    # With a draft model, this comes before its layers have been written.
+    worker.get_transfer_results(set())
+    time.sleep(0.5)
     pool[:4].normal_()
-    connector.get_finished(set())
-    wait_for(connector.build_connector_worker_meta, "the save")
+    worker.wait_for_save()
+    wait_for(worker.build_connector_worker_meta, "the save")
 
-    connector.bind_connector_metadata(Plan(loads={"request": Transfer([b"chunk"], [[8, 9, 10, 11]])}))
-    assert wait_for(lambda: connector.get_finished(set())[1], "the load") == {"request"}
-    assert not connector.get_block_ids_with_load_errors()
+    load = Load(Keyspace(), [Transfer(0, [b"chunk"], [[8, 9, 10, 11]])], timeout=20, keeps_prefix=True)
+    worker.bind_connector_metadata(Plan(loads={"request": load}))
+    assert wait_for(lambda: worker.get_transfer_results(set()).finished_recving, "the load") == {"request"}
+    assert not worker.get_block_ids_with_load_errors()
     assert torch.equal(pool[8:12], pool[:4])
-    connector.shutdown()
+    worker.shutdown()

@@ -4,44 +4,28 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import torch
-from harness import PATIENT, Vllm, assert_same, tiny_model, tokens, wait_for
-from safetensors.torch import save_file
+import vllm_models as models
+from harness import PATIENT, Vllm, assert_same, tokens, wait_for
 
 PROMPT = tokens(0, 600)
 CACHED = 512
 
 
-def write_adapter(folder, seed):
-    folder.mkdir(exist_ok=True)
-    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
-    (folder / "adapter_config.json").write_text(json.dumps(config))
-    torch.manual_seed(seed)
-    name = "base_model.model.model.layers.0.self_attn.v_proj.lora_{}.weight"
-    weights = {name.format("A"): torch.randn(8, 256), name.format("B"): torch.randn(128, 8)}
-    save_file({k: v * 0.1 for k, v in weights.items()}, folder / "adapter_model.safetensors")
-
-
 class Site:
-    """A model and an adapter, always under the same names."""
+    """A model, always under the same name."""
 
     def __init__(self, cluster):
         self.cluster = cluster
-        self.write(model_seed=0, adapter_seed=0)
+        self.write(model_seed=0)
 
-    def write(self, model_seed, adapter_seed):
-        tiny_model(model_seed).save_pretrained(self.cluster.folder / "model")
-        write_adapter(self.cluster.folder / "adapter", adapter_seed)
+    def write(self, model_seed):
+        models.llama(self.cluster.folder / "model", model_seed)
 
     def serve(self, *flags, **options):
         folder = self.cluster.folder
         options = {"masters": self.cluster.masters, **PATIENT, **options}
         flags = ("--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", *flags)
         return Vllm(folder / "vllm.log", options, *flags, model=folder / "model", threads=1)
-
-    def serve_with_adapter(self):
-        adapter = f"tuned={self.cluster.folder / 'adapter'}"
-        return self.serve("--dtype", "bfloat16", "--enable-lora", "--lora-modules", adapter)
 
     def assert_misses(self, server, prompt=PROMPT, objects=CACHED // 128, **fields):
         """Also waits for the saves, which shows that the connector was at work."""
@@ -64,7 +48,9 @@ def site(cluster):
 
 
 def test_same_set_up_hits_and_survives_preemption(site):
-    with site.serve("--num-gpu-blocks-override", "130") as server:
+    """Sampling defaults and the longest sequence change no state."""
+    (site.cluster.folder / "model" / "generation_config.json").write_text('{"temperature": 0.3, "do_sample": true}')
+    with site.serve("--num-gpu-blocks-override", "130", "--max-model-len", "2000") as server:
         # vLLM now holds the first two of the four blocks that make up the first object.
         server.complete(PROMPT[:70])
         answer, loaded = server.ask(PROMPT)
@@ -100,12 +86,12 @@ def test_another_tenant_misses(site):
 
 
 def test_other_weights_under_the_same_name_miss(site):
-    site.write(model_seed=1, adapter_seed=0)
+    site.write(model_seed=1)
     try:
         with site.serve() as server:
             site.assert_misses(server)
     finally:
-        site.write(model_seed=0, adapter_seed=0)
+        site.write(model_seed=0)
 
 
 def test_another_data_type_misses(site):
@@ -120,21 +106,6 @@ def test_each_rank_keeps_its_own_part(site):
         answer, loaded = server.ask(PROMPT)
     assert loaded == CACHED
     assert_same(answer, site.expected)
-
-
-def test_an_adapter_counts_by_its_contents(site):
-    with site.serve_with_adapter() as server:
-        site.assert_misses(server)
-        site.assert_misses(server, model="tuned")
-        site.assert_misses(server, model="tuned", cache_salt="second")
-    with site.serve_with_adapter() as server:
-        assert server.ask(PROMPT, model="tuned")[1] == CACHED
-        # The workers may hold either version now.
-        write_adapter(site.cluster.folder / "adapter", seed=1)
-        assert server.ask(PROMPT, model="tuned", cache_salt="second")[1] == 0
-    with site.serve_with_adapter() as server:
-        assert server.ask(PROMPT)[1] == CACHED
-        site.assert_misses(server, model="tuned")
 
 
 def test_refuses_to_start_without_the_weights_identity(site):

@@ -40,6 +40,11 @@ class Pages:
             return None
         return torch.cuda.current_stream(self.device).record_event()
 
+    def object_bytes(self, objects: Sequence[Sequence[int]]) -> int:
+        """The objects of one transfer are all of one size."""
+        (pages,) = {len(run) for run in objects} or {1}
+        return pages * self.page_bytes
+
     def check(self, objects: Sequence[Sequence[int]]) -> None:
         """A page out of range would be a wild write, or a fatal assertion on a GPU."""
         numbers = itertools.dropwhile(lambda page: page == DISCARD, itertools.chain(*objects))

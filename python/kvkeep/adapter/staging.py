@@ -16,6 +16,7 @@ from contextlib import contextmanager
 
 import torch
 
+from .. import Span
 from .errors import never_raises
 from .pages import DISCARD, HostMover, Mover, Pages
 from .store import Store
@@ -31,8 +32,8 @@ def mover_for(store: Store, device: torch.device, object_bytes: int) -> Mover:
 
 
 class _Lane:
-    def __init__(self, device: torch.device, objects: int, object_bytes: int) -> None:
-        self.host = torch.empty((objects, object_bytes), dtype=torch.uint8, device="cpu", pin_memory=True)
+    def __init__(self, device: torch.device, size: int) -> None:
+        self.host = torch.empty(size, dtype=torch.uint8, device="cpu", pin_memory=True)
         self._gpu = torch.empty_like(self.host, device=device)
         self._stream = torch.cuda.Stream(device, priority=-1)
         # Waiting on a plain event spins, and the network needs those cores.
@@ -40,12 +41,16 @@ class _Lane:
         # The allocator may have handed out memory that queued kernels still use.
         self._stream.wait_stream(torch.cuda.current_stream(device))
 
+    def buffers(self, count: int, object_bytes: int) -> list[Span]:
+        return [Span(self.host.data_ptr() + i * object_bytes, object_bytes) for i in range(count)]
+
     def to_gpu(self, pages: Pages, objects: Sequence[Sequence[int]], after: torch.cuda.Event | None) -> None:
         numbers = [page for run in objects for page in run]
         skipped = numbers.count(DISCARD)
         with self._on_stream():
             index = self._index(numbers[skipped:])
-            self._gpu[: len(objects)].copy_(self.host[: len(objects)], non_blocking=True)
+            span = slice(skipped * pages.page_bytes, len(numbers) * pages.page_bytes)
+            self._gpu[span].copy_(self.host[span], non_blocking=True)
             if after is not None:
                 self._stream.wait_event(after)
             for tensor, staged in self._slices(pages, len(numbers)):
@@ -58,14 +63,15 @@ class _Lane:
                 self._stream.wait_event(after)
             for tensor, staged in self._slices(pages, len(index)):
                 torch.index_select(tensor, 0, index, out=staged)
-            self.host[: len(objects)].copy_(self._gpu[: len(objects)], non_blocking=True)
+            span = slice(len(index) * pages.page_bytes)
+            self.host[span].copy_(self._gpu[span], non_blocking=True)
 
     def _index(self, numbers: list[int]) -> torch.Tensor:
         return torch.tensor(numbers, dtype=torch.int64).to(self._gpu.device, non_blocking=True)
 
     def _slices(self, pages: Pages, count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Each of the engine's tensors, with its part of the first `count` staged pages."""
-        staged = self._gpu.view(-1, pages.page_bytes)[:count].view(pages.tensors[0].dtype)
+        staged = self._gpu[: count * pages.page_bytes].view(count, -1).view(pages.tensors[0].dtype)
         parts = staged.split([tensor.numel() // len(tensor) for tensor in pages.tensors], dim=1)
         for tensor, part in zip(pages.tensors, parts, strict=True):
             yield tensor, part.unflatten(1, tensor.shape[1:])
@@ -83,14 +89,16 @@ class _Lane:
 class _Lanes:
     def __init__(self, count: int, device: torch.device, object_bytes: int) -> None:
         self._count = count
-        self._batch = max(1, _BATCH_BYTES // object_bytes)
+        self._lane_bytes = max(1, _BATCH_BYTES // object_bytes) * object_bytes
         self._threads = ThreadPoolExecutor(count, "kvkeep-lane")
         self._free: queue.SimpleQueue[_Lane] = queue.SimpleQueue()
         for _ in range(count):
-            self._free.put(_Lane(device, self._batch, object_bytes))
+            self._free.put(_Lane(device, self._lane_bytes))
 
-    def run(self, total: int, move: Callable[[_Lane, int, int], int]) -> int:
+    def run(self, total: int, object_bytes: int, move: Callable[[_Lane, int, int], int]) -> int:
         """Calls `move(lane, start, end)` for each batch. Returns the unbroken prefix moved."""
+        if (batch := self._lane_bytes // object_bytes) == 0:
+            raise ValueError(f"an object of {object_bytes} bytes is larger than this mover was made for")
         prefix, running = total, 0
         changed = threading.Condition()
 
@@ -111,13 +119,13 @@ class _Lanes:
 
         pending: set[Future[None]] = set()
         try:
-            for start in range(0, total, self._batch):
+            for start in range(0, total, batch):
                 # Only one batch waits for a lane, so calls take turns, and a short one passes a long one.
                 if len(pending) > self._count:
                     pending = wait(pending, return_when=FIRST_COMPLETED).not_done
                 if start >= prefix:
                     break
-                pending.add(self._threads.submit(run_batch, start, min(start + self._batch, total)))
+                pending.add(self._threads.submit(run_batch, start, min(start + batch, total)))
             wait(pending)
         except BaseException:
             # Even after Ctrl-C, no lane may touch the pages once the caller has them back.
@@ -132,7 +140,7 @@ class _Lanes:
 
 
 class StagedMover:
-    """A `Mover` for one GPU and one size of object. It takes all of its buffers at the start."""
+    """A `Mover` for one GPU, and objects of up to `object_bytes`. It takes all of its buffers at the start."""
 
     def __init__(self, store: Store, device: torch.device, object_bytes: int) -> None:
         self._store = store
@@ -149,13 +157,14 @@ class StagedMover:
         deadline: float,
     ) -> int:
         def move(lane: _Lane, start: int, end: int) -> int:
-            loaded = self._store.load(keys[start:end], list(lane.host[: end - start]), deadline)
+            loaded = self._store.load(keys[start:end], lane.buffers(end - start, size), deadline)
             if loaded:
                 lane.to_gpu(pages, objects[start : start + loaded], after)
             return loaded
 
         pages.check(objects)
-        return self._loads.run(len(objects), move)
+        size = pages.object_bytes(objects)
+        return self._loads.run(len(objects), size, move)
 
     @never_raises(0)
     def save(
@@ -170,10 +179,11 @@ class StagedMover:
 
         def move(lane: _Lane, start: int, end: int) -> int:
             lane.from_gpu(pages, objects[start:end], after)
-            return self._store.save(chain[: earlier + end], list(lane.host[: end - start]), deadline)
+            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline)
 
         pages.check(objects)
-        return self._saves.run(len(objects), move)
+        size = pages.object_bytes(objects)
+        return self._saves.run(len(objects), size, move)
 
     def close(self) -> None:
         self._loads.close()

@@ -48,19 +48,31 @@ class Store:
         self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
         self._closed = threading.Event()
         self._lock = threading.Lock()
+        self._has_tried = False
+        self._start_cause: str | None = None
         self._outage_began: float | None = None
         self._next_warning = 0.0
         self._next_sample = 0.0
         self._loads = 0
         self._loads_timed_to = 0.0
+        self._load_totals = (0, 0.0)
 
-    def announce(self, engine: str, keyspace: Keyspace) -> None:
-        """Logs the start-up line. A refused credential stops the start; masters that are away do not."""
-        _show_info()
+    def reach(self) -> None:
+        """Waits briefly for the masters. A refused credential stops the start; masters that are away do not."""
         try:
-            cause = self._probe(_START_WAIT_S)
+            self._start_cause = self._probe(_START_WAIT_S)
         except _REFUSALS as error:
             raise Unsupported(f"the masters refuse this client: {error}") from error
+        self._has_tried = True
+        if self._start_cause is not None:
+            self._begin_outage(since=time.monotonic() - self.timeout)
+
+    def announce(self, engine: str, keyspace: Keyspace) -> None:
+        """Logs the start-up line, after `reach` if that has not been called."""
+        _show_info()
+        if not self._has_tried:
+            self.reach()
+        cause = None if self.available else self._start_cause
         settings = self.settings
         facts = f"{engine}, tenant {settings.tenant!r}, key space {keyspace}"
         facts += f", local cache {settings.local_cache}" if settings.local_cache else ""
@@ -72,7 +84,6 @@ class Store:
             log.warning(
                 "kvkeep: can't reach %s (%s), so nothing is cached until they answer; %s", masters, cause, facts
             )
-            self._begin_outage(since=time.monotonic() - self.timeout)
 
     @property
     def available(self) -> bool:
@@ -109,13 +120,51 @@ class Store:
         now = time.monotonic()
         if (timeout := self.costs.load_timeout(tokens, queued_bytes + len(keys) * object_bytes)) is not None:
             return now + timeout
+        self.decline([] if queued_bytes else keys, object_bytes)
+        return None
+
+    def decline(self, keys: Sequence[bytes], object_bytes: int) -> None:
+        """A hit is being recomputed. Some of its `keys` may be read, as nothing else would show a link's recovery."""
         counters.add(declined_loads=1)
-        # With no loads, nothing else would show that the link has become quick again.
         with self._lock:
-            if now >= self._next_sample and not queued_bytes:
+            if keys and time.monotonic() >= self._next_sample:
                 self._next_sample = float("inf")
                 self._threads.submit(self._sample, keys[: max(1, _SAMPLE_BYTES // object_bytes)], object_bytes)
-        return None
+
+    def check_masters(self) -> None:
+        """For callers of `client` whose lookup got no answer: begins an outage, unless the masters answer now."""
+
+        def check() -> None:
+            with self._surviving_refusal():
+                if cause := self._probe(self.settings.lookup_timeout):
+                    self._report_outage(cause)
+
+        if self.available and not self._closed.is_set():
+            self._threads.submit(check)
+
+    def exists(self, keys: Sequence[bytes]) -> list[bool]:
+        """Whether each key is cached, for objects that form no prefix."""
+        if keys and self.available:
+            with self._surviving_refusal():
+                return self.client.exists(keys, timeout=self.settings.lookup_timeout)
+        return [False] * len(keys)
+
+    def mark(self, key: bytes, ttl: float) -> bool:
+        """Stores one byte, as a sign to other servers. False if it was there already, or can't be stored."""
+        if self.available:
+            with self._surviving_refusal():
+                return self.client.put(key, b"\0", ttl=ttl) is Status.SAVED
+        return False
+
+    def remove(self, key: bytes) -> None:
+        with self._surviving_refusal():
+            self.client.remove(key)
+
+    def take_load_totals(self) -> tuple[int, float]:
+        """The bytes loaded since the last call, and the seconds that took, for `Costs.loaded` in another process."""
+        with self._lock:
+            totals, self._load_totals = self._load_totals, (0, 0.0)
+        return totals
 
     @never_raises(0)
     def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
@@ -189,6 +238,7 @@ class Store:
                 self._loads -= 1
                 seconds = time.monotonic() - self._loads_timed_to
                 self._loads_timed_to += seconds
+                self._load_totals = (self._load_totals[0] + sum(sizes), self._load_totals[1] + seconds)
             self.costs.loaded(sum(sizes), seconds)
             counters.add(loaded_bytes=sum(sizes), load_seconds=seconds)
 

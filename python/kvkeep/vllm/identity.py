@@ -1,81 +1,121 @@
-"""The facts that vLLM's block hashes leave out, and the set-ups that the connector refuses.
-
-The hashes cover tokens, `cache_salt`, prompt embeddings, and a LoRA adapter's name and path.
-"""
+"""The facts of a server that decide its state, and the set-ups that the connector refuses."""
 
 from __future__ import annotations
 
+import copy
 import platform
-import threading
-import time
-from pathlib import Path
 from typing import Any
 
 import torch
 import vllm
-from vllm.distributed import get_pp_group, get_tp_group
-from vllm.v1.kv_cache_interface import FullAttentionSpec, MLAAttentionSpec, iter_layer_specs
+from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 
 from ..adapter.identity import Keyspace, Unsupported, config_facts
-from ..adapter.store import log
-from ..adapter.weights import UnknownWeights, digest_files, require_unchanged, served_weights
-
-#: The methods of speculative decoding that keep no KV cache of their own.
-_STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
-_MAX_ADAPTERS = 65_536
+from ..adapter.weights import served_weights
+from .engine import layer_specs
 
 
 def require_supported(config: Any, cache: Any) -> None:
-    if len(cache.kv_cache_groups) != 1:
-        raise Unsupported("hybrid models, with several kinds of KV cache, are not supported")
-    for spec in iter_layer_specs(cache.kv_cache_groups[0].kv_cache_spec):
-        if type(spec) not in (FullAttentionSpec, MLAAttentionSpec) or spec.non_causal:
-            raise Unsupported(f"only causal full attention and MLA are supported, not {spec}")
     parallel = config.parallel_config
     if parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size > 1:
         raise Unsupported("context parallelism is not supported")
-    drafter = config.speculative_config
-    if drafter is not None and drafter.method not in _STATELESS_DRAFTERS:
-        raise Unsupported(f"the KV cache of a {drafter.method!r} draft model is not supported")
-    if config.weight_transfer_config is not None:
-        raise Unsupported("weights that are updated while serving have no lasting identity")
+    if parallel.distributed_executor_backend == "external_launcher" and parallel.world_size > 1:
+        raise Unsupported("external_launcher runs a scheduler in each rank, and they would disagree about hits")
     algorithm = config.cache_config.prefix_caching_hash_algo
     if not algorithm.startswith("sha256"):
         raise Unsupported(f"{algorithm} block hashes can collide; use sha256, vLLM's default")
+    if cache.has_mamba_layers and not config.cache_config.enable_prefix_caching:
+        raise Unsupported("vLLM keeps the states of Mamba layers only with --enable-prefix-caching")
+    for group in cache.kv_cache_groups:
+        for name, spec in layer_specs(group).items():
+            if getattr(spec, "non_causal", False):
+                raise Unsupported(f"{name} is not causal, so its state depends on later tokens")
+            if getattr(spec, "prefix_replay_tokens", 0) or getattr(group, "prefix_replay_tokens", 0):
+                raise Unsupported(f"{name} rebuilds its window after a hit, which is not supported")
+    if not _has_reusable_prefixes(config):
+        raise Unsupported(f"vLLM can't reuse a plain prefix of {config.model_config.architecture}")
 
 
-def model_keyspace(config: Any, model_id: str | None) -> Keyspace:
-    """What all the workers have in common."""
+def _has_reusable_prefixes(config: Any) -> bool:
     model = config.model_config
-    weights = served_weights(
+    if model.is_diffusion or "PrefixLM" in str(config.scheduler_config.scheduler_cls):
+        return False
+    if config.cache_config.enable_prefix_caching:
+        return True
+    # The operator may have turned vLLM's own cache off, or the model may forbid it. Ask the model's rules again.
+    trial = copy.copy(config)
+    for part in ("model_config", "cache_config", "scheduler_config"):
+        setattr(trial, part, copy.deepcopy(getattr(config, part)))
+    trial.cache_config.enable_prefix_caching = True
+    if rules := MODELS_CONFIG_MAP.get(model.architecture):
+        rules.verify_and_update_config(trial)
+    return bool(model.is_prefix_caching_supported and trial.cache_config.enable_prefix_caching)
+
+
+def checkpoint(
+    config: Any, model: Any, model_id: str | None, started: float | None = None
+) -> tuple[str | None, str | None]:
+    """Identifies the files of `model`, which the workers began to read at Unix time `started`."""
+    return served_weights(
         model.model_weights or model.model,
         revision=model.revision,
         download_dir=config.load_config.download_dir,
         load_format=config.load_config.load_format,
         # vLLM names an instance by the nanosecond at which it was configured.
-        started=int(config.instance_id) / 1e9,
+        started=started or int(config.instance_id) / 1e9,
         model_id=model_id,
     )
+
+
+def model_keyspace(config: Any, weights: object, model_id: str | None) -> Keyspace:
+    """What all the workers have in common. `weights` is the model's `checkpoint`."""
+    model, cache = config.model_config, config.cache_config
     return Keyspace().narrow(
-        engine=("vllm", vllm.__version__, model.model_impl, model.code_revision),
+        engine=("vllm", vllm.__version__),
         weights=weights,
-        config=config_facts(model.hf_config.to_dict()),
-        dtype=model.dtype,
-        quantization=(model.quantization, model.quantization_config),
-        kv_dtype=(config.cache_config.cache_dtype, config.cache_config.kv_cache_dtype_skip_layers),
-        # Some position encodings scale with the first, and the second changes what layers see.
-        context=(model.max_model_len, model.disable_sliding_window),
+        model=_model_facts(model),
+        draft=_draft_facts(config, model_id),
+        kv_dtype=(cache.cache_dtype, cache.kv_cache_dtype_skip_layers),
         lora_dtype=config.lora_config and config.lora_config.lora_dtype,
     )
 
 
-def worker_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor]) -> Keyspace:
+def _draft_facts(config: Any, model_id: str | None) -> object:
+    """A draft model's layers share the KV cache. Drafting from n-grams has none, and changes no key."""
+    speculation = config.speculative_config
+    if speculation is None or not (speculation.use_eagle() or speculation.uses_draft_model()):
+        return None
+    draft = speculation.draft_model_config
+    # MTP layers are part of the model's own checkpoint.
+    weights = None if draft.model == config.model_config.model else checkpoint(config, draft, model_id)
+    return speculation.method, weights, _model_facts(draft), config.num_prefill_lookahead_tokens
+
+
+def _model_facts(model: Any) -> object:
+    facts = config_facts(model.hf_config.to_dict())
+    facts.pop("max_model_len", None)
+    # Only these position encodings scale with the longest sequence.
+    scales = any(f"'{kind}'" in repr(facts) for kind in ("longrope", "su", "dynamic"))
+    return {
+        "code": (model.model_impl, model.code_revision),
+        "config": facts,
+        "dtype": model.dtype,
+        "quantization": (model.quantization, model.quantization_config),
+        "context": (model.max_model_len if scales else None, model.disable_sliding_window),
+    }
+
+
+def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> Keyspace:
     """Which part of the state this worker holds, and in what order its kernels keep the bytes."""
     layers = config.compilation_config.static_forward_context
     device = next(iter(tensors.values())).device
+    parallel = config.parallel_config
     return Keyspace().narrow(
-        ranks=[(group.rank_in_group, group.world_size) for group in (get_tp_group(), get_pp_group())],
-        specs=list(iter_layer_specs(cache.kv_cache_groups[0].kv_cache_spec)),
+        # Under MLA, or with fewer KV heads than ranks, neighbouring ranks hold the same bytes.
+        part=(rank // cache.kv_tp_replicas, parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
+        # A model may change its configuration as it is built, as Llama 4 does for long contexts.
+        model=_model_facts(config.model_config),
+        groups=[layer_specs(group) for group in cache.kv_cache_groups],
         layout=cache.kv_cache_layout,
         layers=[
             (name, tensor.dtype, tensor.shape[1:], layers[name].get_attn_backend().get_name())
@@ -87,37 +127,3 @@ def worker_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor]) -
             else (torch.version.hip, torch.cuda.get_device_capability(device))
         ),
     )
-
-
-class Adapters:
-    """Digests of LoRA adapters.
-
-    Workers read an adapter's files when they please and keep them by id. So the files describe what
-    a worker holds only if they are older than the engine, and the id has never had another path.
-    """
-
-    def __init__(self) -> None:
-        self._started = time.time()
-        self._lock = threading.Lock()
-        self._known: dict[int, tuple[str, str] | None] = {}
-
-    def digest(self, lora: Any) -> str | None:
-        """None if requests for this adapter must stay out of the cache."""
-        number, path = lora.lora_int_id, Path(lora.lora_path).expanduser()
-        with self._lock:
-            if number not in self._known and len(self._known) >= _MAX_ADAPTERS:
-                return None
-            try:
-                if number not in self._known:
-                    digest = digest_files(path, unchanged_since=self._started)
-                    self._known[number] = (lora.lora_path, digest)
-                if (known := self._known[number]) is None:
-                    return None
-                if known[0] != lora.lora_path:
-                    raise UnknownWeights("its id has named another path")
-                require_unchanged(path, self._started)
-                return known[1]
-            except (UnknownWeights, OSError, ValueError) as error:
-                log.warning("kvkeep: not caching LoRA adapter %r: %s", lora.lora_name, error)
-                self._known[number] = None
-                return None

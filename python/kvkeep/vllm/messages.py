@@ -1,55 +1,92 @@
-"""What the scheduler's connector and the workers' tell each other.
+"""What the scheduler's connector and the workers' tell each other, in each step's metadata.
 
-A chunk is the run of vLLM blocks that makes one object in each worker. The scheduler names it, and
-a worker's key for it is that name in the worker's own keyspace.
+vLLM's start-up handshake is not used: `MultiConnector` forwards only one, and NIXL needs it.
 """
 
 from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from vllm.distributed.kv_transfer.kv_connector.v1.base import (
-    KVConnectorHandshakeMetadata,
-    KVConnectorMetadata,
-    KVConnectorWorkerMetadata,
-)
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
 from ..adapter.identity import Keyspace
-
-#: 16 MiB for an 8B model on one GPU and 2 MiB on eight. A GPU's 16-token blocks are too small.
-_CHUNK_TOKENS = 128
-
-
-def blocks_per_chunk(block_tokens: int) -> int:
-    return max(1, _CHUNK_TOKENS // block_tokens)
-
-
-@dataclass
-class Layout(KVConnectorHandshakeMetadata):  # type: ignore[misc]
-    keyspace: Keyspace
 
 
 @dataclass
 class Transfer:
-    """`blocks` holds the block numbers of each of the last `len(blocks)` chunks in `names`."""
+    """`blocks` holds the block numbers of one group's objects, for the last `len(blocks)` chunks in `names`."""
 
+    group: int
     names: list[bytes]
     blocks: list[list[int]]
 
 
 @dataclass
-class Plan(KVConnectorMetadata):  # type: ignore[misc]
-    """One step's transfers: loads by request id, and saves by a number of their own."""
-
-    loads: dict[str, Transfer] = field(default_factory=dict)
-    saves: dict[int, Transfer] = field(default_factory=dict)
+class Load:
+    keyspace: Keyspace
+    #: None if the load could not be planned. The workers then report it as failed.
+    transfers: list[Transfer] | None
+    timeout: float
+    #: Whether the objects before a missing one are of use. vLLM allows that only if all layers have full attention.
+    keeps_prefix: bool = False
 
 
 @dataclass
-class Saved(KVConnectorWorkerMetadata):  # type: ignore[misc]
-    """Saves that have ended, well or badly, once for each worker that no longer reads them."""
+class Save:
+    keyspace: Keyspace
+    transfers: list[Transfer]
+    #: The id of the LoRA adapter, and the digest that the names assume. A worker that holds another saves nothing.
+    adapter: tuple[int, str | None] | None = None
 
-    saves: list[int]
 
-    def aggregate(self, other: Saved) -> Saved:
-        return Saved(self.saves + other.saves)
+@dataclass
+class Plan(KVConnectorMetadata):  # type: ignore[misc]
+    """One step's work: loads by request id, and saves by a number of their own."""
+
+    loads: dict[str, Load] = field(default_factory=dict)
+    saves: dict[int, Save] = field(default_factory=dict)
+    #: Each worker looks at its weights before the step, and reports an `Inspection`.
+    inspect: bool = False
+    #: Earlier saves no longer hold their blocks, and must end before this step writes any.
+    drain: bool = False
+
+
+@dataclass(frozen=True)
+class Inspection:
+    """What one worker holds."""
+
+    rank: int
+    #: Equal among workers that hold the same bytes.
+    shard: Keyspace
+    #: The size of one block of each group for which this worker has layers.
+    block_bytes: dict[int, int]
+    #: None while the tensors are as at the start, or else their digest.
+    changed_weights: str | None
+    #: How many times the weights that a kernel keeps out of sight have been replaced.
+    hidden_reloads: int
+
+
+@dataclass
+class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
+    #: Saves that have ended, well or badly, once for each worker that no longer reads their blocks.
+    saves: list[int] = field(default_factory=list)
+    inspections: list[Inspection] = field(default_factory=list)
+    #: By rank, if they have changed: the digest of each LoRA adapter in memory, or None where it is unknown.
+    adapters: dict[int, dict[int, str | None]] = field(default_factory=dict)
+    loaded_bytes: float = 0
+    load_seconds: float = 0
+
+    def aggregate(self, other: Report) -> Report:
+        return Report(
+            self.saves + other.saves,
+            self.inspections + other.inspections,
+            self.adapters | other.adapters,
+            self.loaded_bytes + other.loaded_bytes,
+            self.load_seconds + other.load_seconds,
+        )
+
+
+def object_keys(keyspace: Keyspace, shard: Keyspace, group: int, names: list[bytes]) -> list[bytes]:
+    """A chunk's name covers the request, `keyspace` the model, and `shard` the worker's part of it."""
+    part = keyspace.narrow(shard=shard.digest, group=group)
+    return [part.key(name) for name in names]

@@ -1,195 +1,310 @@
-"""Decides what to load and save. No call here waits for the cluster.
+"""Decides what to load and save.
 
 Every load is asynchronous: vLLM parks the request, and cuts its computed tokens back to the first
 block that failed before it runs again. So nothing is ever computed on a failed load, and a save,
 which covers only computed tokens, can't poison the store.
-
-A save holds a reference to its blocks until every worker is done with them, so neither the end of
-the request nor a preemption can hand them to another request in mid-read.
 """
 
 from __future__ import annotations
 
-import itertools
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from collections.abc import Callable
+from concurrent.futures import wait
 from typing import Any
 
-from ..adapter.identity import Keyspace
-from ..adapter.pages import DISCARD
-from ..adapter.store import Settings, Store, log, never_raises
-from .identity import Adapters, model_keyspace
-from .messages import Plan, Saved, Transfer, blocks_per_chunk
+import vllm
+from vllm.v1.core.kv_cache_utils import get_block_hash
 
-_LOOKUP_THREADS = 8
-#: The share of the KV cache that saves may hold. Past it, they are put off or dropped.
-_MAX_HELD_SHARE = 0.5
+from ..adapter.counters import counters
+from ..adapter.errors import log, never_raises
+from ..adapter.settings import Settings
+from ..adapter.store import Store
+from .engine import find_caller, intercept, wants_every_token
+from .groups import describe_groups
+from .holds import Holds
+from .lookup import Found, Lookup, Lookups
+from .lora import ServerAdapters
+from .messages import Load, Plan, Report, Save, Transfer
+from .names import Names
+from .prefill_clock import PrefillClock
+from .provenance import Provenance
+from .tracked import Tracked
+from .weights import ServerWeights
 
-
-@dataclass(frozen=True)
-class _Match:
-    keyspace: Keyspace
-    chunks: int
-
-
-@dataclass
-class _Tracked:
-    request: Any
-    #: Gives None for a request that stays out of the cache.
-    lookup: Future[_Match | None]
-    #: The preemptions before the lookup. A request that loses its blocks is looked up again.
-    preemptions: int
-    #: vLLM asks again after a load that failed at once, and would go on loading for ever.
-    may_load: bool = True
-    local_tokens: int = 0
-    #: Leading chunks that need no save.
-    saved: int | None = None
-
-
-@dataclass
-class _Save:
-    blocks: list[Any]
-    workers: int
+#: The scheduler stops this long for a lookup, which nearly always ends by then. Asking again would cost a whole step.
+_LOOKUP_PAUSE_S = 0.003
 
 
 class Scheduler:
-    def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
-        self.block_pool: Any = None
-        self.layouts: list[Keyspace] = []
-        self._loads_on = config.kv_transfer_config.is_kv_consumer
-        self._saves_on = config.kv_transfer_config.is_kv_producer
-        self._block_tokens: int = cache.kv_cache_groups[0].kv_cache_spec.block_size
-        self._chunk_blocks = blocks_per_chunk(self._block_tokens)
-        self._chunk_tokens = self._chunk_blocks * self._block_tokens
-        self._chunk_hashes: int = self._chunk_tokens // (cache.hash_block_size or self._block_tokens)
-        self._spare_blocks = int(cache.num_blocks * _MAX_HELD_SHARE)
-        self._keyspace = model_keyspace(config, settings.model_id)
-        self._adapters = Adapters()
-        self._store = Store(settings)
-        self._lookups = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
-        self._tracked: dict[str, _Tracked] = {}
-        self._saves: dict[int, _Save] = {}
-        self._save_numbers = itertools.count()
+    def __init__(self, config: Any, cache: Any, settings: Settings, has_siblings: bool) -> None:
+        self._config = config
+        self._cache = cache
+        self._has_siblings = has_siblings
+        self._loads_on: bool = config.kv_transfer_config.is_kv_consumer
+        self._saves_on: bool = config.kv_transfer_config.is_kv_producer
+        self._store = Store(settings, rank=None)
+        self._store.reach()
+        engine = find_caller("EngineCore")
+        # A program that holds the engine itself can write to the weights between requests, with no call to see.
+        self._is_embedded = type(engine).__name__ == "EngineCore"
+        self._provenance = Provenance()
+        executor = engine and engine.model_executor
+        self._weights = ServerWeights(config, settings.model_id, executor, self._provenance.encoder_cache_cleared)
+        self._adapters = ServerAdapters()
+        self._clock = PrefillClock(self._store.costs)
+        self._tracked: dict[str, Tracked] = {}
+        self._admitted: list[Tracked] = []
+        self._loading_bytes: dict[str, int] = {}
+        self._is_asked = False
         self._plan = Plan()
 
-    @never_raises(None)
-    def track(self, request: Any) -> None:
-        lookup = self._lookups.submit(
-            self._look_up, self._keyspace, request.lora_request, self._hashes(request), time.monotonic()
-        )
-        self._tracked[request.request_id] = _Tracked(request, lookup, request.num_preemptions)
+    def bind(self, manager: Any) -> None:
+        self._pool = manager.block_pool
+        self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
+        self._chunk_tokens = self._groups[0].chunk_tokens
+        self._holds = Holds(self._pool, self._weights.worker_count)
+        self._lookups = Lookups(self._store, self._groups)
+        intercept(manager, "reset_prefix_cache", self._reset_prefix_cache)
 
-    def forget(self, request: Any) -> None:
-        if tracked := self._tracked.pop(request.request_id, None):
-            tracked.lookup.cancel()
+    @property
+    def needs_step(self) -> bool:
+        return bool(self._holds) or self._weights.needs_step
+
+    @never_raises(None)
+    def arrive(self, request: Any) -> None:
+        if self._is_embedded and not self._tracked:
+            self._weights.suspect()
+        if self._weights.settled:
+            self._track(request)
 
     @never_raises(0)
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
-        """None until the lookup ends."""
-        tracked = self._tracked.get(request.request_id)
-        if tracked is None or tracked.preemptions != request.num_preemptions:
-            self.track(request)
-            tracked = self._tracked[request.request_id]
-        # The last token is always computed, for its logits.
-        most = (request.num_tokens - 1) // self._chunk_tokens
-        wanted = self._loads_on and tracked.may_load and not request.skip_reading_prefix_cache
-        if not wanted or most * self._chunk_tokens <= local_tokens:
-            return 0
-        if not tracked.lookup.done():
+        """None while the request should wait."""
+        if not self._weights.settled:
+            self._is_asked = True
             return None
-        match = tracked.lookup.result()
-        tracked.local_tokens = local_tokens
-        return max(0, min(match.chunks, most) * self._chunk_tokens - local_tokens) if match else 0
+        tracked = self._track(request)
+        tracked.local_tokens, tracked.is_admitted = local_tokens, False
+        lookup = tracked.lookup
+        # Beside NIXL, the prefill server has the whole prompt ready.
+        is_handed_over = self._has_siblings and (request.kv_transfer_params or {}).get("do_remote_prefill")
+        if lookup is None or not tracked.may_load or is_handed_over or wants_every_token(request):
+            return 0
+        if (most_tokens := lookup.most * self._chunk_tokens - local_tokens) <= 0:
+            return 0
+        if not self._await_lookup(lookup, most_tokens):
+            return None
+        found = tracked.found
+        if found is None or not self._loads_on:
+            return 0
+        if found.attention_chunks > found.chunks and self._cache.has_mamba_layers:
+            # Other prompts share this much. vLLM keeps a Mamba state there if it is told so, and then it gets saved.
+            shared = found.attention_chunks * self._chunk_tokens
+            request.shared_prefix_boundary = max(request.shared_prefix_boundary, shared)
+        return self._choose_load(tracked, lookup, found)
 
-    def plan_load(self, request: Any, blocks: list[int], tokens: int) -> None:
-        tracked = self._tracked[request.request_id]
-        tracked.may_load = False
-        match = tracked.lookup.result()
-        assert match is not None
-        local_blocks = tracked.local_tokens // self._block_tokens
-        first = local_blocks // self._chunk_blocks
-        end = (tracked.local_tokens + tokens) // self._chunk_tokens
-        # The first chunk may begin with blocks that other requests are reading.
-        targets = [DISCARD] * local_blocks + blocks[local_blocks:]
-        names = [match.keyspace.key(name) for name in self._hashes(request)[first:end]]
-        self._plan.loads[request.request_id] = Transfer(names, self._chunks(targets, first, end))
+    def admit(self, request: Any, tables: tuple[list[int], ...], loaded_tokens: int) -> None:
+        """vLLM has allocated the request's blocks, and waits for a load of `loaded_tokens`, if any."""
+        tracked = self._tracked.get(request.request_id)
+        if tracked is not None and not tracked.is_admitted:
+            tracked.is_admitted, tracked.loaded_tokens = True, loaded_tokens
+            self._admitted.append(tracked)
+        if loaded_tokens:
+            load = self._plan_load(self._tracked[request.request_id], tables)
+            self._plan.loads[request.request_id] = load or Load(self._weights.keyspace, None, 0)
 
     def take_plan(self, step: Any) -> Plan:
-        if self._saves_on:
-            for request_id, tokens in step.num_scheduled_tokens.items():
-                if tracked := self._tracked.get(request_id):
-                    self._plan_save(tracked, tokens, step.kv_connector_block_state)
+        self._note_admissions()
+        self._clock.step(self._tracked, step.num_scheduled_tokens)
+        block_state = step.kv_connector_block_state
+        for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
+            if tracked := self._tracked.get(request_id):
+                self._plan_save(tracked, step.num_scheduled_tokens.get(request_id, 0), block_state)
+        # Weights that are in the middle of an update, or asleep, are left alone until something needs them.
+        if step.num_scheduled_tokens or self._is_asked or not self._weights.workers:
+            self._plan.inspect, self._is_asked = self._weights.start_inspection(), False
         plan, self._plan = self._plan, Plan()
         return plan
 
     @never_raises(None)
-    def release(self, report: Saved) -> None:
+    def update(self, report: Report | None, finished_loads: set[str]) -> None:
+        for request_id in finished_loads:
+            self._loading_bytes.pop(request_id, None)
+        if report is None:
+            return
         for number in report.saves:
-            save = self._saves[number]
-            save.workers -= 1
-            if not save.workers:
-                del self._saves[number]
-                self.block_pool.free_blocks(reversed(save.blocks))
-                self._spare_blocks += len(save.blocks)
+            self._holds.release(number)
+        if report.load_seconds:
+            self._store.costs.loaded(report.loaded_bytes, report.load_seconds)
+        if report.adapters:
+            self._adapters.update(report.adapters)
+            for tracked in self._tracked.values():
+                if (lora := tracked.request.lora_request) and tracked.is_admitted and self._adapters.is_held(lora):
+                    self._provenance.runs_with(tracked, tracked.keyspace, self._adapters.held_digest(lora))
+        if report.inspections:
+            self._note_inspections(report)
 
-    def is_saving(self) -> bool:
-        return bool(self._saves)
-
-    def go_private(self) -> None:
-        """vLLM resets its connector when the weights may have changed, but doesn't say to what."""
-        log.warning("kvkeep: cache reset; this server shares no blocks until it is restarted")
-        self._keyspace = self._keyspace.private()
-        self._tracked.clear()
+    @never_raises(None)
+    def finish(self, request: Any) -> None:
+        if tracked := self._tracked.get(request.request_id):
+            self._clock.stop(request)
+            if tracked.lookup and tracked.saves and _is_prefill(request):
+                self._lookups.await_marker(tracked.lookup)
+            counters.add(dropped_saves=tracked.put_off_objects)
+            self._forget(tracked)
 
     def close(self) -> None:
-        self._lookups.shutdown(cancel_futures=True)
+        self._lookups.close()
         self._store.close()
 
-    @never_raises(None)
-    def _look_up(self, keyspace: Keyspace, lora: Any, hashes: list[bytes], asked_at: float) -> _Match | None:
-        if lora is not None:
-            if (adapter := self._adapters.digest(lora)) is None:
-                return None
-            keyspace = keyspace.narrow(adapter=adapter)
-            asked_at = time.monotonic()
-        # A chunk counts only if every worker's part is there, so one prefix match covers them all.
-        names = [keyspace.key(name) for name in hashes]
-        keys = [layout.key(name) for name in names for layout in self.layouts]
-        return _Match(keyspace, self._store.match(keys) // len(self.layouts))
+    def _track(self, request: Any) -> Tracked:
+        """A request is looked up again if it lost its blocks, or if the weights changed while it waited."""
+        keyspace, lora = self._weights.keyspace, request.lora_request
+        adapter = lora and self._adapters.expected_digest(lora)
+        if earlier := self._tracked.get(request.request_id):
+            if (earlier.keyspace, earlier.adapter, earlier.preemptions) == (keyspace, adapter, request.num_preemptions):
+                return earlier
+            self._forget(earlier)
+        names = Names(self._config, request, self._chunk_tokens, adapter)
+        tracked = Tracked(request, request.num_preemptions, keyspace, adapter, names)
+        self._tracked[request.request_id] = tracked
+        # A streaming session takes back tokens that it has shown.
+        if (lora and adapter is None) or request.resumable:
+            tracked.may_save = False
+            return tracked
+        chain = names.first(names.count(request.num_tokens))
+        if earlier is None:
+            self._store.record(chain)
+        # The last token is always computed, for its logits.
+        most = min(len(chain), (request.num_tokens - 1) // self._chunk_tokens)
+        tracked.lookup = Lookup(keyspace, [self._weights.shards(group.number) for group in self._groups], chain, most)
+        self._lookups.start(
+            tracked.lookup, awaits_peers=self._loads_on, is_prefill=self._saves_on and _is_prefill(request)
+        )
+        return tracked
+
+    def _forget(self, tracked: Tracked) -> None:
+        del self._tracked[tracked.request.request_id]
+        self._provenance.note_foreign_block(tracked)
+        if lookup := tracked.lookup:
+            tracked.after_saves(lambda: self._lookups.remove_marker(lookup))
+
+    def _await_lookup(self, lookup: Lookup, tokens: int) -> bool:
+        """Whether the request should go on, with or without an answer."""
+        costs = self._store.costs
+        patience = (costs.load_timeout(tokens, 0) or 0) if lookup.is_awaiting_peer else costs.lookup_wait(tokens)
+        wait([lookup.found], max(0, lookup.began + min(patience, _LOOKUP_PAUSE_S) - time.monotonic()))
+        return lookup.found.done() or time.monotonic() >= lookup.began + patience
+
+    def _choose_load(self, tracked: Tracked, lookup: Lookup, found: Found) -> int:
+        if (tokens := found.chunks * self._chunk_tokens - tracked.local_tokens) <= 0:
+            return 0
+        # All workers load at once, so the first stands for them, or the first that has the group.
+        parts = []
+        for group in self._groups:
+            first = max(group.first_chunk_needed(found.chunks), tracked.local_tokens // self._chunk_tokens)
+            worker = next(worker for worker in self._weights.workers.values() if group.number in worker.block_bytes)
+            parts.append((range(first, found.chunks), group.object_blocks * worker.block_bytes[group.number], group))
+        tracked.load_bytes = sum(len(chunks) * object_bytes for chunks, object_bytes, _ in parts)
+        queued = sum(self._loading_bytes.values())
+        timeout = self._store.costs.load_timeout(tokens, queued + tracked.load_bytes)
+        if timeout is None:
+            tracked.may_load = False
+            chunks, object_bytes, group = max(parts, key=lambda part: len(part[0]))
+            self._store.decline([] if queued else [keys[0] for keys in lookup.keys(group.number, chunks)], object_bytes)
+            return 0
+        tracked.load_timeout = timeout
+        return tokens
 
     @never_raises(None)
-    def _plan_save(self, tracked: _Tracked, scheduled_tokens: int, block_state: Any) -> None:
+    def _plan_load(self, tracked: Tracked, tables: tuple[list[int], ...]) -> Load | None:
+        # vLLM asks again after a load that failed at once, and would go on loading for ever.
+        tracked.may_load = False
+        chunks, rest = divmod(tracked.local_tokens + tracked.loaded_tokens, self._chunk_tokens)
+        if rest or not tracked.found or chunks != tracked.found.chunks:
+            return None
+        names, transfers = tracked.names.first(chunks), []
+        for group in self._groups:
+            if targets := group.targets(tables[group.number], tracked.local_tokens, chunks):
+                transfers.append(Transfer(group.number, names[min(targets) :], list(targets.values())))
+        self._loading_bytes[tracked.request.request_id] = tracked.load_bytes
+        tracked.awaited_tokens = chunks * self._chunk_tokens
+        keeps_prefix = len(self._groups) == 1 and self._groups[0].is_full
+        return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
+
+    @never_raises(None)
+    def _note_admissions(self) -> None:
+        admitted, self._admitted = self._admitted, []
+        for tracked in admitted:
+            self._provenance.admit(tracked, self._pool.hash_block_size, self._groups)
+
+    def _note_inspections(self, report: Report) -> None:
+        earlier = self._weights.keyspace if self._weights.workers else None
+        self._weights.update(report.inspections)
+        keyspace = self._weights.keyspace
+        if earlier is None:
+            self._store.announce(f"vLLM {vllm.__version__}", keyspace)
+        elif keyspace != earlier:
+            log.info("kvkeep: the weights have changed, and the key space is now %s", keyspace)
+            for tracked in self._tracked.values():
+                if tracked.is_admitted:
+                    self._provenance.runs_with(tracked, keyspace, tracked.adapter)
+
+    @never_raises(None)
+    def _plan_save(self, tracked: Tracked, scheduled_tokens: int, block_state: Any) -> None:
         request = tracked.request
-        if not tracked.lookup.done() or (match := tracked.lookup.result()) is None:
+        self._provenance.note_foreign_block(tracked)
+        if not (self._saves_on and tracked.may_save and self._weights.settled):
             return
-        # What is computed again, as after a failed load, is saved again, which heals the store.
-        known = match.chunks if tracked.saved is None else tracked.saved
-        first = tracked.saved = min(known, request.num_computed_tokens // self._chunk_tokens)
         # Scheduled tokens may include guesses, which `num_tokens` leaves out.
-        computed = min(request.num_computed_tokens + scheduled_tokens, request.num_tokens)
-        end = min(computed // self._chunk_tokens, first + self._spare_blocks // self._chunk_blocks)
-        if end <= first or len(hashes := self._hashes(request)[:end]) <= first:
+        end = tracked.names.count(min(request.num_computed_tokens + scheduled_tokens, request.num_tokens))
+        states = block_state.boundary_state_offloads.get(request.request_id, ())
+        if not (tracked.advance(end, scheduled_tokens) or states) or not self._provenance.may_save(tracked):
             return
-        chunks = self._chunks(block_state.get_block_ids(request.request_id)[0], first, len(hashes))
-        transfer = Transfer([match.keyspace.key(name) for name in hashes], chunks)
-        held = [self.block_pool.blocks[number] for chunk in chunks for number in chunk]
-        self.block_pool.touch(held)
-        self._spare_blocks -= len(held)
-        number = next(self._save_numbers)
-        self._saves[number] = _Save(held, len(self.layouts))
-        self._plan.saves[number] = transfer
-        tracked.saved = len(hashes)
+        tables = block_state.get_block_ids(request.request_id)
+        objects = {
+            (group.number, chunk): blocks
+            for group in self._groups
+            if not group.is_recurrent
+            for chunk in tracked.unsaved(group.number, end, self._chunk_tokens)
+            if (blocks := group.source(tables[group.number], chunk))
+        }
+        objects |= {
+            (group, tokens // self._chunk_tokens - 1): [block]
+            for group, block, tokens in states
+            if self._is_state_of(tracked, block, tokens)
+            and not tracked.is_saved(group, tokens // self._chunk_tokens - 1)
+        }
+        transfers = tracked.gather(objects, self._holds.spare_blocks if self._store.takes_saves else 0, self._groups)
+        if transfers:
+            lora = request.lora_request
+            save = Save(tracked.keyspace, transfers, lora and (lora.lora_int_id, tracked.adapter))
+            number, ended = self._holds.take(save)
+            self._plan.saves[number] = save
+            tracked.saves.append(ended)
 
-    def _hashes(self, request: Any) -> list[bytes]:
-        """vLLM's hash of each whole chunk before the first image or other media.
+    def _is_state_of(self, tracked: Tracked, block: int, tokens: int) -> bool:
+        """vLLM may have given the block to another request since it offered it."""
+        request, held = tracked.request, self._pool.blocks[block].block_hash
+        return (
+            tokens % self._chunk_tokens == 0
+            and tokens // self._chunk_tokens <= tracked.names.count(request.num_tokens)
+            and held is not None
+            and get_block_hash(held) == request.block_hashes[tokens // self._pool.hash_block_size - 1]
+        )
 
-        Callers may choose the ids of media, so two servers need not mean the same by one id.
-        """
-        hashes: list[bytes] = request.block_hashes[self._chunk_hashes - 1 :: self._chunk_hashes]
-        media = [feature.mm_position.offset for feature in request.mm_features]
-        return hashes[: min(media) // self._chunk_tokens] if media else hashes
+    def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
+        """vLLM resets its cache only if no block is in use."""
+        if self._holds:
+            self._holds.release_all()
+            self._plan.drain = True
+        # A program resets the cache when it has changed the weights, in whatever way.
+        self._weights.suspect()
+        if is_reset := reset():
+            self._provenance.prefix_cache_cleared()
+        return is_reset
 
-    def _chunks(self, blocks: list[int], first: int, end: int) -> list[list[int]]:
-        size = self._chunk_blocks
-        return [blocks[chunk * size : (chunk + 1) * size] for chunk in range(first, end)]
+
+def _is_prefill(request: Any) -> bool:
+    """Whether a decode server may be about to ask for this prompt."""
+    return request.max_tokens == 1 or bool((request.kv_transfer_params or {}).get("do_remote_decode"))

@@ -6,78 +6,129 @@ scheduler bounds the queues: a transfer holds blocks, and there are only so many
 
 from __future__ import annotations
 
+import math
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
 import torch
-from vllm.v1.kv_cache_interface import iter_layer_specs
 
+from ..adapter.counters import counters
+from ..adapter.errors import log
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
+from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
-from ..adapter.store import Settings, Store, log
-from .identity import worker_keyspace
-from .messages import Plan, Saved, Transfer, blocks_per_chunk
+from ..adapter.store import Store
+from .engine import find_caller, layer_specs
+from .groups import CHUNK_TOKENS
+from .identity import shard_keyspace
+from .lora import WorkerAdapters
+from .messages import Inspection, Load, Plan, Report, Save, Transfer, object_keys
+from .weights import WorkerWeights
 
 _LOAD_THREADS = 16
 _SAVE_THREADS = 4
 
+#: Transfers under way. Each gives how many of its leading objects were moved.
+_Moves = list[tuple[Transfer, Future[int]]]
+
 
 class Worker:
     def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
-        self.keyspace = Keyspace()
+        parallel = config.parallel_config
         self._config = config
         self._cache = cache
-        self._store = Store(settings)
+        self._rank: int = parallel.rank % parallel.world_size
+        self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
+        self._worker = find_caller("WorkerBase")
+        self._adapters = WorkerAdapters(self._worker)
+        self._pages: dict[int, Pages] = {}
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
-        self._loads: dict[str, tuple[Transfer, Future[int]]] = {}
-        self._saves: dict[int, Future[int]] = {}
+        self._loads: dict[str, tuple[Load, _Moves]] = {}
+        self._planned_saves: dict[int, Save] = {}
+        self._saves: dict[int, _Moves] = {}
         self._failed_blocks: set[int] = set()
+        self._report = Report()
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
-        self.keyspace = worker_keyspace(self._config, self._cache, tensors)
-        self._pages = Pages(stack_layers(list(tensors.values()), self._cache.num_blocks))
-        group = self._cache.kv_cache_groups[0]
-        specs = iter_layer_specs(group.kv_cache_spec)
-        if self._pages.page_bytes > len(tensors) * max(spec.page_size_bytes for spec in specs):
-            raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
-        blocks = blocks_per_chunk(group.kv_cache_spec.block_size)
-        self._mover = mover_for(self._store, self._pages.device, blocks * self._pages.page_bytes)
+        self._shard = shard_keyspace(self._config, self._cache, tensors, self._rank)
+        self._weights = WorkerWeights(self._worker)
+        groups = {n: specs for n, group in enumerate(self._cache.kv_cache_groups) if (specs := layer_specs(group))}
+        block_tokens = {number: next(iter(specs.values())).block_size for number, specs in groups.items()}
+        chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values()))
+        for number, specs in groups.items():
+            pages = self._pages[number] = Pages(stack_layers([tensors[name] for name in specs], self._cache.num_blocks))
+            if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
+                raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
+        largest = max(pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, pages in self._pages.items())
+        self._mover = mover_for(self._store, pages.device, largest)
 
-    def start_loads(self, plan: Plan) -> None:
+    def drain(self, plan: Plan) -> None:
+        """Call it before the step writes any block."""
+        if plan.drain:
+            self.start_saves()
+            wait([future for moves in self._saves.values() for _, future in moves])
+            plan.drain = False
+
+    def begin_step(self, plan: Plan) -> None:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
+        # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
+        self.start_saves()
+        self.drain(plan)
+        if plan.inspect:
+            block_bytes = {number: pages.page_bytes for number, pages in self._pages.items()}
+            self._report.inspections.append(Inspection(self._rank, self._shard, block_bytes, *self._weights.inspect()))
         for request_id, load in plan.loads.items():
-            future = self._load_threads.submit(self._mover.load, *self._arguments(load))
-            self._loads[request_id] = (load, future)
-        plan.loads.clear()
+            self._loads[request_id] = load, self._start(load.keyspace, load.transfers or [], load.timeout, saving=False)
+        self._planned_saves = plan.saves
+        plan.loads, plan.saves, plan.inspect = {}, {}, False
 
-    def start_saves(self, plan: Plan) -> None:
-        """Call it once the step that fills these blocks has been queued."""
-        for number, save in plan.saves.items():
-            self._saves[number] = self._save_threads.submit(self._mover.save, *self._arguments(save))
-        plan.saves.clear()
+    def start_saves(self) -> None:
+        """Call it once the step that fills their blocks has been queued, the draft model's part too."""
+        saves, self._planned_saves = self._planned_saves, {}
+        replicas = self._cache.kv_tp_replicas
+        for number, save in saves.items():
+            # Ranks that hold the same bytes take turns.
+            transfers = save.transfers if number % replicas == self._rank % replicas else []
+            if save.adapter and self._adapters.differs(*save.adapter):
+                counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
+                transfers = []
+            self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
 
-    def take_finished_loads(self) -> set[str]:
-        finished = {request_id for request_id, (_, future) in self._loads.items() if future.done()}
+    def take_finished_loads(self) -> tuple[set[str], set[str]]:
+        """The requests whose loads have ended, and those of them that must start again from nothing."""
+        finished = {request_id for request_id, (_, moves) in self._loads.items() if _have_ended(moves)}
+        failed = set()
         for request_id in finished:
-            load, future = self._loads.pop(request_id)
-            if lost := load.blocks[future.result() :]:
-                log.warning("kvkeep: recomputing %d of %d chunks", len(lost), len(load.blocks))
-                self._failed_blocks.update(block for chunk in lost for block in chunk)
-        return finished
+            load, moves = self._loads.pop(request_id)
+            lost = [run for transfer, future in moves for run in transfer.blocks[future.result() :]]
+            if lost:
+                wanted = sum(len(transfer.blocks) for transfer, _ in moves)
+                log.warning("kvkeep: recomputing, as %d of %d objects did not arrive in time", len(lost), wanted)
+            if load.transfers is None or (lost and not load.keeps_prefix):
+                failed.add(request_id)
+            else:
+                self._failed_blocks.update(block for run in lost for block in run)
+        if finished:
+            size, seconds = self._store.take_load_totals()
+            self._report = self._report.aggregate(Report(loaded_bytes=size, load_seconds=seconds))
+        return finished, failed
 
     def take_failed_blocks(self) -> set[int]:
         failed, self._failed_blocks = self._failed_blocks, set()
         return failed - {DISCARD}
 
-    def take_finished_saves(self) -> Saved | None:
-        finished = [number for number, future in self._saves.items() if future.done()]
-        for number in finished:
+    def take_report(self) -> Report | None:
+        report, self._report = self._report, Report()
+        report.saves = [number for number, moves in self._saves.items() if _have_ended(moves)]
+        for number in report.saves:
             del self._saves[number]
-        return Saved(finished) if finished else None
+        if (adapters := self._adapters.take_changes()) is not None:
+            report.adapters[self._rank] = adapters
+        return None if report == self._report else report
 
     def close(self) -> None:
         self._load_threads.shutdown(cancel_futures=True)
@@ -85,9 +136,20 @@ class Worker:
         self._mover.close()
         self._store.close()
 
-    def _arguments(
-        self, transfer: Transfer
-    ) -> tuple[list[bytes], Pages, list[list[int]], torch.cuda.Event | None, float]:
-        keys = [self.keyspace.key(name) for name in transfer.names]
-        deadline = time.monotonic() + self._store.timeout
-        return keys, self._pages, transfer.blocks, self._pages.written(), deadline
+    def _start(self, keyspace: Keyspace, transfers: list[Transfer], timeout: float, *, saving: bool) -> _Moves:
+        threads, move = (self._save_threads, self._mover.save) if saving else (self._load_threads, self._mover.load)
+        deadline = time.monotonic() + timeout
+
+        def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
+            keys = object_keys(keyspace, self._shard, transfer.group, transfer.names)
+            return move(keys, pages, transfer.blocks, after, deadline)
+
+        return [
+            (transfer, threads.submit(run, transfer, pages, pages.written()))
+            for transfer in transfers
+            if (pages := self._pages.get(transfer.group))
+        ]
+
+
+def _have_ended(moves: _Moves) -> bool:
+    return all(future.done() for _, future in moves)

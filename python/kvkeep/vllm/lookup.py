@@ -1,0 +1,142 @@
+"""Finds how much of a prompt the cluster holds, on background threads.
+
+A prefill server answers before its saves have ended, and the decode server is asked at once. So a request that looks
+like a prefill puts a small marker in the cluster while it runs, and takes it away once its saves have ended. A lookup
+that finds the marker waits for that.
+"""
+
+from __future__ import annotations
+
+import time
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
+
+from ..adapter.errors import never_raises
+from ..adapter.identity import Keyspace
+from ..adapter.store import Store
+from .groups import Group
+from .messages import object_keys
+
+_THREADS = 64
+#: The objects of sliding windows and Mamba layers are sought from the prompt's end, so many chunks at a time.
+_SEARCH_CHUNKS = 64
+#: Outlasts a queued prefill, and clears up after a server that died.
+_MARKER_TTL_S = 120
+_MARKER_POLL_S = 0.002
+
+
+@dataclass
+class Found:
+    #: The request can resume after this many chunks.
+    chunks: int = 0
+    #: The leading chunks that every full-attention group has, which may be more.
+    attention_chunks: int = 0
+    #: By group, the chunks that need no save.
+    stored: dict[int, set[int]] = field(default_factory=dict)
+
+
+@dataclass
+class Lookup:
+    keyspace: Keyspace
+    #: The objects of each group's chunk, by the shards that hold them.
+    shards: list[list[Keyspace]]
+    names: list[bytes]
+    #: The most chunks after which the request could resume.
+    most: int
+    began: float = field(default_factory=time.monotonic)
+    found: Future[Found | None] = field(default_factory=Future)
+    #: Done when `found` is, and any marker has been put. It gives that marker's key.
+    marker: Future[bytes | None] = field(default_factory=Future)
+    #: Another server is saving this prompt.
+    is_awaiting_peer: bool = False
+
+    def keys(self, group: int, chunks: range) -> list[list[bytes]]:
+        """Each chunk's keys, one for each shard."""
+        names = self.names[chunks.start : chunks.stop]
+        by_shard = [object_keys(self.keyspace, shard, group, names) for shard in self.shards[group]]
+        return [list(keys) for keys in zip(*by_shard, strict=True)]
+
+    def marker_keys(self) -> list[bytes]:
+        """The last is this prompt's. Some proxies add the first generated token, which may end one more chunk."""
+        markers = self.keyspace.narrow(marker="being saved")
+        return [markers.key(name) for name in self.names[: self.most][-2:]]
+
+
+class Lookups:
+    def __init__(self, store: Store, groups: list[Group]) -> None:
+        self._store = store
+        self._full = [group for group in groups if group.is_full]
+        self._partial = [group for group in groups if not group.is_full]
+        self._threads = ThreadPoolExecutor(_THREADS, "kvkeep-search")
+
+    def start(self, lookup: Lookup, *, awaits_peers: bool, is_prefill: bool) -> None:
+        def run() -> bytes | None:
+            lookup.found.set_result(found := self._search(lookup, awaits_peers))
+            return self._put_marker(lookup) if is_prefill and found and found.chunks < lookup.most else None
+
+        lookup.marker = self._threads.submit(run)
+
+    def await_marker(self, lookup: Lookup) -> None:
+        """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
+        wait([lookup.marker], self._store.costs.lookup_wait(0))
+
+    def remove_marker(self, lookup: Lookup) -> None:
+        def remove(marker: Future[bytes | None]) -> None:
+            if not marker.cancelled() and (key := marker.result()):
+                self._threads.submit(self._store.remove, key)
+
+        lookup.marker.add_done_callback(remove)
+
+    def close(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    @never_raises(None)
+    def _search(self, lookup: Lookup, awaits_peers: bool) -> Found:
+        match = self._start_match(lookup)
+        markers = lookup.marker_keys() if awaits_peers else []
+        is_being_saved = any(self._store.exists(markers))
+        found = self._finish_match(lookup, match)
+        if found.chunks < lookup.most and is_being_saved:
+            lookup.is_awaiting_peer = True
+            deadline = lookup.began + self._store.timeout
+            while any(self._store.exists(markers)) and time.monotonic() < deadline:
+                time.sleep(_MARKER_POLL_S)
+            found = self._finish_match(lookup, self._start_match(lookup))
+        return found
+
+    def _start_match(self, lookup: Lookup) -> Future[int]:
+        """A chunk counts only if every group's and every worker's part is there, so one prefix match covers them."""
+        by_group = [lookup.keys(group.number, range(len(lookup.names))) for group in self._full]
+        return self._store.start_match([key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys])
+
+    def _finish_match(self, lookup: Lookup, match: Future[int]) -> Found:
+        objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
+        matched = match.result() // objects_per_chunk if self._full else len(lookup.names)
+        stored = {group.number: set(range(matched)) for group in self._full}
+        stored |= {group.number: set() for group in self._partial}
+        searched_from = resume = min(matched, lookup.most)
+        while resume and self._partial:
+            needed = {group.number: range(group.first_chunk_needed(resume), resume) for group in self._partial}
+            while searched_from > min(chunks.start for chunks in needed.values()):
+                batch = range(max(0, searched_from - _SEARCH_CHUNKS), searched_from)
+                self._note_stored(lookup, batch, stored)
+                searched_from = batch.start
+            if all(stored[group].issuperset(chunks) for group, chunks in needed.items()):
+                break
+            resume -= 1
+        return Found(resume, min(matched, lookup.most) if self._full else 0, stored)
+
+    def _note_stored(self, lookup: Lookup, chunks: range, stored: dict[int, set[int]]) -> None:
+        wanted = [
+            (group.number, chunk, keys)
+            for group in self._partial
+            for chunk, keys in zip(chunks, lookup.keys(group.number, chunks), strict=True)
+        ]
+        answers = iter(self._store.exists([key for _, _, keys in wanted for key in keys]))
+        for group, chunk, keys in wanted:
+            if sum(next(answers) for _ in keys) == len(keys):
+                stored[group].add(chunk)
+
+    def _put_marker(self, lookup: Lookup) -> bytes | None:
+        key = lookup.marker_keys()[-1]
+        return key if self._store.mark(key, _MARKER_TTL_S) else None

@@ -1,0 +1,83 @@
+"""A chunk's name is a hash of everything in the request that its state depends on.
+
+vLLM's own block hashes won't do. They know an adapter by its path, and an image by an id that the caller may choose.
+"""
+
+from __future__ import annotations
+
+import hashlib
+from array import array
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from vllm.multimodal.hasher import MultiModalHasher
+
+from ..adapter.identity import Keyspace
+
+
+@dataclass(frozen=True)
+class Medium:
+    """An image, a video or a sound, and the tokens that stand for it."""
+
+    identifier: str
+    start: int
+    end: int
+    #: Of the tensors that the encoder is given. None if the scheduler can't see them.
+    digest: str | None
+    #: Whether the request's LoRA adapter applies to the encoder too.
+    is_adapted: bool
+
+
+class Names:
+    """One request's names, which grow with its tokens."""
+
+    def __init__(self, config: Any, request: Any, chunk_tokens: int, adapter: str | None) -> None:
+        self.media = [_describe(config, item) for item in request.mm_features]
+        self._request = request
+        self._chunk_tokens = chunk_tokens
+        #: The state of an EAGLE or MTP layer depends on this many later tokens too.
+        self._lookahead: int = config.num_prefill_lookahead_tokens
+        self._unseen_from = min((medium.start for medium in self.media if medium.digest is None), default=2**62)
+        self._root = Keyspace().narrow(salt=request.cache_salt or None, adapter=adapter, chunk=chunk_tokens).digest
+        self._names: list[bytes] = []
+
+    def count(self, tokens: int) -> int:
+        """How many chunks can be named from the first `tokens`."""
+        return max(0, min(tokens, self._unseen_from) - self._lookahead) // self._chunk_tokens
+
+    def first(self, chunks: int) -> list[bytes]:
+        return [self.of(chunk) for chunk in range(chunks)]
+
+    def of(self, chunk: int) -> bytes:
+        while len(self._names) <= chunk:
+            start = len(self._names) * self._chunk_tokens
+            parent = self._names[-1] if self._names else self._root
+            self._names.append(self._name(parent, start, start + self._chunk_tokens + self._lookahead))
+        return self._names[chunk]
+
+    def _name(self, parent: bytes, start: int, end: int) -> bytes:
+        request = self._request
+        name = hashlib.sha256(parent + array("q", request.all_token_ids[start:end]).tobytes())
+        name.update(repr([(m.start, m.end, m.digest) for m in self.media if m.start < end and start < m.end]).encode())
+        if request.prompt_embeds is not None:
+            embeddings = request.prompt_embeds[start:end]
+            name.update(repr((embeddings.dtype, (request.prompt_is_token_ids or [])[start:end])).encode())
+            name.update(embeddings.cpu().contiguous().view(torch.uint8).numpy().tobytes())
+        return name.digest()
+
+
+def _describe(config: Any, item: Any) -> Medium:
+    settings, place = config.model_config.multimodal_config, item.mm_position
+    digest = None
+    # With the shared-memory cache, an item's data is only its address there.
+    if item.data and settings.mm_processor_cache_type != "shm":
+        digest = MultiModalHasher.hash_kwargs(
+            settings.mm_hasher_algorithm,
+            modality=item.modality,
+            tensors={name: element.data for name, element in sorted(item.data.items())},
+            is_embed=place.is_embed,
+            encoder=(settings.compute_hash(), settings.video_pruning_rate),
+        )
+    is_adapted = bool(config.lora_config and config.lora_config.enable_tower_connector_lora)
+    return Medium(item.identifier, place.offset, place.offset + place.length, digest, is_adapted)

@@ -1,0 +1,97 @@
+"""What the scheduler's connector knows of one request, from its arrival until it ends or is preempted."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any
+
+from ..adapter.identity import Keyspace
+from .groups import Group
+from .lookup import Found, Lookup
+from .messages import Transfer
+from .names import Names
+
+
+@dataclass
+class Tracked:
+    request: Any
+    preemptions: int
+    #: The weights and the LoRA adapter that the names are for.
+    keyspace: Keyspace
+    adapter: str | None
+    names: Names
+    #: None for a request that stays out of the cache.
+    lookup: Lookup | None = None
+
+    is_admitted: bool = False
+    #: What the request began with: tokens from vLLM's own cache, and then tokens from kvkeep.
+    local_tokens: int = 0
+    loaded_tokens: int = 0
+    #: The position of the first block that another connector loaded, until vLLM has a hash for it.
+    foreign_block: int | None = None
+
+    may_load: bool = True
+    load_bytes: int = 0
+    load_timeout: float = 0
+    #: Where the request will resume if its load succeeds. 0 once it has resumed.
+    awaited_tokens: int = 0
+
+    may_save: bool = True
+    saves: list[Future[None]] = field(default_factory=list)
+    #: Objects that are waiting for room among the held blocks, or for the end of an outage.
+    put_off_objects: int = 0
+    _sent: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    _has_failed_load: bool = False
+    _progress: tuple[int, bool] = (0, False)
+
+    @property
+    def found(self) -> Found | None:
+        return self.lookup.found.result() if self.lookup and self.lookup.found.done() else None
+
+    def advance(self, chunks: int, scheduled_tokens: int) -> bool:
+        """Notes that `chunks` are computed after this step. Returns whether there may be something new to save."""
+        if self.awaited_tokens and scheduled_tokens:
+            self._has_failed_load = self.request.num_computed_tokens < self.awaited_tokens
+            self.awaited_tokens = 0
+        earlier, self._progress = self._progress, (chunks, self.found is not None)
+        return self._progress != earlier or bool(self.put_off_objects)
+
+    def is_saved(self, group: int, chunk: int) -> bool:
+        """After a failed load everything is offered again, which heals the store."""
+        found = None if self._has_failed_load else self.found
+        return chunk in self._sent[group] or (found is not None and chunk in found.stored[group])
+
+    def unsaved(self, group: int, chunks: int, chunk_tokens: int) -> list[int]:
+        """Until the lookup says otherwise, what vLLM's own cache held is taken to be saved."""
+        first = 0 if self.found else self.local_tokens // chunk_tokens
+        return [chunk for chunk in range(first, chunks) if not self.is_saved(group, chunk)]
+
+    def gather(
+        self, objects: dict[tuple[int, int], list[int]], most_blocks: int, groups: list[Group]
+    ) -> list[Transfer]:
+        """Takes the earliest `objects`, by group and chunk, that fit `most_blocks`. Each unbroken run is a transfer."""
+        transfers: list[Transfer] = []
+        runs: dict[tuple[int, int], Transfer] = {}
+        self.put_off_objects = len(objects)
+        for (group, chunk), blocks in sorted(objects.items(), key=lambda item: item[0][1]):
+            if (most_blocks := most_blocks - len(blocks)) < 0:
+                break
+            if (run := runs.pop((group, chunk), None)) is None:
+                # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
+                run = Transfer(group, self.names.first(chunk) if groups[group].is_full else [], [])
+                transfers.append(run)
+            run.names.append(self.names.of(chunk))
+            run.blocks.append(blocks)
+            runs[group, chunk + 1] = run
+            self._sent[group].add(chunk)
+            self.put_off_objects -= 1
+        return transfers
+
+    def after_saves(self, action: Callable[[], None]) -> None:
+        if (running := next((save for save in self.saves if not save.done()), None)) is None:
+            action()
+        else:
+            running.add_done_callback(lambda _: self.after_saves(action))

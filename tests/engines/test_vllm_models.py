@@ -1,0 +1,116 @@
+"""Each kind of model on real vLLM servers: a second server hits, and answers as vLLM's own prefix cache does."""
+
+import json
+import re
+
+import vllm_models as models
+from harness import Vllm, assert_same, together, tokens, wait_for
+
+PROMPT = tokens(0, 1100)
+FLAGS = ("--skip-tokenizer-init", "--dtype", "float32")
+
+
+def two_servers(folder, options, model, *flags):
+    return together(*(Vllm(folder / f"{n}.log", options, *flags, model=model, threads=1) for n in (1, 2)))
+
+
+def settle(server):
+    """Waits until the server's saves have ended, and checks that none was dropped."""
+    wait_for(lambda: server.metric("kvkeep_saved_objects_total"), "a save")
+    server.settle()
+    assert server.metric("kvkeep_dropped_saves_total") == 0
+
+
+def assert_shares(first, second, loaded, prompt=PROMPT):
+    """The first server answers twice, so that its second answer comes from its own cache where it has one."""
+    assert first.ask(prompt)[1] == 0
+    settle(first)
+    expected = first.complete(prompt)
+    answer, hit = second.ask(prompt)
+    assert (hit, second.metric("kvkeep_failed_loads_total")) == (loaded, 0)
+    assert_same(answer, expected)
+
+
+def capacity(server):
+    return re.search(r"KV cache size: ([\d,]+) tokens", server.log())[1]
+
+
+def test_sliding_window(tmp_path, options):
+    model = models.gemma3(tmp_path / "model")
+    flags = (*FLAGS, "--block-size", "32", "--max-num-batched-tokens", "512")
+    with two_servers(tmp_path, options, model, *flags) as (first, second):
+        assert_shares(first, second, 1024)
+        # One group of full attention, and two of which only the last 200 tokens are needed.
+        assert second.metric("kvkeep_loaded_objects_total") == 8 + 2 * 2
+        # vLLM itself keeps no window in the middle of a prompt.
+        branch = PROMPT[:700] + tokens(1, 50)
+        second.post("/reset_prefix_cache")
+        answer, loaded = second.ask(branch)
+        assert loaded == 640
+    with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
+        assert capacity(plain) == capacity(second)
+        assert_same(answer, plain.complete(branch))
+
+
+def test_mamba_hybrid(tmp_path, options):
+    model = models.qwen3_next(tmp_path / "model")
+    with two_servers(tmp_path, options, model, "--skip-tokenizer-init", "--dtype", "bfloat16") as (first, second):
+        block = int(re.search(r"attention block size to (\d+) tokens", first.log())[1])
+        assert_shares(first, second, (len(PROMPT) - 1) // block * block)
+
+        # No state was kept after the first block. A prompt that branches there shows where one is wanted.
+        for server in first, second:
+            server.post("/reset_prefix_cache")
+        branches = [PROMPT[: block + 10] + tokens(seed, 2 * block) for seed in (1, 2)]
+        assert first.ask(branches[0])[1] == 0
+        settle(first)
+        answer, loaded = second.ask(branches[1])
+        assert loaded == block
+        assert_same(answer, first.complete(branches[1]))
+
+
+def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, options):
+    model, before = models.deepseek(tmp_path / "model"), len(cluster.objects())
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--tensor-parallel-size", "2")
+    with two_servers(tmp_path, options, model, *flags) as (first, second):
+        assert_shares(first, second, 1024)
+        assert second.metric("kvkeep_loaded_objects_total") == 2 * 8
+    assert len(cluster.objects()) - before == 8
+
+
+def test_eagle(tmp_path, options):
+    model, head = models.llama(tmp_path / "model"), models.eagle(tmp_path / "head")
+    draft = json.dumps({"method": "eagle", "model": str(head), "num_speculative_tokens": 2})
+    with two_servers(tmp_path, options, model, *FLAGS, "--speculative-config", draft) as (first, second):
+        assert_shares(first, second, 1024)
+        assert second.metric("spec_decode_num_draft_tokens_total") > 0
+        # The head's state for a token depends on the next one.
+        second.post("/reset_prefix_cache")
+        assert second.ask(PROMPT[:1024] + tokens(1, 50))[1] == 1024 - 128
+
+
+def test_images_count_by_their_content(tmp_path, options):
+    def ask(server, image, **name):
+        before = server.loaded_tokens()
+        text = [{"type": "text", "text": " ".join(map(str, tokens(seed, 150)))} for seed in (0, 1)]
+        content = [text[0], {"type": "image_url", "image_url": {"url": models.image(image)}, **name}, text[1]]
+        body = {"model": "model", "messages": [{"role": "user", "content": content}], "max_tokens": 8}
+        reply = server.post("/v1/chat/completions", **body, temperature=0, logprobs=True, ignore_eos=True)
+        scores = [token["logprob"] for token in json.loads(reply)["choices"][0]["logprobs"]["content"]]
+        return scores, server.loaded_tokens() - before
+
+    def close(a, b):
+        return max(abs(x - y) for x, y in zip(a, b, strict=True)) < 1e-3
+
+    with two_servers(tmp_path, options, models.llava(tmp_path / "model"), "--dtype", "float32") as (first, second):
+        cat, loaded = ask(first, 0, uuid="photo")
+        assert loaded == 0
+        settle(first)
+        # Another image under the same id shares only the text before it.
+        dog, loaded = ask(second, 1, uuid="photo")
+        assert loaded == 128
+        assert not close(dog, cat)
+        second.post("/reset_prefix_cache")
+        again, loaded = ask(second, 0)
+        assert loaded == 384
+        assert close(again, cat)

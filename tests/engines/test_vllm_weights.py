@@ -1,0 +1,156 @@
+"""Weights and LoRA adapters that change in a running vLLM server. Keys follow what the workers really hold."""
+
+import itertools
+import signal
+
+import pytest
+import vllm_models as models
+from harness import PATIENT, Vllm, assert_same, together, tokens, wait_for
+
+SEEDS = itertools.count()
+CACHED = 512
+
+
+class WorkerExtension:
+    """What a reinforcement-learning trainer adds to vLLM's workers."""
+
+    def scale_first_norm(self, factor):
+        norm = next(p for name, p in self.get_model().named_parameters() if "layers.0.input_layernorm" in name)
+        norm.data[7] *= float(factor)
+
+
+@pytest.fixture(scope="module")
+def servers(cluster):
+    options = {"masters": cluster.masters, **PATIENT}
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--enable-lora")
+    flags += ("--worker-extension-cls", f"{__name__}.WorkerExtension")
+    env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
+    with together(
+        *(
+            Vllm(
+                cluster.folder / f"{n}.log", options, *flags, model=models.llama(cluster.folder / n), threads=1, env=env
+            )
+            for n in ("first", "second")
+        )
+    ) as servers:
+        yield servers
+
+
+@pytest.fixture
+def prompt(servers):
+    for server in servers:
+        server.post("/reset_prefix_cache")
+    return tokens(next(SEEDS), 600)
+
+
+def hit(server, prompt, **fields):
+    """The tokens that a server loads when its own cache is empty. Its saves have ended on return."""
+    server.post("/reset_prefix_cache")
+    loaded = server.ask(prompt, **fields)[1]
+    server.settle()
+    return loaded
+
+
+def call(server, method, *args, **kwargs):
+    server.post("/collective_rpc", method=method, args=args, kwargs=kwargs)
+
+
+def test_sharing_survives_a_pause(servers, prompt):
+    first, second = servers
+    for server in servers:
+        server.post("/pause")
+        server.post("/resume")
+    assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
+
+
+def test_the_prefix_cache_can_be_reset_while_saves_hold_blocks(cluster, servers, prompt):
+    first, second = servers
+    nodes = [address for address, process in cluster.processes.items() if process["role"] == "node"]
+    for node in nodes:
+        cluster.signal(node, signal.SIGSTOP)
+    try:
+        first.complete(prompt)
+        assert first.metric("kv_cache_usage_perc") > 0
+        resets = first.log().count("Successfully reset prefix cache")
+        first.post("/reset_prefix_cache")
+        assert first.log().count("Successfully reset prefix cache") == resets + 1
+    finally:
+        for node in nodes:
+            cluster.signal(node, signal.SIGCONT)
+    # This takes the blocks that the saves were reading.
+    first.complete(tokens(next(SEEDS), 600))
+    wait_for(lambda: all(n["state"] == "open" for n in cluster.status()["namespaces"]), "the nodes")
+    first.post("/reset_prefix_cache")
+    expected = [first.complete(prompt, cache_salt="recomputed") for _ in range(2)][1]
+    wait_for(lambda: hit(second, prompt) == CACHED, "a hit")
+    assert_same(second.complete(prompt), expected)
+
+
+def test_one_value_written_in_place_changes_the_keys(servers, prompt):
+    first, second = servers
+    assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
+    call(first, "scale_first_norm", "2")
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, prompt), hit(first, other), hit(second, other)) == (0, 0, 0)
+
+    # The same change gives the same keys, and undoing it gives the first ones again.
+    third = tokens(next(SEEDS), 600)
+    call(second, "scale_first_norm", "2")
+    assert (hit(first, third), hit(second, third)) == (0, CACHED)
+    for server in servers:
+        call(server, "scale_first_norm", "0.5")
+    assert (hit(first, other), hit(first, third)) == (CACHED, 0)
+
+
+def test_state_on_top_of_vllms_stale_cache_is_not_saved(servers, prompt):
+    first, second = servers
+    first.complete(prompt[:300])
+    first.settle()
+    for server in servers:
+        call(server, "scale_first_norm", "4")
+    first.complete(prompt)
+    first.settle()
+    assert "Requests that hit it are not saved" in first.log()
+    assert hit(second, prompt) == 0
+    for server in servers:
+        call(server, "scale_first_norm", "0.25")
+
+
+def test_an_adapter_loaded_at_run_time_counts_by_its_contents(cluster, servers, prompt):
+    first, second = servers
+
+    def load(server, name, folder, seed, **flags):
+        path = models.adapter(cluster.folder / folder, seed)
+        server.post("/v1/load_lora_adapter", lora_name=name, lora_path=str(path), **flags)
+
+    load(first, "tuned", "here", seed=0)
+    load(second, "renamed", "there", seed=0)
+    assert (hit(first, prompt), hit(first, prompt, model="tuned")) == (0, 0)
+    assert hit(second, prompt, model="renamed") == CACHED
+
+    # The worker still holds what it read.
+    models.adapter(cluster.folder / "here", seed=1)
+    assert hit(first, prompt, model="tuned") == CACHED
+
+    # vLLM's own cache now holds the earlier adapter's state under this name and path.
+    load(first, "tuned", "here", seed=1, load_inplace=True)
+    longer = prompt + tokens(next(SEEDS), 300)
+    first.complete(longer, model="tuned")
+    first.settle()
+    load(second, "other", "elsewhere", seed=1)
+    assert hit(second, longer, model="other") == 0
+    assert hit(first, longer, model="tuned") == 896
+
+
+def test_weights_reloaded_from_the_same_path(cluster, servers, prompt):
+    first, second = servers
+    assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
+    other = tokens(next(SEEDS), 600)
+    models.llama(cluster.folder / "first", seed=1)
+    call(first, "reload_weights")
+    assert (hit(first, prompt), hit(first, other), hit(second, other)) == (0, 0, 0)
+
+    third = tokens(next(SEEDS), 600)
+    models.llama(cluster.folder / "second", seed=1)
+    call(second, "reload_weights")
+    assert (hit(first, third), hit(second, third)) == (0, CACHED)

@@ -1,0 +1,118 @@
+"""Tiny models with random weights, one for each kind of KV cache. Each function writes a checkpoint to `folder`."""
+
+import base64
+import io
+import json
+
+import torch
+import transformers
+from harness import tiny_model
+from PIL import Image
+from safetensors.torch import load, save_file
+from tokenizers import Tokenizer, models, pre_tokenizers
+
+SHAPE = {"hidden_size": 256, "intermediate_size": 256, "num_attention_heads": 4, "num_key_value_heads": 2}
+SHAPE |= {"vocab_size": 1024, "max_position_embeddings": 4096, "initializer_range": 0.1}
+
+
+def _write(folder, config, kind=transformers.AutoModelForCausalLM):
+    torch.manual_seed(0)
+    kind.from_config(config).save_pretrained(folder)
+    return folder
+
+
+def llama(folder, seed=0, **changes):
+    tiny_model(seed, **changes).save_pretrained(folder)
+    return folder
+
+
+def gemma3(folder, window=200):
+    """Two sliding-window layers to each one with full attention."""
+    layers = ["sliding_attention", "sliding_attention", "full_attention"] * 2
+    shape = {"num_hidden_layers": 6, "layer_types": layers, "head_dim": 64, "sliding_window": window}
+    return _write(folder, transformers.Gemma3TextConfig(**SHAPE, **shape, tie_word_embeddings=False))
+
+
+def qwen3_next(folder):
+    """Three gated delta-net layers, which vLLM keeps as Mamba states, and one with full attention."""
+    linear = {"linear_num_key_heads": 2, "linear_num_value_heads": 4}
+    linear |= {"linear_key_head_dim": 128, "linear_value_head_dim": 128}
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    experts |= {"shared_expert_intermediate_size": 128}
+    shape = SHAPE | {"num_key_value_heads": 4, "head_dim": 128, "num_hidden_layers": 4}
+    return _write(folder, transformers.Qwen3NextConfig(**shape, **linear, **experts))
+
+
+def deepseek(folder):
+    """Multi-head latent attention."""
+    latent = {"kv_lora_rank": 512, "q_lora_rank": 128, "qk_rope_head_dim": 64, "qk_nope_head_dim": 128}
+    experts = {"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128, "n_group": 1}
+    experts |= {"topk_group": 1, "first_k_dense_replace": 2}
+    shape = SHAPE | {"num_key_value_heads": 4, "num_hidden_layers": 2, "v_head_dim": 128}
+    return _write(folder, transformers.DeepseekV3Config(**shape, **latent, **experts))
+
+
+def eagle(folder, seed=0):
+    """A one-layer EAGLE head for `llama`."""
+    model = tiny_model(seed + 100, num_hidden_layers=1)
+    model.config.architectures = ["LlamaForCausalLM"]
+    model.config.save_pretrained(folder)
+    weights = {f"layers.{name}": tensor for name, tensor in model.model.layers.state_dict().items()}
+    del weights["layers.0.input_layernorm.weight"]
+    weights |= {"fc.weight": torch.randn(256, 512) * 0.1, "embed_tokens.weight": model.model.embed_tokens.weight.data}
+    save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def llava(folder):
+    """`llama` with a vision tower. Its words are the numbers below 1,000, and an image takes 196 tokens."""
+    words = {str(number): number for number in range(1000)} | {"<image>": 1000, "<unk>": 1001}
+    words |= {f"<{number}>": number for number in range(1002, 1024)}
+    vocabulary = Tokenizer(models.WordLevel(words, unk_token="<unk>"))
+    vocabulary.pre_tokenizer = pre_tokenizers.WhitespaceSplit()
+    tokenizer = transformers.PreTrainedTokenizerFast(
+        tokenizer_object=vocabulary, unk_token="<unk>", extra_special_tokens={"image_token": "<image>"}
+    )
+    template = "{% for message in messages %}{% for part in message.content %}"
+    template += "{{ part.text if part.type == 'text' else '<image>' }} {% endfor %}{% endfor %}"
+    transformers.LlavaProcessor(
+        transformers.CLIPImageProcessor(size={"shortest_edge": 112}, crop_size=112),
+        tokenizer,
+        patch_size=8,
+        vision_feature_select_strategy="default",
+        num_additional_image_tokens=1,
+        chat_template=template,
+    ).save_pretrained(folder)
+    vision = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 1}
+    config = transformers.LlavaConfig(
+        vision_config=transformers.CLIPVisionConfig(**vision, image_size=112, patch_size=8),
+        text_config=transformers.LlamaConfig(**SHAPE, num_hidden_layers=3),
+        image_token_index=1000,
+        image_seq_length=196,
+    )
+    weights = _write(folder, config, transformers.AutoModelForImageTextToText) / "model.safetensors"
+    # vLLM reads the names that published checkpoints have.
+    renamed = {
+        n.replace("vision_tower.", "vision_tower.vision_model."): t for n, t in load(weights.read_bytes()).items()
+    }
+    save_file(renamed, weights)
+    return folder
+
+
+def image(seed):
+    """As a `data:` URL."""
+    pixels = torch.randint(256, (112, 112, 3), dtype=torch.uint8, generator=torch.Generator().manual_seed(seed))
+    Image.fromarray(pixels.numpy()).save(file := io.BytesIO(), "PNG")
+    return "data:image/png;base64," + base64.b64encode(file.getvalue()).decode()
+
+
+def adapter(folder, seed):
+    """A LoRA adapter for `llama`."""
+    folder.mkdir(exist_ok=True)
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    torch.manual_seed(seed)
+    name = "base_model.model.model.layers.0.self_attn.v_proj.lora_{}.weight"
+    weights = {name.format("A"): torch.randn(8, 256), name.format("B"): torch.randn(128, 8)}
+    save_file({k: v * 0.1 for k, v in weights.items()}, folder / "adapter_model.safetensors")
+    return folder
