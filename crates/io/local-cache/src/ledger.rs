@@ -137,14 +137,19 @@ impl Ledger {
         self.segments[Segment::Claimed as usize].iter().map(|(name, entry)| (name, entry.ticket))
     }
 
-    pub fn has_room_for(&self, pages: u32) -> bool {
-        pages <= self.pages - self.segment_pages[Segment::Claimed as usize]
+    /// Claims can't be evicted, so a long prefix's would push out the protected objects if nothing bounded them. They
+    /// may take `1 / share` of the other room. A lone one may take all that it needs.
+    pub fn has_room_for(&self, pages: u32, share: u32) -> bool {
+        match self.segment_pages {
+            [_, _, 0] => pages <= self.pages,
+            [_, protected, claimed] => pages <= ((self.pages - protected) / share).saturating_sub(claimed),
+        }
     }
 
     pub fn apply(&mut self, event: Event) {
         match event {
             Event::Claim { name, ticket, pages } => {
-                if self.get(&name).is_none() && pages > 0 && self.has_room_for(pages) {
+                if self.get(&name).is_none() && pages > 0 && self.has_room_for(pages, 1) {
                     while self.free.total() < pages {
                         self.evict();
                     }

@@ -6,7 +6,8 @@
 //! The folder holds a data file of pages, and a [log] of events from which each sharer derives the same [ledger]. No
 //! call waits for another process, and nothing is mapped into memory, where a file cut short would kill its readers.
 
-mod ledger;
+#[doc(hidden)]
+pub mod ledger;
 mod log;
 mod object;
 mod pages;
@@ -39,14 +40,14 @@ const PATIENCE: Duration = Duration::from_millis(50);
 /// How often an idle sharer follows the log, lets go of wiped files, and frees the claims of the dead.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 
-pub enum Lookup {
+pub enum Claim {
     Hit(Hit),
-    /// Not here. The caller is to fetch it, and write it here too.
+    /// The caller is to fetch it, and write it here too.
     Fill(Fill),
-    /// Another is fetching it. Ask again when [`LocalCache::are_filling`] says otherwise.
-    Filling,
-    /// Not here, and there is no room or the folder has failed.
-    Absent,
+    /// A running sharer is fetching it, or other fetches hold the room. Ask again shortly.
+    Later,
+    /// There is no room, or the folder has failed. The caller is to fetch it.
+    Refused,
 }
 
 /// One tenant's handle on the folder, for any number of threads. A forked child must not use or drop it.
@@ -88,62 +89,59 @@ impl LocalCache {
         Ok(cache)
     }
 
-    /// Finds an object for a load. A hit counts as reuse, unless the caller `waited` for it: workers that load one
-    /// prefix together say no more about its future than one would.
-    pub fn lookup(&self, identity: &Identity, waited: bool) -> Lookup {
-        self.find(identity, !waited)
-    }
-
-    /// Makes room for an object that is being saved.
-    pub fn fill(&self, identity: &Identity) -> Option<Fill> {
-        if let Lookup::Fill(fill) = self.find(identity, false) { Some(fill) } else { None }
-    }
-
-    /// For each object, whether a running sharer is filling it.
-    pub fn are_filling(&self, identities: &[Identity]) -> Vec<bool> {
-        let names: Vec<_> = identities.iter().map(|identity| self.name(identity)).collect();
-        let answers = self.shared.with(|state| {
+    /// The object, if the cache holds it. That counts as reuse.
+    pub fn get(&self, identity: &Identity) -> Option<Hit> {
+        let name = self.name(identity);
+        self.shared.with(|state| {
             state.log.catch_up()?;
-            names.iter().map(|name| state.is_filling(name)).collect()
-        });
-        answers.unwrap_or_else(|| vec![false; names.len()])
+            let entry = state.log.ledger.get(&name).filter(|entry| entry.segment != Segment::Claimed);
+            let Some(entry) = entry else { return Ok(None) };
+            let hit = Hit::new(Place::new(&self.shared, &state.log.data, identity, name, entry));
+            state.log.append(Event::Use { name })?;
+            Ok(Some(hit))
+        })?
     }
 
-    fn name(&self, identity: &Identity) -> Name {
-        let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
-        *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
-    }
-
-    fn find(&self, identity: &Identity, is_reuse: bool) -> Lookup {
+    /// Settles who fetches an object that was missing, or makes room for one that is being saved. A hit here does not
+    /// count as reuse: workers that load one prefix together say no more about its future than one would.
+    ///
+    /// A caller that `can_wait` for room leaves half of it to what has just been filled, which others are about to read.
+    pub fn claim(&self, identity: &Identity, can_wait: bool) -> Claim {
         let (name, pages) = (self.name(identity), object::most_pages(identity));
-        let found = self.shared.with(|state| {
+        let claim = self.shared.with(|state| {
             state.log.catch_up()?;
             state.serial += 1;
             let ticket = Ticket { sharer: state.log.me, serial: state.serial };
-            let is_held = state.is_filling(&name)? || state.log.ledger.get(&name).is_some();
-            if !is_held && state.log.ledger.has_room_for(pages) {
+            let is_held = state.check_claim(&name, PATIENCE)? || state.log.ledger.get(&name).is_some();
+            if !is_held && state.log.ledger.has_room_for(pages, if can_wait { 2 } else { 1 }) {
                 state.log.append(Event::Claim { name, ticket, pages })?;
             }
 
-            let Some(entry) = state.log.ledger.get(&name) else { return Ok(Lookup::Absent) };
+            let Some(entry) = state.log.ledger.get(&name) else {
+                // The room may be held by the dead.
+                let oldest = state.log.ledger.claims().next();
+                oldest.map(|(name, _)| state.check_claim(&name, PATIENCE)).transpose()?;
+                return Ok(if can_wait && pages <= state.log.ledger.pages() { Claim::Later } else { Claim::Refused });
+            };
             let place = || Place::new(&self.shared, &state.log.data, identity, name, entry);
             if entry.segment != Segment::Claimed {
-                let hit = Hit::new(place());
-                if is_reuse {
-                    state.log.append(Event::Use { name })?;
-                }
-                Ok(Lookup::Hit(hit))
+                Ok(Claim::Hit(Hit::new(place())))
             } else if entry.ticket == ticket {
                 if state.filling.is_empty() {
                     self.shared.changed.notify_one();
                 }
                 state.filling.insert(ticket);
-                Ok(Lookup::Fill(Fill::new(place())))
+                Ok(Claim::Fill(Fill::new(place())))
             } else {
-                Ok(Lookup::Filling)
+                Ok(Claim::Later)
             }
         });
-        found.unwrap_or(Lookup::Absent)
+        claim.unwrap_or(Claim::Refused)
+    }
+
+    fn name(&self, identity: &Identity) -> Name {
+        let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
+        *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
     }
 }
 
@@ -196,10 +194,6 @@ impl State {
         let claims: Vec<_> = self.log.ledger.claims().collect();
         self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
         claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD).map(drop))
-    }
-
-    fn is_filling(&mut self, name: &Name) -> io::Result<bool> {
-        self.check_claim(name, PATIENCE)
     }
 
     /// Whether the name has a claim that is being filled. It frees one that is not.

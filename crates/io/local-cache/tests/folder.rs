@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_local_cache::{Fill, Hit, LocalCache, Lookup};
+use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache};
 use kvkeep_protocol::{Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
@@ -52,18 +52,22 @@ fn read(hit: &Hit, identity: &Identity) -> bool {
 
 /// Loads an object as a client does, and says whether the cache had it.
 fn load(cache: &LocalCache, identity: &Identity) -> bool {
-    let mut waited = false;
+    let mut claim = cache.get(identity).map_or_else(|| cache.claim(identity, false), Claim::Hit);
     loop {
-        match cache.lookup(identity, waited) {
-            Lookup::Hit(hit) if read(&hit, identity) => return true,
-            Lookup::Hit(_) => {}
-            Lookup::Fill(fill) => break write(&fill, identity),
-            Lookup::Absent => break,
-            Lookup::Filling => thread::sleep(Duration::from_millis(1)),
+        match claim {
+            Claim::Hit(hit) if read(&hit, identity) => return true,
+            Claim::Hit(_) => {}
+            Claim::Fill(fill) => break write(&fill, identity),
+            Claim::Refused => break,
+            Claim::Later => thread::sleep(Duration::from_millis(1)),
         }
-        waited = true;
+        claim = cache.claim(identity, false);
     }
     false
+}
+
+fn fill(cache: &LocalCache, identity: &Identity) -> Option<Fill> {
+    if let Claim::Fill(fill) = cache.claim(identity, false) { Some(fill) } else { None }
 }
 
 /// By lengths or by blocks, whichever is more.
@@ -103,14 +107,13 @@ fn tenants_share_the_room_and_no_object() {
 fn one_claims_and_the_others_wait_until_it_finishes_or_gives_up() {
     let folder = tempdir().unwrap();
     let (first, second, wanted) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB), object(1, MIB));
-    let fill = first.fill(&wanted).unwrap();
+    let given_up = fill(&first, &wanted).unwrap();
     let stored = &chunks(&wanted)[0];
-    (0..4).for_each(|_| fill.write(0, stored, wanted.checksum(0, stored)));
-    assert!(matches!([&first, &second].map(|cache| cache.lookup(&wanted, false)), [Lookup::Filling, Lookup::Filling]));
-    drop(fill);
-    assert_eq!(first.are_filling(&[wanted]), [false]);
-    let fill = second.fill(&wanted).unwrap();
-    assert_eq!(first.are_filling(&[wanted, object(2, 1)]), [true, false]);
+    (0..4).for_each(|_| given_up.write(0, stored, wanted.checksum(0, stored)));
+    assert!(matches!([&first, &second].map(|cache| cache.claim(&wanted, false)), [Claim::Later, Claim::Later]));
+    drop(given_up);
+    let fill = fill(&second, &wanted).unwrap();
+    assert!(first.get(&wanted).is_none());
     write(&fill, &wanted);
     assert!(load(&first, &wanted));
 }
@@ -120,8 +123,8 @@ fn a_silent_sharer_is_relieved_and_then_writes_nothing() {
     let folder = tempdir().unwrap();
     let (first, second) = (open(folder.path(), 2 * MIB), open(folder.path(), 2 * MIB));
     let (wanted, other) = (object(1, MIB), object(2, MIB));
-    let late = first.fill(&wanted).unwrap();
-    assert!(matches!(second.lookup(&other, false), Lookup::Absent), "claims are not evicted");
+    let late = fill(&first, &wanted).unwrap();
+    assert!(matches!(second.claim(&other, false), Claim::Refused), "claims are not evicted");
     // Its pulse stops with it.
     drop(first);
     assert!(!load(&second, &wanted) && !load(&second, &other));
@@ -136,6 +139,11 @@ fn what_is_reused_outlasts_a_scan() {
     let cache = open(folder.path(), 32 * MIB);
     let hits = |numbers: std::ops::Range<u64>| numbers.filter(|number| load(&cache, &object(2 * number, MIB))).count();
     assert_eq!([hits(0..20), hits(0..20), hits(100..400), hits(0..20)], [0, 20, 0, 20]);
+    // A long prefix claims all that it can at once.
+    let claims: Vec<_> = (400..500).filter_map(|number| fill(&cache, &object(2 * number, MIB))).collect();
+    assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true), Claim::Later));
+    drop(claims);
+    assert_eq!(hits(0..20), 20);
     // A new working set takes over, although it is too large for the room that the old one leaves.
     assert_eq!([hits(500..520), hits(500..520), hits(500..520), hits(500..520)][3], 20);
 }
@@ -160,7 +168,7 @@ fn the_last_to_open_sets_the_size() {
     }
     let _larger = open(folder.path(), 64 * MIB);
     assert!(load(&large, &object(39, MIB)));
-    assert!(matches!(large.lookup(&object(0, 64 * MIB), false), Lookup::Absent));
+    assert!(matches!(large.claim(&object(0, 64 * MIB), false), Claim::Refused));
 }
 
 #[test]

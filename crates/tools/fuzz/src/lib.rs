@@ -5,6 +5,7 @@
 
 mod chunks;
 mod disks;
+mod local_cache;
 mod memory;
 mod mutate;
 mod records;
@@ -21,7 +22,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     wire::FRAMES,
     wire::HANDSHAKE,
     records::ENTRIES,
@@ -29,6 +30,7 @@ pub const TARGETS: [Target; 7] = [
     disks::MASTER_FOLDER,
     disks::NODE_DISK,
     chunks::CHUNKS,
+    local_cache::LEDGER,
 ];
 
 pub fn target(name: &str) -> &'static Target {

@@ -62,3 +62,8 @@ fn node_disk() {
 fn chunks() {
     fuzz("chunks", 50_000);
 }
+
+#[test]
+fn local_cache() {
+    fuzz("local-cache", 20_000);
+}
