@@ -95,10 +95,13 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     };
     if status.primary.is_none() {
         let master = best_informed(&mut operator, &status.masters)?;
-        consent("the masters within reach would go on alone, and what only the others hold would be lost".into())?;
+        consent("the masters within reach would go on alone. Unless they are a majority with their files intact, the cache would be emptied".into())?;
         operator.admin.request_at(&master, AdminRequest::Recover, operator.timeout).map_err(explain)?;
     } else if ahead(&status) > 0 {
-        consent(format!("{} disks have seen history that the masters lack, and would be emptied", ahead(&status)))?;
+        consent(format!(
+            "{} disks have seen history that the masters lack, so the whole cache would be emptied",
+            ahead(&status)
+        ))?;
     } else {
         return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
     }

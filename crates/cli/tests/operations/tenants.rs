@@ -1,6 +1,9 @@
 //! Quotas and purges.
 
-use kvkeep::Cause;
+use std::{collections::HashSet, fs, ops::Range};
+
+use kvkeep::{Cause, Status};
+use kvkeep_cluster::Spec;
 use kvkeep_protocol::objects::NoRoom;
 
 use crate::support::*;
@@ -51,4 +54,60 @@ fn a_purge_removes_one_tenants_objects_for_good_even_from_a_node_that_is_down() 
     assert!(keys.iter().all(|key| holds(&kept, key) && !holds(&gone, key)));
     assert_eq!(site.cluster.status().unwrap().objects, 20);
     save(&gone, "0");
+}
+
+/// Bytes that no codec changes, and whose every 32 differ.
+fn secret(key: u64) -> Vec<u8> {
+    (0..100u64).flat_map(|at| *blake3::hash(&(key << 32 | at).to_le_bytes()).as_bytes()).collect()
+}
+
+/// How many of these keys' secrets have some part in the node's disk file.
+fn traces(site: &Site, node: usize, keys: Range<u64>) -> usize {
+    let starts: HashSet<_> = keys.map(|key| secret(key)[320..336].to_vec()).collect();
+    let disk = fs::read(&site.cluster.nodes[node].data).unwrap();
+    disk.windows(16).filter(|window| window[..4] != [0; 4] && starts.contains(*window)).count()
+}
+
+#[test]
+fn a_begun_purge_finishes_through_a_failover_and_erases_every_disk() {
+    let mut site = Site::open(Spec { disk_size: 8 << 20, ..spec(3, 2) });
+    let (kept, gone) = (site.client("kept"), site.client("gone"));
+    for key in 0..200u64 {
+        assert_eq!(gone.put(key.to_string(), secret(key)).unwrap().status, Status::Saved);
+        assert_eq!(kept.put(key.to_string(), secret(key + 1000)).unwrap().status, Status::Saved);
+    }
+    // These lie in free space, where no index says whose they are.
+    (0..50).for_each(|key| assert_eq!(gone.remove(key.to_string()).unwrap().status, Status::Removed));
+    assert_eq!(traces(&site, 0, 0..200) + traces(&site, 1, 0..200), 200);
+
+    // One node is down, and the other can't begin before the primary has died.
+    site.cluster.nodes[0].kill();
+    site.cluster.nodes[1].freeze();
+    let mut purge = site.command(&["purge", "gone"]).spawn().unwrap();
+    eventually("the purge to begin", || used(&site, "gone") < 150 * 4096);
+    let primary = site.cluster.primary().unwrap();
+    site.cluster.masters[primary].kill();
+    purge.kill().unwrap();
+    purge.wait().unwrap();
+    site.cluster.nodes[1].wake();
+    assert_eq!(gone.put("later", secret(5000)).unwrap().status, Status::Saved);
+
+    let unfinished = |site: &Site| {
+        let status = site.cluster.wait_for("a primary", |_| true).unwrap();
+        status.problems.iter().filter(|problem| problem.kind == "purge_unfinished").count()
+    };
+    eventually("one disk to be erased", || traces(&site, 1, 0..200) == 0 && unfinished(&site) == 1);
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    eventually("the other to be erased", || traces(&site, 0, 0..200) == 0 && unfinished(&site) == 0);
+    for key in 0..200u64 {
+        assert_eq!(
+            (gone.get(key.to_string()).unwrap(), kept.get(key.to_string()).unwrap()),
+            (None, Some(secret(key + 1000)))
+        );
+    }
+    assert_eq!(gone.get("later").unwrap(), Some(secret(5000)));
+
+    site.run(&["purge", "kept"]).succeeds();
+    assert_eq!(traces(&site, 0, 1000..1200) + traces(&site, 1, 1000..1200), 0, "a finished purge has erased");
 }

@@ -219,6 +219,29 @@ fn when_two_die_and_one_returns_an_operator_can_go_on() -> Result<()> {
 }
 
 #[test]
+fn recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_back() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let old = rig.put("old", 40, &[KB])?;
+    let [primary, stale, other] = rig.roles()?;
+    rig.masters[stale].stop();
+    rig.nodes[0].stop();
+    old.remove(&rig.client)?;
+    old.version(1).put(&rig.client)?;
+    [primary, other].into_iter().for_each(|index| rig.masters[index].kill());
+    rig.masters[stale].start()?;
+    rig.nodes[0].start()?;
+    eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
+
+    kvkeep(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"]).succeeds();
+    [0, 1].into_iter().try_for_each(|node| rig.disk_of(node).map(drop))?;
+    rig.all_miss(&old)?;
+    old.version(2).put(&rig.client)?;
+    rig.revive()?;
+    rig.all_hit(&old.version(2))?;
+    rig.finish()
+}
+
+#[test]
 fn a_node_refuses_masters_that_all_went_back_in_time() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let removed = rig.put("removed", 50, &[100 * KB])?;

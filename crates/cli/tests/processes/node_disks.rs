@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kvkeep_cluster::{PATIENCE, damage};
+use kvkeep_cluster::{Cluster, PATIENCE, Process, damage};
 use kvkeep_protocol::limits::BLOCK_BYTES;
 
 use crate::support::*;
@@ -122,25 +122,101 @@ fn an_older_copy_loses_just_what_was_put_since() -> Result<()> {
     rig.finish()
 }
 
-#[test]
-fn a_clone_takes_over_and_the_original_stops_for_good() -> Result<()> {
+/// One node with objects from before and after a copy of its disk was given to a second, which has not started.
+fn with_clone() -> Result<(Rig, Objects, Objects)> {
     let mut rig = Rig::new(1)?;
     let early = rig.put("early", 60, &SIZES)?;
     let clone = rig.plan_node()?;
     rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
     let late = rig.put("late", 60, &SIZES)?;
-    let load = Load::start(&rig)?;
+    Ok((rig, early, late))
+}
 
-    rig.nodes[clone].start()?;
-    let ended = rig.nodes[0].finish(Instant::now() + PATIENCE);
-    assert_eq!(ended.and_then(|status| status.code()), Some(1), "{}", rig.nodes[0].log_tail(5));
-    rig.wait_ready()?;
+#[track_caller]
+fn ends_with_an_error(node: &mut Process, words: &str) {
+    assert_eq!(node.finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
+    assert!(node.log_tail(1).contains(words), "{}", node.log_tail(5));
+}
+
+#[test]
+fn a_clone_is_refused_however_often_it_starts_while_the_original_answers() -> Result<()> {
+    let (mut rig, early, late) = with_clone()?;
+    let (load, mount) = (Load::start(&rig)?, rig.disk_of(0)?.generation);
+    for round in 0..6 {
+        if round % 2 == 1 {
+            // The two then race to mount on the new primary.
+            rig.primary_process()?.restart()?;
+        }
+        rig.nodes[1].start()?;
+        ends_with_an_error(&mut rig.nodes[1], "another process is serving");
+        rig.wait_ready()?;
+    }
+    assert_eq!(rig.disk_of(0)?.generation, mount);
+    rig.all_hit(&early)?;
+    rig.all_hit(&late)?;
+    load.end_intact(&rig)?;
+    rig.finish()
+}
+
+#[test]
+fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
+    let (mut rig, early, late) = with_clone()?;
+    let load = Load::start(&rig)?;
+    rig.nodes[0].freeze();
+    rig.nodes[1].start()?;
+    rig.disk_of(1)?;
+    rig.nodes[0].wake();
+    ends_with_an_error(&mut rig.nodes[0], "has mounted a copy of this disk");
+    rig.nodes[0].start()?;
+    ends_with_an_error(&mut rig.nodes[0], "another process is serving");
 
     assert_eq!(rig.status()?.namespaces.len(), 1);
     rig.all_hit(&early)?;
     rig.all_miss(&late)?;
     heals(&rig, &late)?;
     load.end()?;
+    rig.finish()
+}
+
+#[test]
+fn a_replaced_disk_is_forgotten_even_across_a_failover_and_an_absent_one_is_kept() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let (replaced, absent) = (rig.disk_of(0)?.id, rig.disk_of(1)?.id);
+    let (_, kept) = rig.split(&rig.put("old", 60, &SIZES)?, replaced)?;
+    rig.nodes.iter_mut().for_each(Process::kill);
+    rig.nodes[0].wipe()?;
+    rig.nodes[0].start()?;
+    rig.wait_ready()?;
+    rig.primary_process()?.restart()?;
+    rig.wait_for("the forgetting", |status| status.namespaces.iter().all(|disk| disk.id != replaced))?;
+    rig.wait_state(absent, Dormant)?;
+    rig.revive()?;
+    rig.all_hit(&kept)?;
+    rig.finish()
+}
+
+#[test]
+fn a_drain_waits_for_a_put_that_is_under_way() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(1))?;
+    cluster.nodes[0].argv.extend(["--bandwidth", "20MB"].map(Into::into));
+    let mut rig = Rig::start(cluster)?;
+    let (disk, client) = (rig.disk_of(0)?.id.to_string(), rig.client.with_timeout(PATIENCE));
+    let spare = rig.plan_node()?;
+    // Random bytes, which no codec makes quicker to send.
+    let body: Vec<u8> = (0..40 * MB as u64 / 32).flat_map(|at| *blake3::hash(&at.to_le_bytes()).as_bytes()).collect();
+    std::thread::scope(|scope| {
+        let put = scope.spawn(|| client.put("slow", &body[..]));
+        rig.wait_for("the put to begin", |status| status.namespaces[0].writing + status.objects > 0)?;
+        rig.nodes[spare].start()?;
+        rig.disk_of(spare)?;
+        rig.run(&["drain", &disk]).succeeds();
+        assert_eq!(put.join().unwrap()?.status, Status::Saved);
+        anyhow::Ok(())
+    })?;
+    rig.nodes[0].kill();
+    rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|disk| disk.silent))?;
+    rig.run(&["forget", &disk]).succeeds();
+    assert!(client.get("slow")? == Some(body));
     rig.finish()
 }
 

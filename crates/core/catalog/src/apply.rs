@@ -163,10 +163,10 @@ impl Catalog {
                 }
             }
             Command::Recover => self.recover(previous, changes),
-            Command::Forced { times, at_start } => {
+            Command::Forced { times, at_start, without_loss } => {
                 // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
                 self.position = previous;
-                if times > self.times_forced.replace(times).unwrap_or(at_start) {
+                if times > self.times_forced.replace(times).unwrap_or(at_start).saturating_add(without_loss.into()) {
                     self.recover(previous, changes);
                 }
             }

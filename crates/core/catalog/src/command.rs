@@ -104,6 +104,8 @@ pub enum Command {
     Forced {
         times: u32,
         at_start: u32,
+        /// The last time is known to have lost nothing.
+        without_loss: bool,
     },
     /// Where this instance has its file. A namespace's first path marks the others at that host and path as replaced.
     SetPath {

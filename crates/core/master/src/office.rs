@@ -45,8 +45,11 @@ impl Master {
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
         self.resign(now);
         let reign = self.out.rng.random();
-        self.out
-            .propose(&Command::Forced { times: self.consensus.forced_recoveries(), at_start: self.forced_at_start });
+        self.out.propose(&Command::Forced {
+            times: self.consensus.forced_recoveries(),
+            at_start: self.forced_at_start,
+            without_loss: self.consensus.forced_without_loss(),
+        });
         self.out.propose(&Command::Promote { reign, at_least });
         self.office = Office::Promoting { reign };
     }

@@ -112,6 +112,15 @@ impl Node {
         self.superblock.namespace
     }
 
+    pub fn host(&self) -> &str {
+        &self.config.host
+    }
+
+    /// For an address that was not known at the start. Call it before any master is heard from.
+    pub fn set_address(&mut self, address: Address) {
+        self.config.address = address;
+    }
+
     /// `None` until the disk is first fenced.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.superblock.cluster

@@ -24,8 +24,8 @@ pub enum AdminRequest {
     AddMaster(Address),
     /// `Done` means that it has begun.
     RemoveMaster(Address),
-    /// Goes on although history may be lost. Without a primary, this master stops waiting for the others. Either way
-    /// every disk is emptied, since what was lost may have removed any object.
+    /// Goes on although history may be lost. Without a primary, this master stops waiting for the others. Unless
+    /// those that go on hold every commit, every disk is emptied, since what was lost may have removed any object.
     Recover,
     SetQuota {
         tenant: TenantId,
@@ -81,6 +81,9 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// In one mount.
+    pub const MOST_PER_NODE: usize = 64;
+
     pub fn new(kind: &str, subject: impl ToString, message: impl Into<String>) -> Self {
         Self { kind: kind.into(), subject: subject.to_string(), message: message.into() }
     }

@@ -42,6 +42,8 @@ pub(super) struct Election {
     poll: Option<Poll>,
     ballot: Option<Ballot>,
     forced: Option<Forced>,
+    /// The last election that this master won was forced, and yet its voters held every committed entry.
+    pub forced_without_loss: bool,
 }
 
 struct Poll {
@@ -236,6 +238,16 @@ impl Consensus {
             && members.iter().filter(backs).count() > members.len() / 2
     }
 
+    /// Whether every quorum of the logged membership has one of these masters, on a disk that it has not lost.
+    fn hold_every_commit(&self, votes: &Votes) -> bool {
+        let intact = |who: &Address| votes.get(who).is_some_and(|vote| vote.disk == DiskState::Intact);
+        self.log().membership().is_some_and(|(_, logged)| {
+            let members = logged.members();
+            let are_most = members.iter().filter(|who| intact(who)).count() > members.len() / 2;
+            logged.has_quorum(intact) || logged.is_pair() && logged.voters.iter().any(intact) && are_most
+        })
+    }
+
     /// Whether a learner may have replaced one of these two voters, and the other have lost that with its disk.
     fn may_be_replaced(&self, votes: &Votes) -> bool {
         let learners = &self.members.learners;
@@ -362,6 +374,7 @@ impl Consensus {
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
+        self.election.forced_without_loss = survivors.is_some() && self.hold_every_commit(&ballot.votes);
         let opening = match replaces {
             true => Some(self.members.with_all_voting()),
             false => self.opening_membership(survivors),

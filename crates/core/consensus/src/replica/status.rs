@@ -35,6 +35,11 @@ impl Consensus {
         self.applied
     }
 
+    /// Whether this leader's own election was forced, by masters that together held every committed entry.
+    pub fn forced_without_loss(&self) -> bool {
+        self.election.forced_without_loss
+    }
+
     /// How many times an operator has forced recovery, by the latest membership in this master's log.
     pub fn forced_recoveries(&self) -> u32 {
         self.log().membership().map_or(0, |(_, membership)| membership.forced)

@@ -23,7 +23,6 @@ use crate::{secrets::derive, turn::Turn};
 const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
-const MAX_NODE_PROBLEMS: usize = 64;
 /// A mark further ahead than this is not believed, so that one disk can't use up the epochs.
 const MAX_EPOCHS_AHEAD: u32 = 4096;
 
@@ -218,7 +217,7 @@ fn check(catalog: &Catalog, request: &MountRequest, known: Option<&Mounted>) -> 
     if !disk.geometry.is_valid()
         || disk.host.len().max(disk.address.as_str().len()) > MAX_LABEL_BYTES
         || path.len() > MAX_TEXT_BYTES
-        || problems.len() > MAX_NODE_PROBLEMS
+        || problems.len() > Problem::MOST_PER_NODE
         || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)
         || known.is_none() && catalog.namespaces().len() >= MAX_NAMESPACES
         || seen.is_some_and(|seen| seen.epoch > Epoch(epoch.0 + MAX_EPOCHS_AHEAD))
