@@ -1,14 +1,20 @@
+import contextlib
+import copy
+import functools
+import pickle
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
+import transformers
 from harness import tiny_model, tokens
-from transformers import MistralConfig, MistralForCausalLM
+from transformers import DynamicCache, MistralConfig, MistralForCausalLM
 
 from kvkeep.adapter.identity import Unsupported
-from kvkeep.transformers import PrefixCache
+from kvkeep.transformers import PrefixCache, PrefixMismatch
 
 GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
 PROMPT = tokens(0, 400)
@@ -70,6 +76,13 @@ def test_weights_changed_in_place_miss(options):
         with torch.no_grad():
             weight[50, 50] += 1
         assert run(model, cache)[0] == 0
+        weight.data[70, 70] += 1
+        assert run(model, cache)[0] == 0
+        weight.data[[20, 90]] = weight.data[[90, 20]]
+        assert run(model, cache)[0] == 0
+        model.model.layers[0].self_attn.scaling *= 2
+        assert run(model, cache)[0] == 0
+        model.model.layers[0].self_attn.scaling /= 2
         model.load_state_dict(tiny_model().state_dict())
         assert run(model, cache)[0] == 384
 
@@ -89,6 +102,225 @@ def test_switching_adapters_misses(options):
         assert run(model, cache)[0] == 0
         model.set_adapter("second")
         assert run(model, cache)[0] == 384
+
+
+IDS = torch.tensor([PROMPT])
+GREEDY = {"max_new_tokens": 8, "do_sample": False, "output_logits": True, "return_dict_in_generate": True}
+
+
+def assert_same_output(output, expected):
+    assert torch.equal(output.sequences, expected.sequences)
+    torch.testing.assert_close(torch.cat(output.logits), torch.cat(expected.logits), atol=1e-3, rtol=0)
+
+
+def assert_harmless(model, options, call, saves):
+    """On a miss and on a hit, `call(past)` gives its uncached output, and a plain caller then still gets its own."""
+    expected, plain = call(None), model.generate(IDS, **GREEDY)
+    with PrefixCache(model, **options) as cache:
+        for loaded in 0, 256:
+            salt = {"salt": f"{loaded} loaded"}
+            if loaded:
+                run(model, cache, PROMPT[:300], **salt)
+            past = cache.load(IDS, **salt)
+            assert past.get_seq_length() == loaded
+            assert_same_output(call(past), expected)
+            cache.save(IDS, past, **salt)
+            past = cache.load(IDS, **salt)
+            assert past.get_seq_length() == (384 if saves else loaded)
+            assert_same_output(model.generate(IDS, past_key_values=past, **GREEDY), plain)
+
+
+def changed(position, value, tensor=IDS):
+    return tensor.index_fill(-1, torch.tensor([position]), value)
+
+
+CALLS = {
+    "prompt lookup": (True, lambda model: {"prompt_lookup_num_tokens": 3}),
+    "an assistant": (True, lambda model: {"assistant_model": tiny_model(1, num_hidden_layers=1)}),
+    "beams": (True, lambda model: {"num_beams": 2}),
+    "a chunked prefill": (True, lambda model: {"prefill_chunk_size": 100}),
+    "hidden states": (True, lambda model: {"output_hidden_states": True}),
+    "a full mask": (True, lambda model: {"attention_mask": torch.ones_like(IDS)}),
+    "no cache": (False, lambda model: {"use_cache": False}),
+    "another early token": (False, lambda model: {"inputs": changed(5, 7)}),
+    "a batch": (False, lambda model: {"inputs": torch.cat([IDS, changed(5, 7)])}),
+    "a shorter prompt": (False, lambda model: {"inputs": IDS[:, :100]}),
+    "a masked token": (False, lambda model: {"attention_mask": changed(5, 0, torch.ones_like(IDS))}),
+    "other positions": (False, lambda model: {"position_ids": changed(5, 900, torch.arange(400)[None])}),
+    "embeddings": (False, lambda model: {"inputs_embeds": changed(5, 1, model.model.embed_tokens(IDS).detach())}),
+}
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_every_way_to_generate_gives_its_uncached_output(options, name):
+    model, (saves, arguments) = tiny_model(), CALLS[name]
+
+    def call(past):
+        return model.generate(**{"inputs": IDS, "past_key_values": past} | GREEDY | arguments(model))
+
+    assert_harmless(model, options, call, saves)
+
+
+@pytest.mark.parametrize("arguments", [{}, {"prompt_lookup_num_tokens": 3}, {"num_beams": 2}])
+def test_a_hit_is_not_computed_again(options, arguments):
+    model, fed = tiny_model(), []
+    with PrefixCache(model, **options) as cache:
+        run(model, cache)
+        embed = model.model.embed_tokens
+        # A hook would turn caching off.
+        embed.__class__ = type("Embedding", (type(embed),), {"__call__": lambda m, x: fed.append(x) or m.forward(x)})
+        model.generate(IDS, past_key_values=cache.load(IDS), **GREEDY, **arguments)
+    assert 16 <= fed[0].shape[1] <= 16 + 3
+
+
+@pytest.mark.parametrize("name", ["x", "__base__"])
+def test_an_adapter_chosen_for_one_call(options, name):
+    from peft import LoraConfig, get_peft_model
+
+    config = LoraConfig(target_modules=["v_proj"], init_lora_weights=False, task_type="CAUSAL_LM")
+    model = get_peft_model(tiny_model(), config, "b")
+    model.add_adapter("x", config)
+    model.eval()
+
+    def call(past):
+        return model.generate(IDS, past_key_values=past, adapter_names=[name], **GREEDY)
+
+    assert_harmless(model, options, call, saves=False)
+
+
+@pytest.mark.parametrize("how", ["a hook", "a patch", "an edit", "autocast"])
+def test_a_model_that_is_different_for_one_call(options, how):
+    model = tiny_model()
+    layer = model.model.layers[0].mlp
+
+    def call(past):
+        with contextlib.ExitStack() as stack:
+            if how == "a hook":
+                stack.enter_context(layer.register_forward_hook(lambda module, inputs, output: output + 1))
+            elif how == "a patch":
+                stack.enter_context(mock.patch.object(layer, "forward", functools.wraps(layer.forward)(lambda x: x)))
+            elif how == "an edit":
+                stack.callback(torch.no_grad()(layer.up_proj.weight.neg_))
+                torch.no_grad()(layer.up_proj.weight.neg_)()
+            else:
+                stack.enter_context(torch.autocast("cpu"))
+            return model.generate(IDS, past_key_values=past, **GREEDY)
+
+    expected = call(None)
+    with PrefixCache(model, **options) as cache:
+        for loaded in 0, 384:
+            past = cache.load(IDS)
+            assert past.get_seq_length() == loaded
+            assert_same_output(call(past), expected)
+            if how != "autocast":
+                assert cache.save(IDS, past) == (384 if how == "an edit" else 0)
+            assert run(model, cache)[0] == loaded
+
+
+def test_a_model_whose_forward_was_patched_is_not_cached(options):
+    model = tiny_model()
+    forward = model.forward
+    model.forward = functools.wraps(forward)(lambda input_ids, **rest: forward(input_ids=input_ids + 1, **rest))
+    run_once(model, options)
+    assert run_once(tiny_model(), options)[0] == 0
+    assert run_once(model, options)[0] == 0
+
+
+def test_the_same_text_with_other_images(options):
+    vision = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1, "num_attention_heads": 2}
+    vision |= {"image_size": 32, "patch_size": 8, "initializer_range": 0.5}
+    text = tiny_model(pad_token_id=0).config.to_dict()
+    config = transformers.Idefics3Config(vision_config=vision, text_config=text, image_token_id=9, pad_token_id=0)
+    model = transformers.Idefics3ForConditionalGeneration(config).eval()
+    ids = IDS.index_fill(1, torch.arange(10, 14), 9)
+    with PrefixCache(model, **options) as cache:
+        outputs = []
+        for loaded in 0, 0, 384:
+            if loaded:
+                run(model, cache, ids[0].tolist())
+            image = {"pixel_values": torch.randn(1, 1, 3, 32, 32)}
+            past = cache.load(ids)
+            assert past.get_seq_length() == loaded
+            outputs.append(model.generate(ids, past_key_values=past, **image, **GREEDY))
+            assert_same_output(outputs[-1], model.generate(ids, **image, **GREEDY))
+            assert cache.save(outputs[-1].sequences, past) == 0
+    assert not torch.allclose(outputs[0].logits[0], outputs[1].logits[0], atol=1e-3)
+
+
+@torch.no_grad()
+def test_calling_the_model_directly(options):
+    model = tiny_model()
+    expected, rest = model(IDS).logits, IDS[:, 384:]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(IDS)
+        for chunk in IDS.split(150, dim=1):
+            model(chunk, past_key_values=past)
+        assert cache.save(IDS, past) == 384
+        for ids in IDS, rest:
+            logits = model(ids, past_key_values=cache.load(IDS)).logits
+            torch.testing.assert_close(logits, expected[:, -ids.shape[1] :], atol=1e-3, rtol=0)
+        for refused in [
+            lambda past: model(changed(3, 7, rest), past_key_values=past),
+            lambda past: model(rest, changed(5, 0, torch.ones_like(IDS)), past_key_values=past),
+            lambda past: model(rest, position_ids=torch.arange(16)[None] + 500, past_key_values=past),
+            lambda past: model(inputs_embeds=model.model.embed_tokens(rest), past_key_values=past),
+            lambda past: model(rest, is_causal=False, past_key_values=past),
+            lambda past: tiny_model(1)(rest, past_key_values=past),
+        ]:
+            with pytest.raises(PrefixMismatch, match="can't be used"):
+                refused(cache.load(IDS))
+
+
+def test_an_edit_that_torch_does_not_count_between_load_and_use(options):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+        run(model, cache, PROMPT[:300])
+        hit, miss = cache.load(IDS), cache.load(IDS, salt="cold")
+        model.model.layers[0].mlp.up_proj.weight.data[100, 100] += 1
+        with pytest.raises(PrefixMismatch, match="changed"):
+            model.generate(IDS, past_key_values=hit, **GREEDY)
+        assert cache.save(IDS, hit) == 256
+        model.generate(IDS, past_key_values=miss, **GREEDY)
+        cache.save(IDS, miss, salt="cold")
+    assert run_once(tiny_model(), options, salt="cold")[0] == 0
+
+
+def test_only_state_that_is_known_to_be_the_tokens_is_saved(options):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+
+        def filled():
+            model.generate(IDS, past_key_values=(past := cache.load(IDS[:, :1])), max_new_tokens=1)
+            return past
+
+        assert cache.save(changed(200, 7), filled()) == 128
+        (past := filled()).layers[1].keys[0, 0, 300] += 1
+        assert cache.save(IDS, past) == 0
+        (past := filled()).layers[1].values = past.layers[1].values * 2
+        assert cache.save(IDS, past) == 0
+        (past := filled()).crop(-100)
+        model(changed(0, 7, IDS[:, 300:]), past_key_values=past)
+        assert cache.save(IDS, past) == 256
+        assert cache.save(IDS, copy.deepcopy(filled())) == 384
+        for plain in DynamicCache(), pickle.loads(pickle.dumps(filled())):
+            with pytest.raises(ValueError, match="must come from"):
+                cache.save(IDS, plain)
+
+
+def test_a_second_turn_on_the_same_cache_is_saved(options):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(IDS)
+        ids = torch.cat([model.generate(IDS, past_key_values=past, max_new_tokens=8), IDS], dim=1)
+        assert cache.save(model.generate(ids, past_key_values=past, max_new_tokens=8), past) == 768
+
+
+def test_a_copy_of_a_guarded_model_runs_its_own_weights(dead_options):
+    model = tiny_model()
+    PrefixCache(model, **dead_options).close()
+    twin = copy.deepcopy(model)
+    twin.load_state_dict(tiny_model(1).state_dict())
+    assert_same_output(twin.generate(IDS, **GREEDY), tiny_model(1).generate(IDS, **GREEDY))
 
 
 def test_a_dead_cluster_is_a_miss(options, dead_options):
