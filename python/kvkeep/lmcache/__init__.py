@@ -1,0 +1,170 @@
+"""LMCache's `native_plugin` L2 adapter. It imports nothing from LMCache.
+
+Every submission completes exactly once, with a result for each key: LMCache takes a success without them to mean that
+everything was loaded.
+"""
+
+from __future__ import annotations
+
+import functools
+import importlib.metadata
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+from .. import Completion, Result, Status
+from ..adapter.counters import SERIES, counters
+from ..adapter.errors import never_raises
+from ..adapter.identity import Keyspace, Unsupported, require_version
+from ..adapter.settings import Settings
+from ..adapter.store import Store, stored
+
+__all__ = ["Connector"]
+
+
+class _Pending(NamedTuple):
+    keys: int
+    #: Counts what happened, and tells whether the call succeeded and which keys LMCache should count as done.
+    judge: Callable[[list[Result]], tuple[bool, list[bool]]]
+
+
+class Connector:
+    """Takes the options of every adapter.
+
+    LMCache's keys hold the model's name, rank, group, chunk hash and salt. `model_id` must name the rest.
+    """
+
+    def __init__(self, masters: str | Sequence[str] = (), **options: Any) -> None:
+        settings = Settings.parse({"masters": masters, **options})
+        if not settings.model_id:
+            raise Unsupported(
+                "LMCache's keys leave out the weights' revision, quantisation and KV data type. "
+                'Set "model_id" to a name for them, such as "llama-3.1-8b@0e9e39f/bf16/vllm"'
+            )
+        self._hosted = "lmcache" in sys.modules
+        engine = f"LMCache {supported_version()}" if self._hosted else "no LMCache"
+        self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id)
+        self._settings = settings
+        self._store = Store(settings)
+        try:
+            self._store.announce(engine, self._keyspace)
+        except BaseException:
+            self._store.close()
+            raise
+        self._queue = self._store.client.queue()
+        self._lock = threading.Lock()
+        self._pending: dict[int, _Pending] = {}
+
+    def event_fd(self) -> int:
+        return self._queue.fileno()
+
+    def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
+        sizes, began = [buffer.nbytes for buffer in buffers], time.monotonic()
+
+        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+            # An object that is shorter than its buffer is not the chunk that LMCache expects.
+            done = [r.status is Status.HIT and r.size == size for r, size in zip(results, sizes, strict=False)]
+            loaded_bytes = sum(size for size, loaded in zip(sizes, done, strict=False) if loaded)
+            counters.add(loaded_objects=sum(done), loaded_bytes=loaded_bytes, failed_loads=len(keys) - sum(done))
+            counters.add(load_seconds=time.monotonic() - began)
+            return _answered(results), done
+
+        return self._submit(keys, lambda ours: self._queue.submit_get(ours, buffers), judge)
+
+    def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
+        sizes = [buffer.nbytes for buffer in buffers]
+
+        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+            done = [stored(result.status) for result in results]
+            sent = sum(size for r, size in zip(results, sizes, strict=False) if r.status is Status.SAVED)
+            counters.add(saved_objects=sum(done), saved_bytes=sent, dropped_saves=len(keys) - sum(done))
+            return all(done), done
+
+        def submit(ours: list[bytes]) -> int:
+            return self._queue.submit_put(ours, buffers, copies=self._settings.copies, ttl=self._settings.ttl)
+
+        return self._submit(keys, submit if self._store.takes_saves else None, judge)
+
+    def submit_batch_exists(self, keys: Sequence[str]) -> int:
+        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+            found = [result.status is Status.HIT for result in results]
+            # LMCache ignores every key of a lookup that failed, so one key that is out of reach is only a miss.
+            answered = _answered(results)
+            counters.add(queried_objects=len(keys), hit_objects=sum(found), failed_lookups=not answered)
+            if not answered and self._store.available:
+                # The store's own lookup tells whether the masters are away, and if so begins an outage.
+                self._store.start_match([self._keyspace.key(keys[0])])
+            return answered, found
+
+        def submit(ours: list[bytes]) -> int:
+            self._store.record(ours)
+            return self._queue.submit_exists(ours, timeout=self._settings.lookup_timeout)
+
+        return self._submit(keys, submit if self._store.available else None, judge)
+
+    def submit_batch_delete(self, keys: Sequence[str]) -> int:
+        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+            return _answered(results), [result.status is Status.REMOVED for result in results]
+
+        return self._submit(keys, self._queue.submit_remove, judge)
+
+    def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
+        """(id, ok, error, one result a key)."""
+        with self._lock:
+            ended = [(done, self._pending.pop(done.id)) for done in self._queue.poll()]
+        drained = [_report(done, pending) for done, pending in ended]
+        if self._hosted:
+            _export_counters()
+        return drained
+
+    def close(self) -> None:
+        self._queue.close()
+        self._store.close()
+
+    def _submit(
+        self,
+        keys: Sequence[str],
+        submit: Callable[[list[bytes]], int] | None,
+        judge: Callable[[list[Result]], tuple[bool, list[bool]]],
+    ) -> int:
+        with self._lock:
+            number = submit and never_raises(None)(submit)([self._keyspace.key(key) for key in keys])
+            if number is None:
+                # LMCache still needs a completion, and only the queue can signal its descriptor.
+                number = self._queue.submit_exists([])
+            self._pending[number] = _Pending(len(keys), judge)
+            return number
+
+
+def supported_version() -> str:
+    version = importlib.metadata.version("lmcache")
+    require_version("LMCache", version, "0.5.7", "0.5")
+    return version
+
+
+def _answered(results: list[Result]) -> bool:
+    return not results or any(result.status is not Status.UNAVAILABLE for result in results)
+
+
+def _report(done: Completion, pending: _Pending) -> tuple[int, bool, str, list[bool]]:
+    results = done.results or [Result(Status.UNAVAILABLE)] * pending.keys
+    ok, each = never_raises((False, [False] * pending.keys))(pending.judge)(results)
+    cause = done.error or next((result.cause for result in results if result.cause), "kvkeep could not serve the keys")
+    return done.id, ok, "" if ok else str(cause), each
+
+
+@never_raises(None)
+def _export_counters() -> None:
+    for name, amount in counters.take().items():
+        _series()[name].add(amount)
+
+
+@functools.cache
+def _series() -> dict[str, Any]:
+    """LMCache serves whatever OpenTelemetry's global provider is given."""
+    from opentelemetry import metrics  # type: ignore[import-not-found, unused-ignore]
+
+    meter = metrics.get_meter("kvkeep")
+    return {name: meter.create_counter(f"lmcache.kvkeep_{name}", description=text) for name, text in SERIES.items()}
