@@ -1,24 +1,29 @@
 """The backend as SGLang's real factory makes it, on SGLang's real host memory pools."""
 
-import time
+import subprocess
+import sys
 
-import psutil
 import pytest
 import torch
-from sglang.srt.lora.lora_registry import LoRARef
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, HiCacheStorageExtraInfo
+from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorageConfig,
+    HiCacheStorageExtraInfo,
+    PoolHitPolicy,
+    PoolTransfer,
+)
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
+from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
-from sglang.srt.runtime_context import get_context
 
 from kvkeep.adapter.identity import Unsupported
 
 KEYS = [f"{page:064x}" for page in range(4)]
 
 
-def host_pool(layout="page_first", page=16, dtype=torch.bfloat16, mla=False):
+def host_pool(layout="page_first", page=16, dtype=torch.bfloat16, mla=False, first_layer=0):
     common = {"size": 512, "page_size": page, "dtype": dtype, "layer_num": 3, "device": "cpu"}
     common["enable_memory_saver"] = False
     if mla:
@@ -26,7 +31,7 @@ def host_pool(layout="page_first", page=16, dtype=torch.bfloat16, mla=False):
     else:
         device, host = MHATokenToKVPool(head_num=2, head_dim=64, **common), MHATokenToKVPoolHost
     info = device.get_device_pool_infos()[0].buffer_info
-    layers = {"device_capacity_tokens": 512, "start_layer": 0, "end_layer": 3}
+    layers = {"device_capacity_tokens": 512, "start_layer": first_layer, "end_layer": first_layer + 3}
     layers |= {"target_layer_num": 3} if mla else {}
     pool = host(info, 2.0, 0, page, layout, pin_memory=False, **layers)
     pool.kv_buffer.normal_()
@@ -106,30 +111,56 @@ def test_each_variation_misses(make, named):
     assert make(named).batch_exists(KEYS) == 4
 
 
-def test_a_server_is_known_by_its_weights_and_arguments(make, options, tmp_path, monkeypatch):
-    # Each block below stands for a server that starts after the files were written.
-    monkeypatch.setattr(psutil.Process, "create_time", lambda _: time.time() + 1)
-    weights, adapter = tmp_path / "model.safetensors", tmp_path / "lora" / "adapter.safetensors"
-    adapter.parent.mkdir()
+def test_stages_of_one_rank_and_size_that_hold_other_layers_miss(make, named):
+    fill(make(named, host_pool(first_layer=2), pp_rank=1, pp_size=3))
+    assert make(named, host_pool(first_layer=4), pp_rank=1, pp_size=3).batch_exists(KEYS) == 0
+    assert make(named, host_pool(first_layer=2), pp_rank=1, pp_size=3).batch_exists(KEYS) == 4
 
-    def server(weights_are=b"first", adapter_is=b"first", **arguments):
-        weights.write_bytes(weights_are)
-        adapter.write_bytes(adapter_is)
-        loras = [LoRARef(lora_name="tuned", lora_path=str(adapter.parent))]
-        return get_context().override_server_args(model_path=str(tmp_path), lora_paths=loras, **arguments)
 
-    with server():
-        fill(make(options))
-    for change in [{"weights_are": b"other"}, {"adapter_is": b"other"}, {"quantization": "fp8"}]:
-        with server(**change):
-            assert make(options).batch_exists(KEYS) == 0
-    with server():
-        backend = make(options)
-        assert backend.batch_exists(KEYS) == 4
-        get_context().override("test", weight_version="after an update")
-        assert backend.batch_exists(KEYS) == 0
-    with server(load_format="dummy"), pytest.raises(Unsupported, match="identify the weights"):
-        make(options)
+def test_a_prefix_ends_only_where_every_pool_has_its_part(make, named):
+    backend = make(named)
+    for name in "swa", "indexer":
+        backend.register_mem_host_pool_v2(host_pool(), name)
+    keys = [f"{page:064x}" for page in range(8)]
+    assert all(backend.batch_set_v1(keys[:7], slots(backend.mem_pool_host, range(7))))
+    window = PoolTransfer("swa", keys=["a placeholder"] * 2, hit_policy=PoolHitPolicy.TRAILING_PAGES)
+
+    def save(name, pages):
+        transfer = PoolTransfer(name, slots(backend.mem_pool_host, pages), keys=[keys[page] for page in pages])
+        assert backend.batch_set_v2([transfer]) == {name: [True] * len(pages)}
+
+    def lengths(*transfers):
+        result = backend.batch_exists_v2(keys, transfers)
+        assert result.kv_hit_pages == max(result.restorable_prefix_pages, default=0)
+        return result.restorable_prefix_pages
+
+    assert lengths(window) == []
+    save("swa", [1, 2, 4, 5, 7])
+    assert lengths(window) == [3, 6]
+    save("indexer", [0, 1, 2, 3, 5])
+    assert lengths(window, PoolTransfer("indexer")) == [3]
+
+
+def test_beside_mla_each_rank_keeps_its_own_mamba_states_and_draft_heads(make, named):
+    def rank(number):
+        backend = make(named, host_pool(mla=True), is_mla_model=True, tp_rank=number)
+        states = MambaStateBufferInfo(temporal=torch.zeros(3, 9, 2, 8, 8), conv=(torch.zeros(3, 9, 16, 3),))
+        mamba = MambaPoolHost(states, 2.0, 0, device_capacity=8, pin_memory=False, layout="page_first")
+        for buffer in mamba.temporal_buffer, *mamba.conv_buffer:
+            buffer.normal_()
+        pools = {"mamba": mamba, "draft": host_pool(), "indexer": host_pool(mla=True)}
+        for name, pool in pools.items():
+            backend.register_mem_host_pool_v2(pool, name)
+        return backend, pools
+
+    def transfers(pools, page):
+        return [PoolTransfer(name, slots(pool, [page]), keys=KEYS[:1]) for name, pool in pools.items()]
+
+    (writer, source), (twin, target), (other, elsewhere) = rank(0), rank(0), rank(1)
+    assert writer.batch_set_v2(transfers(source, 5)) == twin.batch_get_v2(transfers(target, 2))
+    for name in source:
+        assert torch.equal(contents(target[name], 2), contents(source[name], 5))
+    assert other.batch_get_v2(transfers(elsewhere, 2)) == {"mamba": [False], "draft": [False], "indexer": [True]}
 
 
 def test_clear_hides_pages_from_this_server_only(make, named):
@@ -139,17 +170,26 @@ def test_clear_hides_pages_from_this_server_only(make, named):
     assert (backend.batch_exists(KEYS), make(named).batch_exists(KEYS)) == (0, 4)
 
 
-def test_nothing_raises_into_the_engine(make, named, dead_options):
+def test_nothing_raises_into_the_engine(make, named, dead_options, internal_errors):
     backend = make(dead_options | {"model_id": "chat@1"})
     indices = slots(backend.mem_pool_host, range(4))
     assert backend.batch_exists(KEYS) == 0
     assert backend.batch_set_v1(KEYS, indices) == [False] * 4
     assert backend.batch_get_v1(KEYS, indices) == [False] * 4
     assert make(named).batch_get_v1(KEYS, indices[:-1]) == [False] * 4
+    assert "token slots" in internal_errors.pop()
 
 
 def test_refuses_what_it_cannot_cache(make, options, named):
     with pytest.raises(Unsupported, match="model_id"):
         make(options)
-    with pytest.raises(Unsupported, match="hybrid"):
-        make(named).register_mem_host_pool_v2(host_pool(), "mamba")
+    with pytest.raises(Unsupported, match="can't address the pages"):
+        make(named).register_mem_host_pool_v2(object(), "unknown")
+
+
+def test_another_release_is_refused_by_name():
+    code = "import sglang; sglang.__version__ = '1.1.0'; import kvkeep.sglang"
+    assert (
+        "SGLang 1.1.0 is not supported"
+        in subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
+    )

@@ -1,0 +1,121 @@
+"""Whole SGLang servers: whose weights, adapter and layers a page belongs to."""
+
+import re
+
+import pytest
+import torch
+from harness import PATIENT, tiny_model, tokens, wait_for
+from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("sglang")
+
+
+@pytest.fixture(scope="class")
+def pair(cluster, folder):
+    """Two servers, each with its own copy of one model."""
+    options = {"masters": cluster.masters, **PATIENT}
+    flags = ["--enable-lora", "--max-lora-rank", "8"]
+    flags += ["--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
+    for name in "ab":
+        tiny_model().save_pretrained(folder / name)
+    with running(*(Sglang(folder / f"{name}.log", folder / name, options, *flags) for name in "ab")) as servers:
+        yield servers
+
+
+class TestFullAttention:
+    def test_a_second_server_hits(self, pair):
+        a, b = pair
+        b.assert_hit(prompt := tokens(0, LENGTH), a.fill(prompt))
+        wait_for(lambda: b.count("loaded_objects") == b.count("hit_objects") == HIT // PAGE, "the metrics")
+        assert min(b.count("loaded_bytes"), b.count("load_seconds"), a.count("saved_bytes")) > 0
+        [ours], [theirs] = (re.findall(r"kvkeep: reached the masters .* key space (\w+)", s.log()) for s in pair)
+        assert ours == theirs
+        assert b.ask(prompt, cache_salt="another user")[0] == 0
+
+    def test_adapters_loaded_at_run_time_are_known_by_their_contents(self, pair, folder):
+        from peft import LoraConfig, get_peft_model
+
+        def load(server, name, seed, alpha=8):
+            config = LoraConfig(target_modules=["o_proj"], init_lora_weights=False, lora_alpha=alpha)
+            get_peft_model(tiny_model(seed), config).save_pretrained(folder / name)
+            server.call("/load_lora_adapter", {"lora_name": name, "lora_path": str(folder / name)})
+
+        (a, b), prompt = pair, tokens(1, LENGTH)
+        plain = a.fill(prompt)
+        load(a, "tuned", seed=1)
+        tuned = a.fill(prompt, lora_path="tuned")
+        assert not torch.allclose(tuned, plain, atol=0.01)
+        load(b, "renamed", seed=1)
+        b.assert_hit(prompt, tuned, lora_path="renamed")
+        for change in {"seed": 2}, {"seed": 1, "alpha": 16}:
+            load(b, "tuned", **change)
+            b.fill(prompt, lora_path="tuned")
+            b.call("/unload_lora_adapter", {"lora_name": "tuned"})
+
+    def test_keys_follow_weights_that_are_replaced_under_the_same_path(self, pair, folder):
+        def replace(server, name, seed, **fields):
+            server.flush()
+            tiny_model(seed).save_pretrained(folder / name)
+            server.call("/update_weights_from_disk", {"model_path": str(folder / name), **fields})
+
+        (a, b), prompt, later = pair, tokens(2, LENGTH), tokens(3, LENGTH)
+        old = a.fill(prompt)
+        replace(a, "a", seed=1)
+        new = a.fill(prompt)
+        a.fill(later)
+        b.assert_hit(prompt, old)
+        b.fill(later)
+        replace(b, "b", seed=1, flush_cache=False)
+        b.assert_hit(prompt, new)
+        b.fill(tokens(4, LENGTH))
+        replace(a, "a", seed=0)
+        a.assert_hit(prompt, old)
+
+    def test_an_update_session_that_changes_nothing_keeps_the_pages(self, pair):
+        (_, b), prompt = pair, tokens(6, LENGTH)
+        expected = b.fill(prompt)
+        b.flush()
+        b.call("/begin_weight_update", {})
+        b.call("/end_weight_update", {})
+        b.assert_hit(prompt, expected)
+
+    def test_a_backend_that_is_attached_later_knows_the_weights(self, pair):
+        (_, b), prompt = pair, tokens(7, LENGTH)
+        expected = b.fill(prompt)
+        b.flush()
+        b.call("/hicache/storage-backend", method="DELETE")
+        backend = {"hicache_storage_backend": "dynamic", "hicache_storage_backend_extra_config_json": b.backend}
+        b.call("/hicache/storage-backend", backend, method="PUT")
+        b.assert_hit(prompt, expected)
+        b.flush()
+        b.fill(tokens(8, LENGTH))
+
+    def test_nothing_is_saved_while_old_weights_state_is_in_the_cache(self, pair, folder):
+        (a, _), prompt = pair, tokens(5, LENGTH)
+        a.fill(prompt[: LENGTH // 2], pages=LENGTH // 2 // PAGE)
+        tiny_model(7).save_pretrained(folder / "a")
+        a.call("/update_weights_from_disk", {"model_path": str(folder / "a"), "flush_cache": False})
+        saved, dropped = a.count("saved_objects"), a.count("dropped_saves")
+        a.ask(prompt)
+        wait_for(lambda: a.count("dropped_saves") > dropped, "the save to be dropped")
+        assert a.count("saved_objects") == saved
+        assert "nothing is saved until /flush_cache" in a.log()
+        a.flush()
+        a.fill(prompt)
+
+
+def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
+    tiny_model(num_hidden_layers=4).save_pretrained(model := tmp_path / "model")
+    prompt = tokens(0, LENGTH)
+    splits = "1,1,2", "2,1,1"
+    for split in splits:
+        with running(
+            Sglang(tmp_path / f"{split}.log", model, options, "--pp-size", "3", SGLANG_PP_LAYER_PARTITION=split)
+        ) as (server,):
+            expected = server.fill(prompt, pages=3 * LENGTH // PAGE)
+            assert server.count("hit_objects") == 0
+            server.flush()
+            server.assert_hit(prompt, expected)
