@@ -1,40 +1,32 @@
-//! Real masters and a bodiless fleet round them, with the means to load, break and audit both.
+//! Real masters, nodes and clients on this machine, with the means to break and audit them.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
+    fs,
     ops::Range,
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail, ensure};
-use kvkeep_cluster::{Cluster, Spec};
-use kvkeep_net::{Admin, Endpoint, Role};
+use anyhow::{Context, Result, bail, ensure};
+use kvkeep::{Config, Disk};
+use kvkeep_cluster::{Cluster, Process, Spec, interrupted, overlaps};
+use kvkeep_net::Admin;
 use kvkeep_protocol::{
-    Epoch,
-    admin::{self, AdminReply, AdminRequest, ClusterStatus},
+    Epoch, MountGeneration, NamespaceId,
+    admin::{self, AdminReply, AdminRequest, ClusterStatus, NamespaceState},
 };
-use rustix::process::{Resource, getrlimit};
-use tokio::sync::{mpsc::UnboundedSender, oneshot};
+use tempfile::TempDir;
 
-use crate::{
-    audit::{Audit, Findings},
-    disk,
-    load::{Load, Stream, Tally},
-    member::{Input, Member},
-    threads::{self, Thread},
-    worker::Worker,
-    world::World,
-};
+use crate::{Worker, ledger::Ledger};
 
+pub const TENANT: &str = "fleet";
 /// How long anything may take before the run fails.
 const PATIENCE: Duration = Duration::from_secs(300);
-/// The blocks of a prefix.
-pub const CHAIN: u64 = 32;
-/// Enough to keep the primary busy through each round trip to the standbys.
-pub const BUSY_WRITERS: usize = 128;
+/// Each status costs the primary a little, and this is the precision of each time until open.
+const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -42,225 +34,196 @@ pub struct Shape {
     pub records: u64,
     pub masters: usize,
     pub nodes: usize,
-    pub clients: usize,
+    pub disks_per_node: usize,
     pub disk_bytes: u64,
-    pub scratch: Option<PathBuf>,
+    pub clients: usize,
     pub tls: bool,
+    /// Where the masters' folders and the disk files go. By default, under `TMPDIR`.
+    pub masters_dir: Option<PathBuf>,
+    pub disks_dir: Option<PathBuf>,
     pub master_args: Vec<OsString>,
 }
 
-/// Members are numbered nodes first, then clients. Each has a disk of the same number, which a client mounts only
-/// once it is told to lend it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Findings {
+    /// Acknowledged objects that are gone, beyond the number that the masters evicted.
+    pub lost: u64,
+    pub overlaps: u64,
+    pub wrong_bytes: u64,
+    /// Mounts that were taken from a running node.
+    pub false_expiries: u64,
+}
+
 pub struct Fleet {
-    _threads: Vec<Thread>,
+    pub worker: Worker,
+    /// Clients that each lend a disk.
+    pub lenders: Option<Worker>,
     pub cluster: Cluster,
     pub shape: Shape,
-    world: Arc<World>,
-    admin: Admin,
-    members: Vec<UnboundedSender<Input>>,
-    mounted: Vec<bool>,
-    /// Each master's count of evictions at the last audit.
-    evicted: Vec<u64>,
-    /// Objects that went since the last dump, and are not in those counts: with a forgotten disk, or evicted at once.
-    excused: u64,
     /// Over all audits so far.
     pub findings: Findings,
+    admin: Admin,
+    /// Each master's count of evictions at the last audit.
+    evicted: Vec<u64>,
+    /// Objects that went with a forgotten disk since then.
+    forgotten: u64,
+    /// Each node's disk as last seen open, with the process that had mounted it.
+    mounts: BTreeMap<NamespaceId, (MountGeneration, Option<u32>)>,
+    _masters_dir: TempDir,
+}
+
+/// A disk that holds this many objects, with room for placement to be uneven and for eviction to run ahead.
+pub fn disk_bytes(objects: u64) -> u64 {
+    (objects * 5500).max(1 << 20)
 }
 
 impl Fleet {
-    /// Starts the masters and the clients, but mounts no disk.
-    pub fn start(shape: Shape) -> anyhow::Result<Self> {
-        let members = shape.nodes + shape.clients;
-        let mut master_args = vec!["--max-records".into(), shape.records.to_string().into()];
-        master_args.extend(shape.master_args.clone());
-        let tenants = Vec::from_iter(shape.tls.then(|| "fleet".into()));
-        let spec = Spec {
+    /// Starts the masters and the clients, but no node.
+    pub fn start(shape: Shape) -> Result<Self> {
+        Worker::check_room(shape.clients, shape.masters + shape.nodes)?;
+        let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
+        let masters_dir = masters_dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
+        let mut cluster = Cluster::plan(Spec {
             masters: shape.masters,
-            nodes: 0,
-            tenants,
-            scratch: shape.scratch.clone(),
-            master_args,
+            nodes: shape.nodes,
+            disks_per_node: shape.disks_per_node,
+            disk_size: shape.disk_bytes,
+            tenants: Vec::from_iter(shape.tls.then(|| TENANT.into())),
+            scratch: shape.disks_dir.clone(),
+            master_args: [vec!["--max-records".into(), shape.records.to_string().into()], shape.master_args.clone()]
+                .concat(),
             ..Spec::default()
-        };
-        check_room_for(members * spec.masters)?;
-        let cluster = Cluster::start(spec)?;
-        let threads = (0..*threads::COUNT).map(|_| Thread::start()).collect::<Result<Vec<_>, _>>()?;
-        let world = Arc::new(World::new(shape.clients, shape.records, members, shape.disk_bytes));
-        let (security, masters, idle) = (cluster.security(), Arc::from(cluster.addresses()), Arc::new(Load::idle()));
-        let spawn = |member: usize| {
-            let thread = &threads[member.checked_sub(shape.nodes).unwrap_or(member) % threads.len()];
-            let worker = member.checked_sub(shape.nodes).map(|index| Worker::new(index, world.clone(), idle.clone()));
-            let role = if worker.is_some() { Role::Tenant("fleet".into()) } else { Role::Node };
-            Ok(Member::spawn(thread, world.clone(), Endpoint::new(&security, role)?, Arc::clone(&masters), worker))
-        };
-        let mut fleet = Self {
-            members: (0..members).map(spawn).collect::<anyhow::Result<_>>()?,
-            mounted: vec![false; members],
-            admin: Admin::connect(&security, &masters)?,
-            evicted: vec![0; masters.len()],
-            excused: 0,
+        })?;
+        for master in &mut cluster.masters {
+            let planned = std::mem::replace(&mut master.data, masters_dir.path().join(&master.name));
+            master.argv.iter_mut().filter(|word| **word == planned).for_each(|word| *word = master.data.clone().into());
+            master.start()?;
+        }
+        cluster.wait_ready()?;
+        Ok(Self {
+            worker: Worker::new(vec![cluster.client_config(TENANT); shape.clients], Ledger::default())?,
+            lenders: None,
             findings: Findings::default(),
-            _threads: threads,
+            admin: cluster.admin()?,
+            evicted: vec![0; shape.masters],
+            forgotten: 0,
+            mounts: BTreeMap::new(),
+            _masters_dir: masters_dir,
             cluster,
             shape,
-            world,
+        })
+    }
+
+    /// Kills those that run, and then starts them all.
+    pub fn start_nodes(&mut self, nodes: Range<usize>) -> Result<()> {
+        self.kill_nodes(nodes.clone());
+        self.cluster.nodes[nodes].iter_mut().try_for_each(Process::start)
+    }
+
+    pub fn kill_nodes(&mut self, nodes: Range<usize>) {
+        // They all die at once, and then each is waited for.
+        self.cluster.nodes[nodes.clone()].iter_mut().for_each(|node| node.signal(rustix::process::Signal::KILL));
+        self.cluster.nodes[nodes].iter_mut().for_each(Process::kill);
+    }
+
+    pub fn start_lenders(&mut self, count: usize, disk_bytes: u64) -> Result<()> {
+        let config = |number| Config {
+            disk: Some(Disk::new(self.cluster.dir().join(format!("lender-{number}.disk")), disk_bytes)),
+            ..self.cluster.client_config(TENANT)
         };
-        fleet.restart_members(fleet.clients(), false);
-        Ok(fleet)
+        let mut ledger = Ledger::default();
+        ledger.worker = 1;
+        self.lenders = Some(Worker::new((0..count).map(config).collect(), ledger)?);
+        Ok(())
     }
 
-    pub fn nodes(&self) -> Range<usize> {
-        0..self.shape.nodes
-    }
-
-    pub fn clients(&self) -> Range<usize> {
-        self.shape.nodes..self.members.len()
-    }
-
-    /// Starts or restarts these members at once, each with its disk.
-    pub fn mount(&mut self, members: Range<usize>) {
-        self.restart_members(members, true);
-    }
-
-    pub fn restart_members(&mut self, members: Range<usize>, with_disk: bool) {
-        let restart = |member: usize| {
-            let (done, restarted) = oneshot::channel();
-            self.mounted[member] = with_disk;
-            let _ = self.members[member].send(Input::Restart(with_disk.then_some(member), done));
-            restarted
-        };
-        members.map(restart).collect::<Vec<_>>().into_iter().for_each(|restarted| drop(restarted.blocking_recv()));
-    }
-
-    pub fn kill_members(&mut self, members: Range<usize>) {
-        for member in members {
-            self.mounted[member] = false;
-            let _ = self.members[member].send(Input::Kill);
-        }
-    }
-
-    pub fn forget(&mut self, member: usize) -> anyhow::Result<()> {
-        let id = disk::namespace(member);
-        let held = |status: ClusterStatus| status.namespaces.iter().find(|held| held.id == id).map(|held| held.objects);
-        self.excused += held(self.status()?).unwrap_or(0);
+    /// Returns how many objects went with it.
+    pub fn forget(&mut self, id: NamespaceId) -> Result<u64> {
+        let held =
+            |status: &ClusterStatus| status.namespaces.iter().find(|held| held.id == id).map(|held| held.objects);
+        let objects = held(&self.status()?).unwrap_or(0);
+        self.forgotten += objects;
         self.admin.request(AdminRequest::Forget(id), PATIENCE)?;
-        self.wait_slowly("the disk to be forgotten", |fleet| Ok(held(fleet.status()?).is_none()))
+        self.wait_for("the disk to be forgotten", |status| held(status).is_none())?;
+        Ok(objects)
     }
 
-    pub fn hand_over(&mut self, to: usize) -> anyhow::Result<()> {
+    pub fn hand_over(&mut self, to: usize) -> Result<()> {
         let request = AdminRequest::HandOver(Some(self.cluster.masters[to].address.clone()));
         Ok(self.admin.request(request, PATIENCE).map(drop)?)
     }
 
-    pub fn set_load(&self, load: Load) -> Arc<Load> {
-        let load = Arc::new(load);
-        for member in &self.members[self.clients()] {
-            let _ = member.send(Input::SetLoad(load.clone()));
-        }
-        load
-    }
-
-    /// Stops the load, and waits until every put has ended.
-    pub fn rest(&mut self) -> anyhow::Result<()> {
-        let idle = self.set_load(Load::idle());
-        let taken_up = 1 + self.shape.clients;
-        self.wait("the last puts to end", |fleet| {
-            Ok(Arc::strong_count(&idle) == taken_up && fleet.world.puts_under_way.load(Relaxed) == 0)
-        })
-    }
-
-    /// Waits until every lookup of a load that has been replaced has ended, and gives its tally.
-    pub fn settled(&mut self, load: &Load) -> anyhow::Result<Tally> {
-        let clients = self.shape.clients as u64;
-        self.wait("the last lookups to end", |_| Ok(load.is_over(clients)))?;
-        Ok(load.total())
-    }
-
-    /// Has the first `writers` clients save `each` new keys each, as fast as they can.
-    pub fn fill(&mut self, writers: usize, each: u64) -> anyhow::Result<Tally> {
-        let mut load = Load::new(Stream::default(), Stream::flat_out(writers, CHAIN));
-        load.puts_each = each.next_multiple_of(CHAIN);
-        let load = self.set_load(load);
-        let mut saved = 0;
-        while saved < each * writers as u64 {
-            self.wait_slowly("a put to be saved", |_| Ok(load.total().saved > saved))?;
-            saved = load.total().saved;
-        }
-        self.rest()?;
-        Ok(load.total())
-    }
-
-    /// Saves at least this many new keys.
-    pub fn save(&mut self, keys: u64) -> anyhow::Result<Tally> {
-        let writers = BUSY_WRITERS.min(self.shape.clients);
-        self.fill(writers, keys.div_ceil(writers as u64))
-    }
-
-    pub fn wait(&mut self, what: &str, done: impl FnMut(&mut Self) -> anyhow::Result<bool>) -> anyhow::Result<()> {
-        self.poll(Duration::from_millis(2), what, done)
-    }
-
-    /// For a condition that is costly to check.
-    pub fn wait_slowly(
-        &mut self,
-        what: &str,
-        done: impl FnMut(&mut Self) -> anyhow::Result<bool>,
-    ) -> anyhow::Result<()> {
-        self.poll(Duration::from_millis(100), what, done)
-    }
-
-    fn poll(
-        &mut self,
-        period: Duration,
-        what: &str,
-        mut done: impl FnMut(&mut Self) -> anyhow::Result<bool>,
-    ) -> anyhow::Result<()> {
+    pub fn wait(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
         let began = Instant::now();
         while !done(self)? {
-            self.world.check()?;
             self.cluster.check_alive()?;
-            if began.elapsed() > PATIENCE {
-                bail!("waited {PATIENCE:?} for {what}");
-            }
-            thread::sleep(period);
+            ensure!(!interrupted(), "interrupted");
+            ensure!(began.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
+            thread::sleep(POLL);
         }
         Ok(())
     }
 
-    /// Waits until every running disk has been told to open, in an epoch after this one.
-    pub fn wait_open(&mut self, after: Epoch) -> anyhow::Result<()> {
-        self.wait("every namespace to open", |fleet| {
-            let mut disks = fleet.world.disks.iter().zip(&fleet.mounted);
-            Ok(disks.all(|(disk, &mounted)| !mounted || disk.lock().open_in() > Some(after)))
-        })
+    /// Waits for a primary whose status meets the condition, and gives that status.
+    pub fn wait_for(&mut self, what: &str, met: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
+        let mut found = None;
+        self.wait(what, |fleet| {
+            // Briefly, since the primary that it asks may be frozen.
+            if let Ok(AdminReply::Status(status)) = fleet.admin.request(AdminRequest::Status, 10 * POLL) {
+                found = Some(*status).filter(|status| status.primary.is_some() && met(status));
+            }
+            Ok(found.is_some())
+        })?;
+        Ok(found.expect("it was waited for"))
+    }
+
+    /// Waits for an epoch after this one, in which every running node and lender has its disks open.
+    pub fn wait_open(&mut self, after: Epoch) -> Result<()> {
+        let pids: BTreeMap<_, _> = self.cluster.nodes.iter().map(|node| (node.address.clone(), node.pid())).collect();
+        let lent = self.lenders.as_ref().map_or(0, |lenders| lenders.clients.len());
+        let (expected, known) =
+            (pids.values().flatten().count() * self.shape.disks_per_node + lent, self.mounts.clone());
+        let is_open = |disk: &&admin::NamespaceStatus| {
+            let pid = pids.get(&disk.address).copied().flatten();
+            let is_stale = known.get(&disk.id).is_some_and(|&(mount, by)| mount == disk.generation && by != pid);
+            disk.state == NamespaceState::Open && !disk.silent && !is_stale
+        };
+        let all_open = |status: &ClusterStatus| {
+            status.epoch > after && status.namespaces.iter().filter(is_open).count() >= expected
+        };
+        for disk in self.wait_for("every disk to open", all_open)?.namespaces.iter().filter(is_open) {
+            let Some(&pid) = pids.get(&disk.address) else { continue };
+            let earlier = self.mounts.insert(disk.id, (disk.generation, pid));
+            self.findings.false_expiries += u64::from(earlier.is_some_and(|it| it.0 != disk.generation && it.1 == pid));
+        }
+        Ok(())
     }
 
     /// Waits until every running master votes, and has applied what the primary had when this was called.
-    pub fn wait_caught_up(&mut self) -> anyhow::Result<()> {
+    pub fn wait_caught_up(&mut self) -> Result<()> {
         let position = self.status()?.position;
         for master in 0..self.cluster.masters.len() {
-            self.wait_slowly("a master to catch up", |fleet| {
-                if !fleet.cluster.masters[master].is_running() {
-                    return Ok(true);
-                }
-                let view = fleet
-                    .status()?
-                    .masters
-                    .into_iter()
-                    .find(|seen| seen.address == fleet.cluster.masters[master].address);
-                let votes = view
-                    .is_some_and(|seen| seen.voter && matches!(seen.role, admin::Role::Primary | admin::Role::Standby));
-                Ok(votes && fleet.status_at(master).is_ok_and(|status| status.position >= position))
-            })?;
+            let address = self.cluster.masters[master].address.clone();
+            let votes = |status: &ClusterStatus| {
+                let seen = status.masters.iter().find(|seen| seen.address == address);
+                seen.is_some_and(|seen| seen.voter && matches!(seen.role, admin::Role::Primary | admin::Role::Standby))
+            };
+            if self.cluster.masters[master].is_running() {
+                self.wait("a master to catch up", |fleet| {
+                    Ok(fleet.status_at(master).is_ok_and(|status| status.position >= position && votes(&status)))
+                })?;
+                self.wait_for("a master to vote", votes)?;
+            }
         }
         Ok(())
     }
 
-    pub fn status(&mut self) -> anyhow::Result<ClusterStatus> {
+    pub fn status(&mut self) -> Result<ClusterStatus> {
         Ok(self.admin.status(PATIENCE)?)
     }
 
-    fn status_at(&mut self, master: usize) -> anyhow::Result<ClusterStatus> {
+    fn status_at(&mut self, master: usize) -> Result<ClusterStatus> {
         match self.admin.request_at(&self.cluster.masters[master].address, AdminRequest::Status, PATIENCE)? {
             AdminReply::Status(status) => Ok(*status),
             other => bail!("a master gave {other:?} for its status"),
@@ -268,58 +231,44 @@ impl Fleet {
     }
 
     /// Which master leads, and in what epoch.
-    pub fn primary(&mut self) -> anyhow::Result<(usize, Epoch)> {
+    pub fn primary(&mut self) -> Result<(usize, Epoch)> {
         let status = self.status()?;
         let leads = self.cluster.masters.iter().position(|master| Some(&master.address) == status.primary.as_ref());
         Ok((leads.context("there is no primary")?, status.epoch))
     }
 
-    /// Copies on these members' disks.
-    pub fn copies(&self, members: Range<usize>) -> u64 {
-        self.world.disks[members].iter().map(|disk| disk.lock().copies()).sum()
-    }
-
-    /// How often a running disk has had its mount taken away.
-    pub fn false_expiries(&self) -> u64 {
-        self.world.disks.iter().map(|disk| disk.lock().expiries).sum()
-    }
-
     /// Reads a dump and throws it away.
-    pub fn dump(&mut self) -> anyhow::Result<()> {
+    pub fn dump(&mut self) -> Result<()> {
         Ok(self.admin.stream(AdminRequest::Dump, PATIENCE, drop).map(drop)?)
     }
 
-    /// Stops the load and checks every record. The primary must have run, and kept up, since the last audit.
-    pub fn audit(&mut self) -> anyhow::Result<Findings> {
-        self.rest()?;
-        let world = self.world.clone();
+    /// Checks every acknowledged key, and with `read` its bytes. No traffic may be under way, every disk with records
+    /// must be running, and the primary must have run, and kept up, since the last audit.
+    pub fn audit(&mut self, read: bool) -> Result<Findings> {
+        self.wait_open(Epoch(0))?;
         let (primary, _) = self.primary()?;
-        // Eviction runs ahead of need, so it may go on for a moment. A count taken while it does would be out of date.
-        let (audit, evicted) = loop {
-            let evicted = self.status_at(primary)?.totals.evicted;
-            thread::sleep(Duration::from_millis(100));
-            if self.status_at(primary)?.totals.evicted != evicted {
-                continue;
+        let (evicted_before, mut missing) = (self.evicted[primary], 0);
+        // Eviction runs ahead of need, so it may go on for a moment.
+        loop {
+            let evicted = self.note_evictions()?;
+            for worker in [&self.worker].into_iter().chain(&self.lenders) {
+                let checked = worker.check(read)?;
+                missing += checked.missing;
+                self.findings.wrong_bytes += checked.wrong_bytes;
             }
-            let mut audit = Audit::new(&world);
-            self.admin.stream(AdminRequest::Dump, PATIENCE, |page| {
-                if let AdminReply::Extents(extents) = page {
-                    extents.into_iter().for_each(|extent| audit.add(extent));
-                }
-            })?;
-            if self.status_at(primary)?.totals.evicted == evicted {
-                break (audit, evicted);
+            if self.status()?.totals.evicted == evicted {
+                let excused = evicted.saturating_sub(evicted_before) + std::mem::take(&mut self.forgotten);
+                self.findings.lost += missing.saturating_sub(excused);
+                break;
             }
-        };
-        let findings = audit.finish(evicted.saturating_sub(self.evicted[primary]) + self.excused);
-        self.findings += findings;
-        self.excused = self.note_evictions()?.saturating_sub(evicted);
-        Ok(findings)
+        }
+        self.findings.overlaps += overlaps(&self.cluster.dump()?).len() as u64;
+        Ok(self.findings)
     }
 
     /// Notes every master's count of evictions as of one log position, and gives the primary's. A master counts from
-    /// its own start, so call this after one has restarted, with the load stopped and the records audited.
-    pub fn note_evictions(&mut self) -> anyhow::Result<u64> {
+    /// its own start, so call this after one has restarted, with the traffic stopped and the keys audited.
+    pub fn note_evictions(&mut self) -> Result<u64> {
         loop {
             let evicted = self.status()?.totals.evicted;
             self.wait_caught_up()?;
@@ -333,13 +282,4 @@ impl Fleet {
             }
         }
     }
-}
-
-fn check_room_for(sockets: usize) -> anyhow::Result<()> {
-    let needed = (sockets + 3 * *threads::COUNT) as u64 + 67;
-    ensure!(
-        getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed),
-        "this needs {needed} open files: raise `ulimit -n`, or pass fewer --clients"
-    );
-    Ok(())
 }

@@ -1,32 +1,27 @@
-//! `kvkeep bench fleet`: real masters, with their real log and snapshots, under a fleet's load and faults.
+//! `kvkeep bench fleet`: real masters, nodes and clients under a fleet's rates of requests, and its faults.
 //!
-//! Petabytes don't fit on one machine, so the nodes and clients are tasks of this process. They speak the real
-//! protocol over real sockets, and skip only the bodies.
+//! Petabytes don't fit in a test, so each body is 512 bytes. Nothing else stands in.
 
-mod audit;
-mod disk;
 mod fleet;
 mod ledger;
-mod load;
-mod member;
 mod phases;
-mod real;
+mod remote;
 mod report;
-mod threads;
+mod tally;
+mod traffic;
 mod worker;
-mod world;
 
 use std::{path::PathBuf, time::Duration};
 
-pub use audit::Findings;
 use clap::{
     ValueEnum,
     builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser},
 };
-pub use fleet::{Fleet, Shape};
-use kvkeep_protocol::limits::MAX_DISK_BYTES;
+pub use fleet::{Findings, Fleet, Shape, disk_bytes};
 use kvkeep_units::{parse_duration, parse_size};
-pub use load::{Load, Stream, Tally};
+pub use tally::{Kind, Tally};
+pub use traffic::{Stream, Traffic};
+pub use worker::Worker;
 
 use crate::{
     phases::{Phase, Run},
@@ -34,81 +29,94 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
-    /// How many records to hold. This is the masters' record limit, so every later put evicts. Allow 800 bytes of
-    /// memory and 800 of disk for each, with three masters.
-    #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(10_000..=500_000_000))]
+    #[command(subcommand)]
+    remote: Option<Box<Remote>>,
+    /// How many records to hold. This is the masters' record limit, so every later put evicts. Allow 12 KB of memory
+    /// for each.
+    #[arg(long, default_value_t = 4_000_000, value_parser = clap::value_parser!(u64).range(10_000..=500_000_000))]
     records: u64,
     /// With one, the phases that need a standby are skipped.
     #[arg(long, default_value_t = 3, value_parser = PossibleValuesParser::new(["1", "3", "5", "7", "9"]).try_map(|count| count.parse::<usize>()))]
     masters: usize,
-    #[arg(long, default_value_t = 400, value_parser = count())]
+    /// Each is a process.
+    #[arg(long, default_value_t = 20, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(2..=10_000))]
     nodes: usize,
-    /// Each keeps a connection to every master.
-    #[arg(long, default_value_t = 6000, value_parser = count())]
+    /// For each node.
+    #[arg(long, default_value_t = 20, value_parser = count())]
+    disks: usize,
+    /// By default, a quarter more than the records need. If it is too small, it is for space that the masters evict.
+    #[arg(long, value_parser = parse_size)]
+    disk_size: Option<u64>,
+    /// Each keeps a connection to every master and node.
+    #[arg(long, default_value_t = 200, value_parser = count())]
     clients: usize,
-    /// How many of the clients lend a disk and restart in the rereport phase.
-    #[arg(long, default_value_t = 500, value_parser = count())]
+    /// How many more clients lend a disk and restart in the rereport phase.
+    #[arg(long, default_value_t = 32, value_parser = count())]
     restarts: usize,
-    /// Every client lends a disk from the start.
-    #[arg(long)]
-    lending: bool,
-    /// Objects average 12.7 MB. If the disks hold fewer than --records, it is for space that the masters evict.
-    #[arg(long, default_value = "8TB", value_parser = parse_size)]
-    disk_size: u64,
-    /// Scales the open-loop rates: 80,000 puts and 300,000 gets a second, and 900,000 lookups beside the puts.
+    /// Scales the open-loop rates, of which the peak is 80,000 keys put and 300,000 got a second.
     #[arg(long, default_value_t = 1.0, value_name = "SHARE")]
     load: f64,
-    /// How long each rate is measured for.
+    /// How long each rate is measured for. A failover is measured for three times as long.
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
     /// Run only these phases after the fill.
     #[arg(long, value_delimiter = ',', value_name = "PHASES")]
     only: Vec<Phase>,
-    /// Instead, run each node as a process, with small real bodies, through failovers and remounts.
-    #[arg(long, conflicts_with_all = ["records", "masters", "clients", "restarts", "lending", "disk_size", "load", "duration", "only"])]
-    real: bool,
-    /// Every connection uses TLS.
-    #[arg(long, conflicts_with = "real")]
-    tls: bool,
+    /// Use no TLS.
+    #[arg(long)]
+    plaintext: bool,
     /// Where the masters keep their logs and snapshots during the run. By default, under TMPDIR.
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Where the disk files go.
+    #[arg(long, default_value = "/dev/shm", value_name = "DIR")]
+    disks_dir: PathBuf,
     /// End with one line of JSON.
     #[arg(long)]
     json: bool,
 }
 
-fn count() -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(2..=100_000)
+#[derive(Debug, clap::Subcommand)]
+enum Remote {
+    /// Be one of many workers that load a cluster on other machines
+    Load(Box<remote::LoadArgs>),
+    /// Add up the figures of such workers
+    Merge(remote::MergeArgs),
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    anyhow::ensure!((1e-4..=100.0).contains(&args.load), "--load must be from 0.0001 to 100");
-    anyhow::ensure!(
-        (1 << 30..MAX_DISK_BYTES).contains(&args.disk_size),
-        "--disk-size must be from 1 GiB to under 16 TiB"
-    );
-    let Args { records, masters, nodes, clients, .. } = args;
-    let mut report = Report::new(args.json);
-    if args.real {
-        return real::run(&args, report);
+fn count() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=100_000)
+}
+
+fn rate(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate| (0.0..=1e8).contains(rate)).ok_or("a rate is from 0 to 100000000 keys a second")
+}
+
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    kvkeep_cluster::catch_interrupts()?;
+    match args.remote.take().map(|remote| *remote) {
+        Some(Remote::Load(args)) => return remote::load(*args),
+        Some(Remote::Merge(args)) => return remote::merge(args),
+        None => {}
     }
-    let plural = if masters == 1 { "" } else { "s" };
-    report.say(&format!(
-        "{masters} master{plural}, {nodes} nodes and {clients} clients: the real protocol, but no bodies"
-    ))?;
-    report.set("bodies", false)?;
+    anyhow::ensure!((1e-4..=100.0).contains(&args.load), "--load must be from 0.0001 to 100");
+    let Args { records, masters, nodes, disks, clients, .. } = args;
+    let mut report = Report::new(args.json);
+    report.say(&format!("masters: {masters}, nodes: {nodes} of {disks} disks, clients: {clients}"))?;
     report.set("masters", masters)?;
-    let scratch = args.dir.clone();
+    report.set("tls", !args.plaintext)?;
     let shape = Shape {
         records,
         masters,
         nodes,
+        disks_per_node: disks,
+        disk_bytes: args.disk_size.unwrap_or(disk_bytes(records / (nodes * disks) as u64)),
         clients,
-        disk_bytes: args.disk_size,
-        scratch,
-        tls: args.tls,
+        tls: !args.plaintext,
+        masters_dir: args.dir.clone(),
+        disks_dir: Some(args.disks_dir.clone()),
         master_args: Vec::new(),
     };
     let mut run = Run::start(&args, Fleet::start(shape)?, report)?;

@@ -1,45 +1,54 @@
-//! The phases of `kvkeep bench fleet`. Each leaves every master running and every live disk open.
+//! The phases of `kvkeep bench fleet`. Each leaves every master and node running, and ends with an audit.
 
 use std::{
-    sync::Arc,
+    collections::BTreeMap,
+    fs,
     thread::sleep,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kvkeep_cluster::{Process, usage::Resources};
-use kvkeep_protocol::{Epoch, admin::NamespaceState, limits::LEASE};
+use kvkeep_protocol::{
+    Epoch,
+    admin::{ClusterStatus, NamespaceState},
+    limits::LEASE,
+};
 
 use crate::{
-    Args,
-    fleet::{BUSY_WRITERS, CHAIN, Fleet},
-    load::{Load, Stream, Tally},
+    Args, Findings, Fleet,
+    Kind::{Get, Lookup, Put},
+    Stream, Tally, Traffic, disk_bytes,
     report::Report,
+    worker::FILLING,
 };
 
 const PEAK_PUTS: f64 = 80_000.0;
 const PEAK_GETS: f64 = 300_000.0;
-/// Faults and chores run under this share of the peak. At a master's limit a queue would hide the pauses that they cause.
+/// Faults and chores run under this share of the peak. At a machine's limit a queue would hide the pauses that they cause.
 const FAULT_SHARE: f64 = 0.5;
 const LOOKUPS_BESIDE_PUTS: f64 = 900_000.0;
-/// With half as many, the primary waited an eighth of the time for their next requests.
-const BUSY_READERS: usize = 1024;
+/// Lone lookups a second that time the masters beside other traffic.
+const TIMED_LOOKUPS: f64 = 5000.0;
+const LOOKUPS_IN_FLIGHT: usize = 1024;
 const KEYS_PER_LENDER: u64 = 100_000;
 const WARM_UP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Phase {
-    /// Peak traffic, one key a request, through a snapshot
+    /// Peak traffic in prefixes, through a snapshot
     Steady,
-    /// As many puts as the masters take, beside 900,000 lookups a second
+    /// Peak lookups and puts, one key a request, through a snapshot
+    Lone,
+    /// As many puts as are taken beside 900,000 keys looked up a second, and then 2 and 4 times as many
     Puts,
-    /// As many lookups as the masters take
+    /// As many lookups as are taken
     Lookups,
     /// The primary is killed and later frozen, and each time half of the nodes restart
     Failover,
     /// Clients lend disks, fill them, and all restart
     Rereport,
-    /// A dump, a standby's catch-up, and the expiry and forgetting of a tenth of the nodes
+    /// A dump, a standby's catch-up, the expiry of a tenth of the nodes, and the forgetting of four disks
     Chores,
     /// Every master is killed and started
     Cold,
@@ -49,8 +58,6 @@ pub struct Run<'a> {
     args: &'a Args,
     fleet: Fleet,
     report: Report,
-    /// Every load so far, for the count of wrong answers.
-    loads: Vec<Arc<Load>>,
     failovers: u32,
     first_epoch: Epoch,
     bytes_per_record: f64,
@@ -60,268 +67,293 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn start(args: &'a Args, mut fleet: Fleet, mut report: Report) -> Result<Self> {
         report.say("fill")?;
-        fleet.mount(fleet.nodes());
-        if args.lending {
-            fleet.mount(fleet.clients());
-        }
+        fleet.start_nodes(0..args.nodes)?;
         fleet.wait_open(Epoch(0))?;
-        let (began, first_epoch) = (Instant::now(), fleet.primary()?.1);
-        let clients = fleet.shape.clients;
-        let filled = if args.lending {
-            fleet.fill(clients, args.records.div_ceil(clients as u64))
-        } else {
-            fleet.save(args.records)
-        }?;
-        report.measured("fill_puts_per_s", filled.saved as f64 / began.elapsed().as_secs_f64())?;
+        fleet.worker.wait_connected()?;
+        fleet.worker.working_set = args.records / 2;
+        let first_epoch = fleet.primary()?.1;
+        report.measured("fill_keys_per_s", fleet.worker.fill(args.records)?.rate(Put))?;
         report.set("records", args.records)?;
-        let loads = Vec::new();
-        let mut run =
-            Self { args, fleet, report, loads, failovers: 0, first_epoch, bytes_per_record: 0.0, pause_ms: 0.0 };
-        run.audit()?;
+        let mut run = Self { args, fleet, report, failovers: 0, first_epoch, bytes_per_record: 0.0, pause_ms: 0.0 };
+        run.audit(false)?;
         Ok(run)
     }
 
     pub fn phase(&mut self, phase: Phase) -> Result<()> {
         self.report.say(&format!("{phase:?}").to_lowercase())?;
+        let load = self.args.load;
         match phase {
-            Phase::Steady => self.steady(),
+            Phase::Steady => self.through_snapshot("steady_", &self.traffic(1.0)),
+            Phase::Lone => self.through_snapshot(
+                "lone_",
+                &[Stream::lone(Lookup, PEAK_GETS * load), Stream::lone(Put, PEAK_PUTS * load)],
+            ),
             Phase::Puts => self.puts(),
-            Phase::Lookups => self.lookups(),
+            Phase::Lookups => self.timed("flat_out_", &[Stream::flat_out(Lookup, LOOKUPS_IN_FLIGHT)]).map(drop),
             Phase::Failover if self.args.masters == 1 => Ok(self.report.say("  skipped: there is no standby")?),
-            Phase::Failover => self.failovers(),
+            Phase::Failover => {
+                let killed = self.failover("killed_", false)?;
+                self.audit(false)?;
+                let frozen = self.failover("frozen_", true)?;
+                Ok(self.report.measured("all_open_ms", killed.max(frozen))?)
+            }
             Phase::Rereport => self.rereport(),
             Phase::Chores => self.chores(),
             Phase::Cold => self.cold(),
-        }
+        }?;
+        self.audit(false)
     }
 
     /// Fails if any promise was broken, but only after printing every figure.
     pub fn finish(mut self) -> Result<()> {
-        let (findings, wrong) = (self.fleet.findings, self.loads.iter().map(|load| load.total().wrong).sum::<u64>());
-        let epochs = self.fleet.primary()?.1.0 - self.first_epoch.0;
         self.report.say("whole run")?;
+        self.audit(true)?;
+        let (findings, epochs) = (self.fleet.findings, self.fleet.primary()?.1.0 - self.first_epoch.0);
         self.report.measured("share_of_peak_during_faults", FAULT_SHARE * self.args.load)?;
         self.report.measured("bytes_per_record", self.bytes_per_record)?;
         self.report.measured("longest_pause_ms", self.pause_ms)?;
         self.report.set("false_failovers", epochs.saturating_sub(self.failovers))?;
-        self.report.set("false_expiries", self.fleet.false_expiries())?;
+        self.report.set("false_expiries", findings.false_expiries)?;
         self.report.set("lost", findings.lost)?;
         self.report.set("overlaps", findings.overlaps)?;
-        self.report.set("wrong", wrong + findings.unbacked)?;
+        self.report.set("wrong_bytes", findings.wrong_bytes)?;
         self.report.finish()?;
-        anyhow::ensure!(findings == Default::default() && wrong == 0, "records were lost, overlapping or wrong");
+        let is_sound = Findings { false_expiries: 0, ..findings } == Findings::default();
+        anyhow::ensure!(is_sound, "objects were lost, overlapping or wrong");
         Ok(())
     }
 
     /// Also takes the memory of the largest master, before the dump adds to it.
-    fn audit(&mut self) -> Result<()> {
-        let objects = self.fleet.status()?.objects;
-        let mut resident = 0;
-        for master in self.fleet.cluster.masters.iter().filter(|master| master.pid().is_some()) {
+    fn audit(&mut self, read: bool) -> Result<()> {
+        let (objects, mut resident) = (self.fleet.status()?.objects, 0);
+        for master in &self.fleet.cluster.masters {
             resident = resident.max(Resources::of(master)?.resident_bytes);
         }
-        let bytes_per_record = resident as f64 / objects.max(1) as f64;
-        self.bytes_per_record = self.bytes_per_record.max(bytes_per_record);
-        let findings = self.fleet.audit()?;
-        Ok(self
-            .report
-            .say(&format!("  audited {objects} objects at {bytes_per_record:.0} bytes each: {findings:?}"))?)
-    }
-
-    fn load(&mut self, lookups: Stream, puts: Stream) -> Arc<Load> {
-        let load = self.fleet.set_load(Load::new(lookups, puts));
-        self.loads.push(load.clone());
-        load
+        let bytes = resident as f64 / objects.max(1) as f64;
+        self.bytes_per_record = self.bytes_per_record.max(bytes);
+        let findings = self.fleet.audit(read)?;
+        Ok(self.report.say(&format!("  audited {objects} objects at {bytes:.0} bytes each: {findings:?}"))?)
     }
 
     /// This share of peak traffic.
-    fn traffic(&mut self, share: f64) -> Arc<Load> {
+    fn traffic(&self, share: f64) -> [Stream; 3] {
         let share = share * self.args.load;
-        self.load(Stream::per_second(PEAK_GETS * share, 1), Stream::per_second(PEAK_PUTS * share, 1))
+        let timed = Stream::lone(Lookup, (TIMED_LOOKUPS * share).max(100.0));
+        [Stream::prefixes(Get, PEAK_GETS * share), Stream::prefixes(Put, PEAK_PUTS * share), timed]
     }
 
-    /// Runs a load for the timed span, and gives what ended within it and the seconds that it took.
-    fn timed(&mut self, lookups: Stream, puts: Stream) -> (Tally, f64) {
-        self.load(lookups, puts);
-        sleep(WARM_UP);
-        let load = self.load(lookups, puts);
-        sleep(self.args.duration);
-        (load.total(), load.began.elapsed().as_secs_f64())
+    fn end(&mut self, traffic: Traffic) -> Result<Tally> {
+        let tally = traffic.end()?;
+        self.fleet.findings.wrong_bytes += tally.wrong_bytes;
+        Ok(tally)
     }
 
-    /// Does something under traffic, and reports the slowest lookup meanwhile.
-    fn pause_of(&mut self, key: &str, chore: impl FnOnce(&mut Fleet) -> Result<()>) -> Result<()> {
-        let load = self.traffic(FAULT_SHARE);
-        chore(&mut self.fleet)?;
-        sleep(WARM_UP / 2);
-        self.paused(key, &load)
+    /// Warms up, and then offers these streams for `duration`, or until `meanwhile` is over if that is later.
+    fn offer(
+        &mut self,
+        streams: &[Stream],
+        duration: Duration,
+        meanwhile: impl FnOnce(&mut Fleet) -> Result<()>,
+    ) -> Result<Tally> {
+        self.fleet.findings.wrong_bytes +=
+            self.fleet.worker.offer_for(streams, WARM_UP.min(self.args.duration))?.wrong_bytes;
+        let (traffic, began) = (self.fleet.worker.offer(streams), Instant::now());
+        meanwhile(&mut self.fleet)?;
+        sleep(duration.saturating_sub(began.elapsed()));
+        self.end(traffic)
     }
 
-    /// The slowest lookups are those still unanswered, so this waits for them, under the same traffic.
-    fn paused(&mut self, key: &str, load: &Load) -> Result<()> {
-        self.load(load.lookups, load.puts);
-        let pause_ms = self.fleet.settled(load)?.pause_ms();
-        self.pause_ms = self.pause_ms.max(pause_ms);
-        Ok(self.report.measured(key, pause_ms)?)
+    fn timed(&mut self, name: &str, streams: &[Stream]) -> Result<Tally> {
+        self.timed_while(name, streams, |_| Ok(()))
     }
 
-    fn steady(&mut self) -> Result<()> {
+    fn timed_while(
+        &mut self,
+        name: &str,
+        streams: &[Stream],
+        meanwhile: impl FnOnce(&mut Fleet) -> Result<()>,
+    ) -> Result<Tally> {
+        let (primary, _) = self.fleet.primary()?;
+        let pid = self.fleet.cluster.masters[primary].pid().context("the primary has ended")?;
+        let mut before = Default::default();
+        let tally = self.offer(streams, self.args.duration, |fleet| {
+            before = thread_seconds(pid)?;
+            meanwhile(fleet)
+        })?;
+        self.report.traffic(name, &tally)?;
+        let busy = |(id, (name, seconds))| (name, (seconds - before.get(&id).map_or(0.0, |it| it.1)) / tally.elapsed_s);
+        let threads: Vec<_> = thread_seconds(pid)?.into_iter().map(busy).collect();
+        let (thread, share) = threads.iter().max_by(|a, b| a.1.total_cmp(&b.1)).context("a process has threads")?;
+        self.report.set(&format!("{name}busiest_thread"), thread.as_str())?;
+        self.report.measured(&format!("{name}busiest_thread_share"), *share)?;
+        self.report.measured(&format!("{name}primary_cores"), threads.iter().map(|thread| thread.1).sum())?;
+        Ok(tally)
+    }
+
+    fn through_snapshot(&mut self, name: &str, streams: &[Stream]) -> Result<()> {
         let (primary, _) = self.fleet.primary()?;
         let snapshots = |fleet: &Fleet| fleet.cluster.masters[primary].snapshots();
-        self.traffic(1.0);
-        sleep(WARM_UP);
-        self.fleet.wait("the fill's last snapshot", |fleet| Ok(!snapshots(fleet)?.is_writing))?;
-        let (load, before) = (self.traffic(1.0), snapshots(&self.fleet)?.finished);
-        self.fleet.cluster.masters.iter_mut().for_each(Process::ask_for_snapshot);
-        self.fleet.wait_slowly("a snapshot", |fleet| Ok(!snapshots(fleet)?.finished.is_subset(&before)))?;
-        self.report.measured("snapshot_s", load.began.elapsed().as_secs_f64())?;
-        sleep(self.args.duration.saturating_sub(load.began.elapsed()));
-        let (in_time, seconds) = (load.total(), load.began.elapsed().as_secs_f64());
-        self.paused("snapshot_pause_ms", &load)?;
-        self.fleet.rest()?;
-        let all = load.total();
-        self.report.measured("steady_puts_per_s", in_time.saved as f64 / seconds)?;
-        self.report.measured("steady_gets_per_s", (in_time.hits + in_time.misses) as f64 / seconds)?;
-        self.report.set("steady_failed", all.unavailable + all.unsaved)?;
-        self.report.measured("steady_hit_share", all.hits as f64 / (all.hits + all.misses).max(1) as f64)?;
-        self.report.measured("lookup_p50_ms", all.lookup_ms(0.5))?;
-        self.report.measured("lookup_p99_ms", all.lookup_ms(0.99))?;
-        self.report.measured("put_p99_ms", all.put_ms(0.99))?;
-        self.audit()
+        self.fleet.wait("the last snapshot", |fleet| Ok(!snapshots(fleet)?.is_writing))?;
+        let mut took = Duration::ZERO;
+        let tally = self.timed_while(name, streams, |fleet| {
+            let (began, before) = (Instant::now(), snapshots(fleet)?.finished);
+            fleet.cluster.masters.iter_mut().for_each(Process::ask_for_snapshot);
+            fleet.wait("a snapshot", |fleet| Ok(!snapshots(fleet)?.finished.is_subset(&before)))?;
+            took = began.elapsed();
+            Ok(())
+        })?;
+        self.report.measured(&format!("{name}snapshot_s"), took.as_secs_f64())?;
+        self.paused(&format!("{name}snapshot"), &tally)
+    }
+
+    /// Reports the slowest lookup.
+    fn paused(&mut self, name: &str, tally: &Tally) -> Result<()> {
+        let pause_ms = tally.of(Lookup).took_ms(1.0);
+        self.pause_ms = self.pause_ms.max(pause_ms);
+        Ok(self.report.measured(&format!("{name}_pause_ms"), pause_ms)?)
+    }
+
+    /// Does something under traffic, and gives how long it took.
+    fn chore(&mut self, name: &str, chore: impl FnOnce(&mut Fleet) -> Result<()>) -> Result<Duration> {
+        let mut took = Duration::ZERO;
+        let tally = self.offer(&self.traffic(FAULT_SHARE), Duration::ZERO, |fleet| {
+            let began = Instant::now();
+            chore(fleet)?;
+            took = began.elapsed();
+            sleep(WARM_UP / 2);
+            Ok(())
+        })?;
+        self.paused(name, &tally).map(|()| took)
     }
 
     fn puts(&mut self) -> Result<()> {
-        let lookups = Stream::per_second(LOOKUPS_BESIDE_PUTS * self.args.load, CHAIN);
-        let (tally, seconds) = self.timed(lookups, Stream::flat_out(BUSY_WRITERS, CHAIN));
-        self.report.measured("puts_per_s", tally.saved as f64 / seconds)?;
-        self.report.measured("lookups_beside_puts_per_s", (tally.hits + tally.misses) as f64 / seconds)?;
-        self.report.measured("lookup_beside_puts_p99_ms", tally.lookup_ms(0.99))?;
-        self.audit()
-    }
-
-    fn lookups(&mut self) -> Result<()> {
-        let (tally, seconds) = self.timed(Stream::flat_out(BUSY_READERS, CHAIN), Stream::default());
-        self.report.measured("lookups_per_s", (tally.hits + tally.misses) as f64 / seconds)?;
-        self.report.measured("lookups_p99_ms", tally.lookup_ms(0.99))?;
-        self.report.measured("lookups_hit_share", tally.hits as f64 / (tally.hits + tally.misses).max(1) as f64)?;
-        self.audit()
-    }
-
-    fn failovers(&mut self) -> Result<()> {
-        let (killed, frozen) = (self.failover("killed", false)?, self.failover("frozen", true)?);
-        self.report.measured("first_hit_ms", killed.0.max(frozen.0))?;
-        Ok(self.report.measured("all_open_ms", killed.1.max(frozen.1))?)
-    }
-
-    /// Milliseconds from the fault to the first hit, and until every namespace is open.
-    fn failover(&mut self, name: &str, freeze: bool) -> Result<(f64, f64)> {
-        let (primary, epoch) = self.fleet.primary()?;
-        let load = self.traffic(FAULT_SHARE);
-        sleep(WARM_UP);
-        let began = Instant::now();
-        let master = &mut self.fleet.cluster.masters[primary];
-        if freeze {
-            master.freeze()
-        } else {
-            master.kill()
+        let lookups = Stream::prefixes(Lookup, LOOKUPS_BESIDE_PUTS * self.args.load);
+        let best = self.timed("busy_", &[lookups, Stream::flat_out(Put, FILLING)])?.rate(Put);
+        for times in [2, 4] {
+            let tally =
+                self.timed(&format!("overload_{times}x_"), &[lookups, Stream::prefixes(Put, best * f64::from(times))])?;
+            self.report.measured(&format!("overload_{times}x_share_of_best"), tally.rate(Put) / best)?;
         }
+        Ok(())
+    }
+
+    /// Gives the milliseconds from the fault until every disk is open.
+    fn failover(&mut self, name: &str, freeze: bool) -> Result<f64> {
+        let ((primary, epoch), mut all_open_ms) = (self.fleet.primary()?, 0.0);
+        let tally = self.offer(&self.traffic(FAULT_SHARE), 3 * self.args.duration, |fleet| {
+            sleep(WARM_UP);
+            let (began, master) = (Instant::now(), &mut fleet.cluster.masters[primary]);
+            if freeze {
+                master.freeze()
+            } else {
+                master.signal(rustix::process::Signal::KILL)
+            }
+            fleet.start_nodes(0..fleet.shape.nodes / 2)?;
+            if !freeze {
+                fleet.cluster.masters[primary].kill();
+            }
+            fleet.wait_open(epoch)?;
+            all_open_ms = began.elapsed().as_secs_f64() * 1e3;
+            Ok(())
+        })?;
         self.failovers += 1;
-        self.fleet.mount(0..self.fleet.shape.nodes / 2);
-        self.fleet.wait_open(epoch)?;
-        let all_open_ms = began.elapsed().as_secs_f64() * 1e3;
-        let first_hit_ms = (self.first_hit(&load, epoch)? - began).as_secs_f64() * 1e3;
-        self.report.measured(&format!("{name}_first_hit_ms"), first_hit_ms)?;
-        self.report.measured(&format!("{name}_all_open_ms"), all_open_ms)?;
-        sleep(WARM_UP);
-        let master = &mut self.fleet.cluster.masters[primary];
-        if freeze {
-            master.wake()
-        } else {
-            master.restart()?
-        }
-        self.pause_of(&format!("{name}_return_pause_ms"), Fleet::wait_caught_up)?;
-        self.audit()?;
-        Ok((first_hit_ms, all_open_ms))
-    }
-
-    fn first_hit(&mut self, load: &Load, after: Epoch) -> Result<Instant> {
-        let first = || load.total().first_hit.into_iter().filter(|hit| hit.0 > after).map(|hit| hit.1).min();
-        self.fleet.wait_slowly("a hit", |_| Ok(first().is_some()))?;
-        Ok(first().expect("it was waited for"))
+        self.report.measured(&format!("{name}all_open_ms"), all_open_ms)?;
+        self.report.traffic(name, &tally)?;
+        self.chore(&format!("{name}return"), |fleet| {
+            let master = &mut fleet.cluster.masters[primary];
+            if freeze {
+                master.wake()
+            } else {
+                master.start()?
+            }
+            fleet.wait_caught_up()
+        })?;
+        Ok(all_open_ms)
     }
 
     fn rereport(&mut self) -> Result<()> {
-        let count = self.args.restarts.min(self.fleet.shape.clients);
-        let lenders = self.fleet.shape.nodes..self.fleet.shape.nodes + count;
-        self.traffic(FAULT_SHARE);
-        sleep(WARM_UP);
-        self.pause_of("join_pause_ms", |fleet| {
-            fleet.mount(lenders.clone());
+        let count = self.args.restarts;
+        // As 500 disks of 100,000 keys are to 60 million records.
+        let each = KEYS_PER_LENDER.min(self.args.records * 5 / 6 / count as u64);
+        self.chore("join", |fleet| {
+            fleet.start_lenders(count, disk_bytes(each))?;
             fleet.wait_open(Epoch(0))
         })?;
-        // As 500 disks of 100,000 keys are to 60 million records.
-        self.fleet.fill(count, KEYS_PER_LENDER.min(self.args.records * 5 / 6 / count as u64))?;
-        self.audit()?;
-        let load = self.traffic(FAULT_SHARE);
-        sleep(WARM_UP);
-        self.report.set("rereported_keys", self.fleet.copies(lenders.clone()))?;
-        let began = Instant::now();
-        self.fleet.mount(lenders);
-        self.fleet.wait_open(Epoch(0))?;
-        self.report.measured("rereport_s", began.elapsed().as_secs_f64())?;
-        sleep((LEASE + 2 * WARM_UP).saturating_sub(began.elapsed()));
-        self.paused("rereport_pause_ms", &load)?;
-        self.audit()
+        self.fleet.lenders.as_ref().expect("they were started").fill(each * count as u64)?;
+        self.audit(false)?;
+        let before = self.fleet.status()?.namespaces;
+        let last_mount = before.iter().map(|disk| disk.generation).max();
+        let lent = before.iter().filter(|disk| disk.owner.is_some());
+        self.report.set("rereported_keys", lent.map(|disk| disk.objects).sum::<u64>())?;
+        let mut took = Duration::ZERO;
+        self.chore("rereport", |fleet| {
+            let began = Instant::now();
+            fleet.lenders.as_mut().expect("they were started").restart()?;
+            fleet.wait_for("the lenders to mount again", |status| {
+                let lent = status.namespaces.iter().filter(|disk| disk.owner.is_some());
+                lent.into_iter().all(|disk| Some(disk.generation) > last_mount && disk.state == NamespaceState::Open)
+            })?;
+            took = began.elapsed();
+            sleep((LEASE + 2 * WARM_UP).saturating_sub(took));
+            Ok(())
+        })?;
+        Ok(self.report.measured("rereport_s", took.as_secs_f64())?)
     }
 
     fn chores(&mut self) -> Result<()> {
-        self.traffic(FAULT_SHARE);
-        sleep(WARM_UP);
-        self.pause_of("dump_pause_ms", Fleet::dump)?;
+        self.chore("dump", Fleet::dump)?;
         if self.args.masters > 1 {
-            self.catch_up()?;
+            let standby = (self.fleet.primary()?.0 + 1) % self.args.masters;
+            let took = self.chore("catch_up", |fleet| {
+                let master = &mut fleet.cluster.masters[standby];
+                master.kill();
+                master.wipe()?;
+                master.start()?;
+                fleet.wait_caught_up()
+            })?;
+            self.report.measured("catch_up_from_nothing_s", took.as_secs_f64())?;
         }
-        let doomed = 0..self.fleet.shape.nodes / 10;
-        self.pause_of("expiry_pause_ms", |fleet| {
-            fleet.kill_members(doomed.clone());
-            fleet.wait_slowly("the dead nodes' leases to end", |fleet| {
-                let namespaces = fleet.status()?.namespaces;
-                Ok(namespaces.iter().filter(|held| held.state == NamespaceState::Dormant).count() >= doomed.len())
-            })
+        let doomed = 0..self.args.nodes.div_ceil(10);
+        let dormant = |status: &ClusterStatus| {
+            Vec::from_iter(
+                status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Dormant).map(|disk| disk.id),
+            )
+        };
+        self.chore("expiry", |fleet| {
+            fleet.kill_nodes(doomed.clone());
+            let disks = doomed.len() * fleet.shape.disks_per_node;
+            fleet.wait_for("the dead nodes' leases to end", |status| dormant(status).len() >= disks).map(drop)
         })?;
-        self.pause_of("forget_pause_ms", |fleet| doomed.take(4).try_for_each(|node| fleet.forget(node)))?;
-        self.audit()
-    }
-
-    fn catch_up(&mut self) -> Result<()> {
-        let standby = (self.fleet.primary()?.0 + 1) % self.fleet.cluster.masters.len();
-        let began = Instant::now();
-        self.pause_of("catch_up_pause_ms", |fleet| {
-            let master = &mut fleet.cluster.masters[standby];
-            master.kill();
-            master.wipe()?;
-            master.start()?;
-            fleet.wait_caught_up()
+        self.chore("forget", |fleet| {
+            dormant(&fleet.status()?).into_iter().take(4).try_for_each(|id| fleet.forget(id).map(drop))
         })?;
-        Ok(self.report.measured("catch_up_from_nothing_s", began.elapsed().as_secs_f64())?)
+        self.fleet.start_nodes(doomed)
     }
 
     fn cold(&mut self) -> Result<()> {
         let (primary, epoch) = self.fleet.primary()?;
-        let before = Resources::of(&self.fleet.cluster.masters[primary])?;
+        let masters = &mut self.fleet.cluster.masters;
+        let before = Resources::of(&masters[primary])?;
         self.report.measured("peak_bytes_per_record", before.peak_bytes as f64 / self.args.records as f64)?;
         self.report.set("master_threads", before.threads)?;
-        self.report.set("master_disk_bytes", self.fleet.cluster.masters[primary].folder_bytes()?)?;
-        self.fleet.cluster.kill_all();
+        self.report.set("master_disk_bytes", masters[primary].folder_bytes()?)?;
+        masters.iter_mut().for_each(Process::kill);
         self.failovers += 1;
-        // Without puts nothing is evicted, so the audit can excuse no loss at all.
-        let load = self.load(Stream::per_second(1000.0, 1), Stream::default());
         let began = Instant::now();
-        self.fleet.cluster.start_all()?;
+        masters.iter_mut().try_for_each(Process::start)?;
         self.fleet.wait_open(epoch)?;
-        self.first_hit(&load, epoch)?;
         self.report.measured("cold_start_s", began.elapsed().as_secs_f64())?;
-        self.fleet.note_evictions()?;
-        self.audit()
+        // Without puts nothing is evicted, so the audit can excuse no loss at all.
+        self.fleet.note_evictions().map(drop)
     }
+}
+
+/// The name of each of a process's threads, and how long it has run for.
+fn thread_seconds(pid: u32) -> Result<BTreeMap<std::ffi::OsString, (String, f64)>> {
+    let read = |task: fs::DirEntry| {
+        let [name, stat] = ["comm", "schedstat"].map(|file| fs::read_to_string(task.path().join(file)).ok());
+        let nanoseconds: f64 = stat?.split(' ').next()?.parse().ok()?;
+        Some((task.file_name(), (name?.trim().to_owned(), nanoseconds / 1e9)))
+    };
+    Ok(fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(read).collect())
 }

@@ -1,0 +1,170 @@
+//! `bench fleet load` and `bench fleet merge`: one worker's share of the load on a cluster that runs elsewhere, and
+//! the sum of many workers' figures.
+
+use std::{
+    fs,
+    path::PathBuf,
+    thread::sleep,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use kvkeep::{Config, Disk};
+use kvkeep_protocol::Address;
+use kvkeep_units::{parse_duration, parse_size};
+use serde_json::Value;
+
+use crate::{Kind, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report, worker::FILLING};
+
+/// It fills, offers traffic and verifies, in that order, each if asked to.
+#[derive(Debug, clap::Args)]
+pub struct LoadArgs {
+    #[arg(long, env = "KVKEEP_MASTERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    masters: Vec<Address>,
+    /// The tenant's file from `kvkeep credentials`, or the folder that holds it.
+    #[arg(long, env = "KVKEEP_CREDENTIALS", value_name = "PATH")]
+    credentials: Option<PathBuf>,
+    #[arg(long, default_value = crate::fleet::TENANT)]
+    tenant: String,
+    /// A number that no other worker on this cluster has. It is part of each key.
+    #[arg(long)]
+    worker: u32,
+    /// Lists the keys that were acknowledged, from one run to the next. It is made if it is missing.
+    #[arg(long, value_name = "FILE")]
+    ledger: PathBuf,
+    #[arg(long, default_value_t = 4, value_parser = count())]
+    clients: usize,
+    /// Each client lends a disk file in this folder, which takes its puts.
+    #[arg(long, value_name = "DIR")]
+    lend: Option<PathBuf>,
+    /// Of each lent disk. Allow 5 KB a key.
+    #[arg(long, default_value = "512MiB", value_parser = parse_size, value_name = "SIZE")]
+    lend_size: u64,
+    /// Save prefixes until the ledger holds this many keys.
+    #[arg(long, default_value_t = 0, value_name = "KEYS")]
+    fill: u64,
+    /// Offer traffic for this long.
+    #[arg(long, value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// Begin the traffic at this Unix time, so that the workers' seconds line up.
+    #[arg(long, value_name = "SECONDS", requires = "duration")]
+    start_at: Option<u32>,
+    /// Keys a second to read.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, value_name = "RATE")]
+    gets: f64,
+    /// Keys a second to save.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, value_name = "RATE")]
+    puts: f64,
+    /// Keys a second to look up without reading them.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, value_name = "RATE")]
+    lookups: f64,
+    /// The share of those keys that go one to a request. The rest go in prefixes of 32.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    lone: f64,
+    /// Also save prefixes as fast as they are taken.
+    #[arg(long)]
+    saturate: bool,
+    /// Read only this many of the newest keys. By default, all.
+    #[arg(long, value_name = "KEYS")]
+    working_set: Option<u64>,
+    /// Each call's deadline.
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    timeout: Duration,
+    /// Read every key in the ledger, and fail if any is missing.
+    #[arg(long)]
+    verify: bool,
+    /// End with one line of JSON, which `merge` reads.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct MergeArgs {
+    /// Each holds the JSON lines of some workers that ran at the same time.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// End with one line of JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// The figures that are summed over workers, beside the tally.
+const SUMS: [&str; 4] = ["filled_keys", "fill_keys_per_s", "verified_keys", "lost"];
+
+pub fn load(args: LoadArgs) -> Result<()> {
+    ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
+    Worker::check_room(args.clients, args.masters.len())?;
+    let config = |client| Config {
+        timeout: args.timeout,
+        credentials: args.credentials.clone(),
+        disk: args
+            .lend
+            .as_ref()
+            .map(|dir| Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)),
+        ..Config::new(args.masters.clone(), &args.tenant)
+    };
+    let mut worker = Worker::new((0..args.clients).map(config).collect(), Ledger::read(&args.ledger, args.worker)?)?;
+    worker.working_set = args.working_set.unwrap_or(u64::MAX);
+    worker.wait_connected()?;
+    let (mut report, mut tally, mut lost) = (Report::new(args.json), Tally::default(), 0);
+
+    let unfilled = args.fill.saturating_sub(worker.ledger.lock().keys());
+    if unfilled > 0 {
+        let filled = worker.fill(unfilled);
+        worker.ledger.lock().write(&args.ledger)?;
+        let filled = filled?;
+        report.set("filled_keys", filled.of(Kind::Put).total().done())?;
+        report.measured("fill_keys_per_s", filled.rate(Kind::Put))?;
+    }
+    if let Some(duration) = args.duration {
+        let has_keys = worker.ledger.lock().pick(u64::MAX, 0.0).is_some();
+        ensure!(has_keys || args.gets + args.lookups == 0.0, "there is nothing to read yet: pass --fill");
+        if let Some(at) = args.start_at {
+            let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
+            sleep(at.duration_since(SystemTime::now()).context("the clients were not ready by --start-at")?);
+        }
+        let rates = [(Kind::Get, args.gets), (Kind::Put, args.puts), (Kind::Lookup, args.lookups)];
+        let split =
+            |(kind, rate)| [Stream::lone(kind, rate * args.lone), Stream::prefixes(kind, rate * (1.0 - args.lone))];
+        let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
+        streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, FILLING)));
+        let offered = worker.offer_for(&streams, duration);
+        worker.ledger.lock().write(&args.ledger)?;
+        tally = offered?;
+    }
+    if args.verify {
+        let checked = worker.check(true)?;
+        (lost, tally.wrong_bytes) = (checked.missing, tally.wrong_bytes + checked.wrong_bytes);
+        report.set("verified_keys", checked.keys)?;
+        report.set("lost", lost)?;
+    }
+    finish(report, &tally, lost)
+}
+
+pub fn merge(args: MergeArgs) -> Result<()> {
+    let (mut report, mut tally, mut workers) = (Report::new(args.json), Tally::default(), Vec::new());
+    for file in &args.files {
+        let mut read = || {
+            for line in fs::read_to_string(file)?.lines().filter(|line| !line.trim().is_empty()) {
+                let mut figures: Value = serde_json::from_str(line)?;
+                tally.add(&serde_json::from_value(figures.get_mut("tally").context("it has no tally")?.take())?);
+                workers.push(figures);
+            }
+            anyhow::Ok(())
+        };
+        read().with_context(|| format!("cannot read the figures in {}", file.display()))?;
+    }
+    report.set("workers", workers.len())?;
+    let sum = |key: &str| workers.iter().filter_map(|figures| figures[key].as_f64()).reduce(|sum, more| sum + more);
+    SUMS.into_iter().try_for_each(|key| sum(key).map_or(Ok(()), |sum| report.set(key, sum as u64)))?;
+    finish(report, &tally, sum("lost").unwrap_or(0.0) as u64)
+}
+
+fn finish(mut report: Report, tally: &Tally, lost: u64) -> Result<()> {
+    report.traffic("", tally)?;
+    report.set("wrong_bytes", tally.wrong_bytes)?;
+    report.attach("tally", serde_json::to_value(tally)?);
+    report.finish()?;
+    ensure!((lost, tally.wrong_bytes) == (0, 0), "objects were lost or wrong");
+    Ok(())
+}

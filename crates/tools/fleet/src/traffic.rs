@@ -1,0 +1,267 @@
+//! Offers requests to a worker's clients, at Poisson times or as fast as they are taken, and checks every byte.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use kvkeep::{Client, Completion, Operation, Status};
+use kvkeep_cluster::MARKER;
+use parking_lot::Mutex;
+
+use crate::{
+    Worker,
+    ledger::{self, BODY_BYTES, Key, Ledger, PREFIX},
+    tally::{Keys, Kind, ON_TIME, Tally},
+};
+
+/// How long a thread with nothing due sleeps. It counts in every latency.
+const NAP: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stream {
+    pub kind: Kind,
+    pub pace: Pace,
+    /// One key a request, and not a prefix.
+    pub lone: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Open loop. A few clients make most of the requests.
+    KeysPerSecond(f64),
+    /// Closed loop, over all clients evenly.
+    InFlight(usize),
+}
+
+impl Stream {
+    pub fn prefixes(kind: Kind, keys_per_s: f64) -> Self {
+        Self { kind, pace: Pace::KeysPerSecond(keys_per_s), lone: false }
+    }
+
+    pub fn lone(kind: Kind, keys_per_s: f64) -> Self {
+        Self { lone: true, ..Self::prefixes(kind, keys_per_s) }
+    }
+
+    pub fn flat_out(kind: Kind, prefixes_in_flight: usize) -> Self {
+        Self { kind, pace: Pace::InFlight(prefixes_in_flight), lone: false }
+    }
+
+    fn blocks(self) -> usize {
+        if self.lone { 1 } else { PREFIX }
+    }
+}
+
+/// Traffic under way. Dropping it stops it.
+pub struct Traffic {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    clients: Vec<Client>,
+    ledger: Arc<Mutex<Ledger>>,
+    working_set: u64,
+    /// Each with its requests in flight.
+    streams: Vec<(Stream, AtomicUsize)>,
+    /// Keys that may still be put.
+    puts_left: AtomicI64,
+    began: Instant,
+    stop: AtomicBool,
+    /// One for each thread.
+    tallies: Vec<Mutex<Tally>>,
+    error: Mutex<Option<kvkeep::Error>>,
+}
+
+impl Traffic {
+    /// Puts end once `puts` keys have been saved.
+    pub(crate) fn start(worker: &Worker, streams: &[Stream], puts: u64) -> Self {
+        let count =
+            thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)).min(worker.clients.len());
+        let shared = Arc::new(Shared {
+            clients: worker.clients.clone(),
+            ledger: worker.ledger.clone(),
+            working_set: worker.working_set,
+            streams: streams.iter().map(|&stream| (stream, AtomicUsize::new(0))).collect(),
+            puts_left: AtomicI64::new(puts.try_into().unwrap_or(i64::MAX)),
+            began: Instant::now(),
+            stop: AtomicBool::new(false),
+            tallies: (0..count).map(|_| Mutex::default()).collect(),
+            error: Mutex::new(None),
+        });
+        let spawn = |thread| {
+            let shared = shared.clone();
+            thread::spawn(move || shared.offer(thread))
+        };
+        Self { threads: (0..count).map(spawn).collect(), shared }
+    }
+
+    /// Of the requests that have ended.
+    pub fn so_far(&self) -> Tally {
+        let mut total = Tally::default();
+        self.shared.tallies.iter().for_each(|tally| total.add(&tally.lock()));
+        total.elapsed_s = self.shared.began.elapsed().as_secs_f64();
+        total
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.shared.error.lock().is_some()
+    }
+
+    /// Stops, and waits for the requests under way. It fails if a call was refused as a mistake.
+    pub fn end(mut self) -> Result<Tally> {
+        let elapsed_s = self.shared.began.elapsed().as_secs_f64();
+        self.stop();
+        if let Some(error) = self.shared.error.lock().take() {
+            bail!(error);
+        }
+        let mut tally = self.so_far();
+        tally.elapsed_s = elapsed_s;
+        Ok(tally)
+    }
+
+    fn stop(&mut self) {
+        self.shared.stop.store(true, Relaxed);
+        self.threads.drain(..).for_each(|thread| thread.join().expect("a thread that offers requests panicked"));
+        while self.shared.streams.iter().any(|(_, in_flight)| in_flight.load(Relaxed) > 0) {
+            thread::sleep(NAP);
+        }
+    }
+}
+
+impl Drop for Traffic {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// One request.
+struct Call {
+    stream: usize,
+    thread: usize,
+    due: Instant,
+    save: u32,
+    keys: Vec<Key>,
+}
+
+impl Shared {
+    /// One thread's share of every stream. What was due before the stop is still sent, or counted as failed.
+    fn offer(self: Arc<Self>, thread: usize) {
+        let gap = |stream: Stream, keys_per_s: f64| {
+            let mean_s = (stream.blocks() * self.tallies.len()) as f64 / keys_per_s;
+            Duration::from_secs_f64((-mean_s * (1.0 - rand::random::<f64>()).ln()).min(1e6))
+        };
+        let first = |(stream, _): &(Stream, _)| match stream.pace {
+            Pace::KeysPerSecond(rate) => self.began + gap(*stream, rate),
+            Pace::InFlight(_) => self.began,
+        };
+        let (mut next, mut stopped): (Vec<_>, _) = (self.streams.iter().map(first).collect(), None);
+        loop {
+            let now = stopped.unwrap_or_else(Instant::now);
+            stopped = self.stop.load(Relaxed).then_some(now);
+            let mut is_idle = true;
+            for (at, (stream, in_flight)) in self.streams.iter().enumerate() {
+                let (due, skew) = match stream.pace {
+                    Pace::KeysPerSecond(rate) if next[at] <= now => {
+                        let due = next[at];
+                        next[at] += gap(*stream, rate);
+                        (due, 2)
+                    }
+                    Pace::InFlight(most) if stopped.is_none() && in_flight.load(Relaxed) < most => (now, 1),
+                    _ => continue,
+                };
+                let client = &self.clients[(self.clients.len() as f64 * rand::random::<f64>().powi(skew)) as usize];
+                is_idle &= self.send(client, at, thread, due).is_none();
+            }
+            match (is_idle, stopped) {
+                (true, Some(_)) => return,
+                (true, None) => thread::sleep(NAP),
+                _ => {}
+            }
+        }
+    }
+
+    /// `None` if there is nothing to ask for.
+    fn send(self: &Arc<Self>, client: &Client, at: usize, thread: usize, due: Instant) -> Option<()> {
+        let (stream, in_flight) = &self.streams[at];
+        let blocks = stream.blocks();
+        let mut ledger = self.ledger.lock();
+        let (save, head) = if stream.kind == Kind::Put {
+            let take = |left| (left > 0).then(|| left - blocks as i64);
+            self.puts_left.fetch_update(Relaxed, Relaxed, take).ok()?;
+            (ledger.begin_save(), 0)
+        } else {
+            (ledger.pick(self.working_set, rand::random())?, rand::random_range(0..=PREFIX - blocks))
+        };
+        let worker = ledger.worker;
+        drop(ledger);
+        let keys: Vec<_> = (head..head + blocks).map(|depth| ledger::key(worker, save, depth)).collect();
+        let call = Call { stream: at, thread, due, save, keys };
+        in_flight.fetch_add(1, Relaxed);
+        let Some(time_left) = client.timeout().checked_sub(due.elapsed()) else {
+            self.ended(&call, &[], &[]);
+            return Some(());
+        };
+        let keys = &call.keys;
+        let bodies = || keys.iter().map(|key| ledger::body(key).to_vec(BODY_BYTES));
+        let buffers = || vec![vec![MARKER; BODY_BYTES]; blocks];
+        let operation = match (stream.kind, stream.lone) {
+            (Kind::Lookup, true) => Operation::locate(keys[0]),
+            (Kind::Lookup, false) => Operation::match_prefix(keys),
+            (Kind::Get, true) => Operation::get_many_into(keys, buffers()),
+            (Kind::Get, false) => Operation::load_prefix(keys, buffers()),
+            (Kind::Put, true) => Operation::put_many(keys, bodies()),
+            (Kind::Put, false) => Operation::save_prefix(keys, bodies()),
+        };
+        let shared = self.clone();
+        let on_done = move |Completion { answers, buffers, .. }| {
+            let answers = answers.map_err(|error| shared.fail(error)).unwrap_or_default();
+            shared.ended(&call, &Vec::from_iter(answers.iter().map(|answer| answer.status)), &buffers);
+        };
+        if let Err(error) = client.with_timeout(time_left).submit(operation, on_done) {
+            self.fail(error);
+            in_flight.fetch_sub(1, Relaxed);
+        }
+        Some(())
+    }
+
+    fn fail(&self, error: kvkeep::Error) {
+        self.error.lock().get_or_insert(error);
+        self.stop.store(true, Relaxed);
+    }
+
+    fn ended(&self, call: &Call, statuses: &[Status], buffers: &[Vec<u8>]) {
+        let ((stream, in_flight), took) = (&self.streams[call.stream], call.due.elapsed());
+        let (done, wrong_bytes) = if stream.kind == Kind::Put {
+            let saved = statuses.iter().enumerate().filter(|(_, status)| **status == Status::Saved);
+            let acknowledged: u32 = saved.map(|(depth, _)| 1 << depth).sum();
+            self.ledger.lock().end_save(call.save, acknowledged);
+            self.puts_left.fetch_add(call.keys.len() as i64 - i64::from(acknowledged.count_ones()), Relaxed);
+            (acknowledged.count_ones() as usize, 0)
+        } else {
+            let checked = call.keys.iter().zip(statuses).zip(buffers);
+            let wrong = checked.map(|((key, &status), buffer)| wrong_bytes(key, status, buffer)).sum();
+            (statuses.iter().take_while(|status| **status == Status::Hit).count(), wrong)
+        };
+        let mut keys = Keys::default();
+        *(if took <= ON_TIME { &mut keys.on_time } else { &mut keys.late }) = done as u64;
+        let is_miss = statuses.get(done) == Some(&Status::Miss);
+        *(if is_miss { &mut keys.missed } else { &mut keys.failed }) = (call.keys.len() - done) as u64;
+        let mut tally = self.tallies[call.thread].lock();
+        tally.record(stream.kind, (call.due - self.began).as_secs() as usize, took, keys);
+        tally.wrong_bytes += wrong_bytes;
+        drop(tally);
+        in_flight.fetch_sub(1, Relaxed);
+    }
+}
+
+/// In a buffer that was filled with [`MARKER`] before the get.
+pub(crate) fn wrong_bytes(key: &Key, status: Status, buffer: &[u8]) -> u64 {
+    let body = ledger::body(key);
+    if status == Status::Hit { body.wrong_bytes(buffer) } else { body.foreign_bytes(buffer) }
+}
