@@ -193,11 +193,10 @@ fn at_the_record_limit_a_new_disk_takes_its_room_from_the_old() -> Result<()> {
 fn lookups_that_are_never_read_do_not_keep_full_disks_from_taking_puts() -> Result<()> {
     // Room for about 2,700 objects, so it is space that runs out.
     let mut fleet = started(shape(8, 270))?;
-    let puts = Stream::flat_out(Put, 1);
-    let traffic = fleet.worker.offer(&[puts]);
-    fleet.wait("the disks to fill", |fleet| Ok(fleet.status()?.totals.evicted > 0))?;
-    traffic.end()?;
+    fleet.worker.fill(4000)?;
+    assert!(fleet.status()?.totals.evicted > 0);
 
+    let puts = Stream { lone: true, ..Stream::flat_out(Put, 16) };
     let traffic = fleet.worker.offer(&[Stream::lone(Lookup, 5000.0), Stream::prefixes(Lookup, 45_000.0), puts]);
     let done = |kind| traffic.so_far().of(kind).total().done();
     fleet.wait("the disks to be rewritten twice", |_| Ok(done(Put) >= 6000 && done(Lookup) >= 6000))?;

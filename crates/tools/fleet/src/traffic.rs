@@ -48,8 +48,8 @@ impl Stream {
         Self { lone: true, ..Self::prefixes(kind, keys_per_s) }
     }
 
-    pub fn flat_out(kind: Kind, prefixes_in_flight: usize) -> Self {
-        Self { kind, pace: Pace::InFlight(prefixes_in_flight), lone: false }
+    pub fn flat_out(kind: Kind, requests_in_flight: usize) -> Self {
+        Self { kind, pace: Pace::InFlight(requests_in_flight), lone: false }
     }
 
     fn blocks(self) -> usize {
