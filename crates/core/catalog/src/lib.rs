@@ -246,6 +246,11 @@ impl Catalog {
         self.namespaces[number.0 as usize].as_ref().expect("a forgotten namespace's number is not kept")
     }
 
+    /// For a number that was kept while the log was applied, and may have been forgotten meanwhile.
+    pub fn get_namespace(&self, number: NamespaceNumber) -> Option<&Namespace> {
+        self.namespaces.get(number.0 as usize)?.as_ref()
+    }
+
     pub fn tenants(&self) -> &[Tenant] {
         &self.tenants
     }

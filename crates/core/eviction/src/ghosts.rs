@@ -3,12 +3,9 @@
 //! A chain comes back as a whole, so one key can speak for many: only tips and a sample of other keys are kept.
 //! Invariant: the table takes about four bytes for each record. A false match only misjudges a block.
 
-use kvkeep_protocol::{KeyDigest, prefetch};
+use kvkeep_protocol::KeyDigest;
 
-use crate::{
-    history::History,
-    paged::{Paged, per_page},
-};
+use crate::{history::History, paged::Paged};
 
 const WAYS: usize = 8;
 const RECORDS_PER_GHOST: usize = 2;
@@ -43,7 +40,7 @@ impl Set {
 
 #[derive(Default)]
 pub struct Ghosts {
-    sets: Paged<Set, { per_page::<Set>(256 << 10) }>,
+    sets: Paged<Set>,
     /// Keys are spread over this many sets, of which only the first are in use yet.
     planned: usize,
     ready: usize,
@@ -55,15 +52,11 @@ impl Ghosts {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.sets.memory_bytes()
+        self.sets.len() * size_of::<Set>()
     }
 
     pub fn at(&self, index: usize) -> Option<Ghost> {
         Ghost::unpack(self.sets[index / WAYS].0[index % WAYS])
-    }
-
-    pub fn warm(&self, keys: &[KeyDigest]) {
-        keys.iter().filter_map(|key| self.set(key)).for_each(|set| prefetch(&self.sets[set]));
     }
 
     pub fn find(&self, key: &KeyDigest) -> Option<Ghost> {
@@ -77,14 +70,14 @@ impl Ghosts {
         Ghost::unpack(std::mem::take(&mut set.0[set.way(key)?]))
     }
 
-    /// Displaces the ghost of least `worth` in the key's set.
-    pub fn remember<W: Ord>(&mut self, key: &KeyDigest, ghost: Ghost, records: usize, worth: impl Fn(Ghost) -> W) {
+    /// Displaces the ghost of least `value` in the key's set.
+    pub fn remember<W: Ord>(&mut self, key: &KeyDigest, ghost: Ghost, records: usize, value: impl Fn(Ghost) -> W) {
         self.grow(records);
         let Some(index) = self.set(key).filter(|_| ghost.history.tip || key.0[15].is_multiple_of(SAMPLE)) else {
             return;
         };
         let set = &mut self.sets[index];
-        let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| Ghost::unpack(set.0[way]).map(&worth)));
+        let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| Ghost::unpack(set.0[way]).map(&value)));
         set.0[way.expect("a set has ways")] =
             u64::from(ghost.used) << 32 | u64::from(fingerprint(key) << History::BITS | ghost.history.pack());
     }

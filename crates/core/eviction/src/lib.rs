@@ -4,8 +4,8 @@
 //! again, and evicts the block that promises the fewest hits for the time that it would have to be kept.
 //!
 //! The primary calls [`Policy::assess`] once for each save, and logs each block's [`Rank`] with its commit. Every
-//! master then calls [`Policy::insert`], [`Policy::evicted`] and [`Policy::remove`] as it applies the log.
-//! The primary of a large cache chooses victims ahead with [`Policy::stock`], and takes them with [`Policy::pop_doomed`].
+//! master then calls [`Policy::insert`], [`Policy::evicted`] and [`Policy::remove`] as it applies the log, and
+//! [`Policy::touch_chain`] for reads. The primary asks [`Policy::victims`] what to evict.
 //! Nothing here bears on safety: a wrong hint costs hits, and no more.
 
 mod age;
@@ -16,14 +16,15 @@ mod model;
 mod paged;
 mod pins;
 mod policy;
+mod shadow;
 mod table;
 
 use kvkeep_protocol::KeyDigest;
 
 pub use budget::WriteBudget;
 pub use history::Rank;
-pub use pins::{PIN_LIFETIME, PINNED_SHARE};
-pub use policy::Policy;
+pub use pins::PIN_LIFETIME;
+pub use policy::{End, Policy, Victims};
 
 /// The master's dense number for one stored copy. It may be reused once removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,8 +56,8 @@ pub struct Save<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Hint {
     pub key: KeyDigest,
-    /// From [`Policy::assess`], or for a further copy of an object from [`Policy::rank`].
+    /// From [`Policy::assess`].
     pub rank: Rank,
-    /// A copy of the block before it, if that is stored by now. `None` for a further copy of an object.
+    /// A copy of the block before it, if that is stored by now.
     pub parent: Option<Slot>,
 }

@@ -87,7 +87,7 @@ impl Model {
         self.standing[history.class()]
     }
 
-    /// Works out every worth anew, then scales what was seen by `keep`. A save counts as read if that happens by the
+    /// Works out every level anew, then scales what was seen by `keep`. A save counts as read if that happens by the
     /// age `horizon`.
     pub fn refit(&mut self, keep: f64, horizon: u32) {
         let mut factors: Factors = std::array::from_fn(|feature| std::array::from_fn(|value| guess(feature, value)));

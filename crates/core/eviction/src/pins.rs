@@ -1,15 +1,11 @@
-//! The bounds on soft pins.
-//!
-//! Invariant: a pin holds only while its block is in use and pins are a small share of the bytes that compete with them.
+//! What it takes to bound soft pins by bytes and by time, when an entry has room for neither.
 
-use std::{collections::VecDeque, iter::Sum, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use kvkeep_protocol::{Time, limits::BLOCK_BYTES};
 
 /// A pin lapses once its block has gone unread for this long.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(30 * 60);
-/// While more than this share of the bytes that compete for a space is pinned, eviction lifts pins.
-pub const PINNED_SHARE: f64 = 0.25;
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
 /// A copy's size in the few bits that its entry has to spare: three steps to each doubling.
@@ -23,9 +19,9 @@ impl Size {
         Self((bytes / BLOCK_BYTES).clamp(1, 1 << 20).pow(3).ilog2())
     }
 
-    /// In proportion to its bytes, within 13%.
-    pub fn weight(self) -> u64 {
-        [12, 15, 19][self.0 as usize % 3] << (self.0 / 3)
+    /// Within 13%.
+    pub fn bytes(self) -> u64 {
+        ([18, 23, 29][self.0 as usize % 3] * BLOCK_BYTES / 16) << (self.0 / 3)
     }
 
     pub fn pack(self) -> u32 {
@@ -35,25 +31,6 @@ impl Size {
     /// Ignores all but the low [`Self::BITS`].
     pub fn unpack(bits: u32) -> Self {
         Self(bits % (1 << Self::BITS))
-    }
-}
-
-/// The weight of some copies, and of those among them that are pinned.
-#[derive(Clone, Copy, Default)]
-pub struct Shares {
-    pub all: u64,
-    pub pinned: u64,
-}
-
-impl Shares {
-    pub fn is_overpinned(self) -> bool {
-        self.pinned as f64 > self.all as f64 * PINNED_SHARE
-    }
-}
-
-impl Sum for Shares {
-    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        parts.fold(Self::default(), |sum, part| Self { all: sum.all + part.all, pinned: sum.pinned + part.pinned })
     }
 }
 

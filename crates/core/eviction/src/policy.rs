@@ -2,13 +2,12 @@
 //!
 //! Invariant: the work of a call is bounded by its arguments and [`MAX_WALK`], however many records there are.
 
-mod stock;
 mod victims;
 
 use kvkeep_protocol::{KeyDigest, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stock::Stocking;
-use victims::Worth;
+use victims::Value;
+pub use victims::{End, Victims};
 
 use crate::{
     Hint, Queue, Rank, Save, Slot,
@@ -17,12 +16,14 @@ use crate::{
     history::{History, growth},
     model::Model,
     pins::{PinClock, Size},
-    table::{Descendant, Entry, Place, Table},
+    shadow::ShadowLru,
+    table::{Entry, State, Table},
 };
 
 /// The most links followed at once. The rest of a longer chain follows as these blocks go.
 const MAX_WALK: usize = 512;
-const LOOKS_AT_ONCE: u32 = 32;
+/// A conversation leaves a partial block behind at each turn that is too short to fill one.
+const MAX_DEAD_ENDS: usize = 3;
 /// A chain comes back as a whole, so it is one piece of evidence however long it is, and its tip and last block speak
 /// for it. Other blocks count this much, which is enough to learn the classes that hold neither.
 const BLOCK_WEIGHT: f64 = 1.0 / 128.0;
@@ -41,19 +42,15 @@ pub struct Policy {
     table: Table,
     ghosts: Ghosts,
     model: Model,
+    shadow: ShadowLru,
     pin_clock: PinClock,
     rng: SmallRng,
     tick: u32,
     refitted: u32,
-    /// A running mean of the blocks that one choice of a victim dooms.
-    doomed_per_choice: f32,
+    /// A running mean of the blocks that one choice of a victim takes with it.
+    victims_per_choice: f32,
     /// A running mean of the level of those choices, last blocks apart. It stays zero until this master evicts.
     victim_level: u32,
-    /// Blocks passed over since the last [`Self::stop_sparing`]. They stand as victims meanwhile, so no sample draws them.
-    spared: Vec<Slot>,
-    stocking: Stocking,
-    /// A buffer for one walk down a chain.
-    descendants: Vec<Descendant>,
 }
 
 impl Policy {
@@ -62,38 +59,26 @@ impl Policy {
             table: Table::default(),
             ghosts: Ghosts::default(),
             model: Model::new(),
+            shadow: ShadowLru::new(),
             pin_clock: PinClock::default(),
             rng: SmallRng::seed_from_u64(seed),
             tick: 0,
             refitted: 0,
-            doomed_per_choice: 1.0,
+            victims_per_choice: 1.0,
             victim_level: 0,
-            spared: Vec::new(),
-            stocking: Stocking::default(),
-            descendants: Vec::new(),
         }
     }
 
     /// One rank for each key of a save. Primary only, when the save is reserved.
     pub fn assess(&self, save: &Save) -> Vec<Rank> {
-        let mut ranks = Vec::new();
-        self.assess_into(save, &mut ranks);
-        ranks
-    }
-
-    /// Like [`Self::assess`], but appends the ranks to `out`.
-    pub fn assess_into(&self, save: &Save, out: &mut Vec<Rank>) {
         let parent = save.parent.and_then(|parent| self.table.stored(parent));
-        self.ghosts.warm(save.keys);
         let deepest =
             save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, self.ghosts.find(key)?)));
         let returning = deepest.map_or(0, |(count, _)| count);
         // New blocks carry on the count of the conversation that they extend, but not of a prompt that they branch off.
         let extended = match deepest {
             Some((_, ghost)) => ghost.history.tip.then(|| ghost.history.reused()),
-            None => parent.and_then(|parent| {
-                parent.child().is_none_or(|child| self.table.get(child).history().last).then(|| parent.history())
-            }),
+            None => parent.filter(|_| save.parent.is_some_and(|slot| self.is_chain_end(slot))).map(Entry::history),
         };
         let extended = extended.unwrap_or_default();
         let mut history = History { uses: extended.uses, fresh: true, ..History::default() };
@@ -103,9 +88,7 @@ impl Policy {
             (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
             _ => growth(save.keys.len() - returning),
         };
-        let start = out.len();
-        out.resize(start + save.keys.len(), Rank::default());
-        let ranks = &mut out[start..];
+        let mut ranks = vec![Rank::default(); save.keys.len()];
         for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
             let ghost = save.keys[..returning].get(index).and_then(|key| self.ghosts.find(key));
             if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
@@ -116,9 +99,10 @@ impl Policy {
             let tip = if save.ends_chain && !(is_head && from_end == 0) { from_end == 1 } else { from_end == 0 };
             ranks[index] = Rank::new(History { growth, last, tip, pinned: save.pinned, ..history }, 0);
         }
+        ranks
     }
 
-    /// What to pass to [`WriteBudget::spend`](crate::WriteBudget::spend): from 0 for the saves likeliest to be read, to 1 for the least likely.
+    /// From 0 for the saves likeliest to be read, to 1 for the least likely.
     pub fn standing(&self, rank: Rank) -> f64 {
         if rank.history().pinned { 0.0 } else { self.model.standing(rank.history()) }
     }
@@ -130,18 +114,27 @@ impl Policy {
         self.remember(&hint.key, Ghost { history: hint.rank.history(), used: self.tick });
     }
 
+    /// Stores the first copy of an object.
     pub fn insert(&mut self, now: Time, slot: Slot, queue: Queue, bytes: u64, hint: &Hint) {
         self.offer(now, hint);
+        self.shadow.access(&hint.key, false, self.table.records());
+        self.insert_copy(slot, queue, bytes, hint);
+    }
+
+    /// Stores a further copy, which is no new evidence about the traffic.
+    pub fn insert_copy(&mut self, slot: Slot, queue: Queue, bytes: u64, hint: &Hint) {
         self.load(slot, queue, bytes, hint.rank);
         if let Some(parent) = hint.parent.filter(|&parent| parent != slot && self.table.stored(parent).is_some()) {
             self.spread_growth(parent, hint.rank.history());
             self.table.link(parent, slot);
             let parent_entry = self.table.get(parent);
-            if parent_entry.history().last && parent_entry.place() == Place::Doomed {
-                self.table.move_to(parent, Place::Live);
+            if parent_entry.history().last && parent_entry.state() == State::Expendable {
+                self.table.set_state(parent, State::Live);
             }
         }
-        self.doom_if_worthless(slot);
+        if self.is_worthless(hint.rank.history()) {
+            self.table.set_state(slot, State::Expendable);
+        }
     }
 
     /// Tells of a block that was inserted before its parent. Unknown slots are skipped.
@@ -151,26 +144,31 @@ impl Policy {
         }
     }
 
-    /// Reads ahead for calls that insert, remove or follow on from these slots, and that assess, insert or evict these
-    /// keys, so that their cache misses overlap. Some 64 at a time is best.
-    pub fn warm(&self, slots: &[Slot], keys: &[KeyDigest]) {
-        self.table.warm_entries(slots);
-        self.ghosts.warm(keys);
-        if !slots.is_empty() {
-            self.table.warm_neighbours(slots);
-            self.table.warm_moves(slots, Place::Vacant);
-        }
+    /// Whether a new block after this one carries its chain on, and does not branch off a prompt that others share.
+    fn is_chain_end(&self, slot: Slot) -> bool {
+        self.table.get(slot).child().is_none_or(|child| self.is_dead_end(child))
     }
 
-    /// Reads ahead for touches of these slots, which need far less than [`Self::warm`] fetches.
-    pub fn warm_reads(&self, slots: &[Slot]) {
-        self.table.warm_entries(slots);
+    /// Whether other chains go on from this block, or more than a few requests have ended just after it.
+    pub fn is_shared(&self, slot: Slot) -> bool {
+        let older = |&child: &Slot| self.table.older_sibling(self.table.get(child));
+        let mut children = std::iter::successors(self.table.get(slot).child(), older).enumerate();
+        children.any(|(count, child)| count == MAX_DEAD_ENDS || !self.is_dead_end(child))
     }
 
-    /// Reads ahead for inserts into these queues.
-    pub fn warm_queues(&self, queues: &[Queue]) {
-        queues.iter().for_each(|&queue| self.table.warm_queue(queue));
-        queues.iter().for_each(|&queue| self.table.warm_list_end(queue, Place::Live));
+    /// Whether a block ended its request, and nothing came of it. It was probably partial.
+    fn is_dead_end(&self, slot: Slot) -> bool {
+        let entry = self.table.get(slot);
+        entry.history().last && entry.child().is_none()
+    }
+
+    /// This block and those before it, back to where its chain branched off another. It may stop sooner.
+    pub fn branch(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let is_only_branch = |&slot: &Slot| {
+            self.table.older_sibling(self.table.get(slot)).is_none_or(|sibling| self.is_dead_end(sibling))
+        };
+        std::iter::successors(Some(slot), move |slot| self.table.parent(*slot).filter(|_| is_only_branch(slot)))
+            .take(MAX_WALK)
     }
 
     /// What to store for this slot in a snapshot.
@@ -183,25 +181,33 @@ impl Policy {
         self.table.insert(slot, queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
     }
 
-    /// Notes a read of consecutive blocks of one chain, head first. Unknown slots are skipped.
-    pub fn touch_chain(&mut self, now: Time, chain: &[Slot]) {
+    /// Notes a read of consecutive blocks of one chain, head first, with each key's copies side by side. A chain that
+    /// missed at its head is empty. Unknown slots are skipped.
+    pub fn touch_chain(&mut self, now: Time, chain: &[(KeyDigest, Slot)]) {
         self.advance(now);
-        self.table.warm_entries(chain);
-        let mut unlinked = None;
-        for (index, &slot) in chain.iter().enumerate() {
-            let Some(entry) = self.table.stored(slot) else { continue };
-            let history = entry.history();
-            self.model.saw_reuse(history, self.age(entry.used), weight(history, BLOCK_WEIGHT));
-            let tip = history.tip && index + 2 >= chain.len();
-            self.table.update(slot, History { tip, pinned: self.is_pinned(entry), ..history.reused() }, self.tick);
-            if entry.place() == Place::Doomed {
-                self.table.move_to(slot, Place::Live);
+        let mut blocks = chain.chunk_by(|a, b| a.0 == b.0);
+        let mut parents: &[(KeyDigest, Slot)] = &[];
+        while let Some(copies) = blocks.next() {
+            for (nth, &(key, slot)) in copies.iter().enumerate() {
+                let Some(entry) = self.table.stored(slot) else { continue };
+                let history = entry.history();
+                if nth == 0 {
+                    self.model.saw_reuse(history, self.age(entry.used), weight(history, BLOCK_WEIGHT));
+                    self.shadow.access(&key, true, self.table.records());
+                }
+                let tip = history.tip && blocks.clone().nth(1).is_none();
+                self.table.update(slot, History { tip, pinned: self.is_pinned(entry), ..history.reused() }, self.tick);
+                if entry.state() == State::Expendable {
+                    self.table.set_state(slot, State::Live);
+                }
+                // Snapshots hold no links, and a block that is saved again has lost its own.
+                if let Some(&(_, parent)) = parents.get(nth).filter(|_| entry.is_unlinked())
+                    && self.table.get(parent).child().is_none()
+                {
+                    self.adopt(parent, slot);
+                }
             }
-            // Snapshots hold no links.
-            if let Some(parent) = unlinked.filter(|&parent| parent != slot && entry.is_unlinked()) {
-                self.table.link(parent, slot);
-            }
-            unlinked = entry.child().is_none().then_some(slot);
+            parents = copies;
         }
     }
 
@@ -210,41 +216,43 @@ impl Policy {
         self.table.get(slot).history().uses == History::MAX_USES
     }
 
-    /// Softly pins blocks that are already stored, head first.
-    pub fn pin_chain(&mut self, now: Time, chain: &[Slot]) {
-        self.touch_chain(now, chain);
-        for &slot in chain {
-            if let Some(entry) = self.table.stored(slot) {
-                self.table.update(slot, History { pinned: true, ..entry.history() }, entry.used);
-            }
+    /// Pins a block that is already stored.
+    pub fn pin(&mut self, slot: Slot) {
+        if let Some(entry) = self.table.stored(slot) {
+            self.table.update(slot, History { pinned: true, ..entry.history() }, entry.used);
         }
     }
 
     /// Call before a copy goes while `heir`, another copy of the same object, stays: the chain is not broken.
     pub fn hand_over(&mut self, slot: Slot, heir: Slot) {
         if slot != heir && self.table.stored(slot).is_some() && self.table.stored(heir).is_some() {
-            self.table.bequeath(slot, heir);
+            self.table.transfer_links(slot, heir);
         }
     }
 
-    /// Moves all that is known of each first slot to the second, which must be vacant.
-    pub fn rename(&mut self, moves: &[(Slot, Slot)]) {
-        let sources: Vec<_> = moves.iter().map(|&(from, _)| from).collect();
-        self.warm(&sources, &[]);
-        moves.iter().for_each(|&(from, to)| self.table.rename(from, to));
+    /// Moves all that is known of a slot to another, which must be vacant.
+    pub fn rename(&mut self, from: Slot, to: Slot) {
+        self.table.rename(from, to);
     }
 
     /// Removes a copy whose eviction is being applied, on any master, and remembers its key.
     pub fn evicted(&mut self, slot: Slot, key: &KeyDigest) {
         if let Some(entry) = self.table.stored(slot) {
             self.remember(key, Ghost { history: entry.history(), used: entry.used });
-            self.remove(slot);
+            self.vacate(slot);
         }
     }
 
     /// Removes a copy that goes for any other reason, whether or not it was a victim.
-    pub fn remove(&mut self, slot: Slot) {
-        self.doom_descendants(slot);
+    pub fn remove(&mut self, slot: Slot, key: &KeyDigest) {
+        self.shadow.forget(key);
+        self.vacate(slot);
+    }
+
+    fn vacate(&mut self, slot: Slot) {
+        for orphan in self.table.descendants(slot, MAX_WALK).iter().filter(|orphan| !orphan.entry.history().pinned) {
+            self.table.set_state(orphan.slot, State::Expendable);
+        }
         self.table.remove(slot);
     }
 
@@ -274,7 +282,7 @@ impl Policy {
         let (model, tick) = (&self.model, self.tick);
         self.ghosts.remember(key, ghost, self.table.records(), |ghost| {
             let age = tick.wrapping_sub(ghost.used);
-            Worth::new(model.level(ghost.history, age), age)
+            Value::new(model.level(ghost.history, age), age)
         });
     }
 
@@ -296,12 +304,11 @@ impl Policy {
     fn advance(&mut self, now: Time) {
         self.pin_clock.advance(now, self.tick);
         self.tick = self.tick.wrapping_add(1);
-        // A large cache yields plenty of looks, and takes them in runs of neighbours, which share their cache misses.
+        // A large cache yields plenty of evidence, so it looks less often.
         let records = self.table.records();
         let period: u32 = 1 << (records >> 17).clamp(1, 8).ilog2();
-        let looks = if period == 1 { 1 } else { LOOKS_AT_ONCE };
-        if self.tick & (period * looks - 1) == 0 {
-            self.take_census(looks, period.into());
+        if self.tick.is_multiple_of(period) {
+            self.take_census(period.into());
         }
         if self.age(self.refitted) as usize >= (records / 8).clamp(512, 65_536) {
             self.refit();
@@ -316,23 +323,17 @@ impl Policy {
         self.refitted = self.tick;
     }
 
-    /// Looks at slots and ghosts from a random start, each standing for all of its kind for this many ticks.
-    #[inline(never)]
-    fn take_census(&mut self, looks: u32, ticks: f64) {
-        let mut run = |span: u32| {
-            let start = self.rng.random_range(0..span.max(1));
-            (start..span).chain(0..start).take(looks as usize)
-        };
-        let (slots, ghosts) = (run(self.table.span()).map(Slot), run(self.ghosts.len() as u32));
-        slots.clone().step_by(3).for_each(|slot| self.table.warm_worth(slot));
-        let ghost_ticks = self.ghosts.len() as f64 * ticks;
-        for Ghost { history, used } in ghosts.filter_map(|index| self.ghosts.at(index as usize)) {
-            self.model.saw_waiting(history, self.tick.wrapping_sub(used), ghost_ticks * weight(history, GHOST_WEIGHT));
+    /// Looks at a random slot and a random ghost, each standing for all of its kind for this many ticks.
+    fn take_census(&mut self, ticks: f64) {
+        if self.ghosts.len() > 0
+            && let Some(Ghost { history, used }) = self.ghosts.at(self.rng.random_range(0..self.ghosts.len()))
+        {
+            let ticks = self.ghosts.len() as f64 * ticks;
+            self.model.saw_waiting(history, self.age(used), ticks * weight(history, GHOST_WEIGHT));
         }
-        for slot in slots {
-            if let Some(entry) = self.table.stored(slot) {
-                self.count_waiting(slot, entry, ticks);
-            }
+        let slot = Slot(self.rng.random_range(0..self.table.span().max(1)));
+        if let Some(entry) = self.table.stored(slot) {
+            self.count_waiting(slot, entry, ticks);
         }
     }
 

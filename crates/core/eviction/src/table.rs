@@ -1,100 +1,101 @@
 //! Every slot's state, its links along its chain, and the queue that it stands in: 24 bytes a record.
 //!
-//! Invariant: a slot that is live or doomed is listed once, at its position in its queue's list of that name.
+//! Invariant: a slot that is live or expendable is in exactly one list of its queue, at the position that it records.
 
 mod links;
-mod warm;
 
 use kvkeep_protocol::Geometry;
 pub use links::Descendant;
 use links::{FORKED, Fork};
 
-use crate::{
-    Queue, Slot,
-    history::History,
-    paged::{Paged, per_page},
-    pins::{Shares, Size},
-};
+use crate::{Queue, Slot, history::History, paged::Paged, pins::Size};
 
-/// Large, since the table of pages must stay in the CPU's cache.
-const ENTRIES_PER_PAGE: usize = per_page::<Entry>(256 << 10);
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
 const POSITION: u32 = (1 << POSITION_BITS) - 1;
-const PLACE_SHIFT: u32 = POSITION_BITS + Size::BITS;
+const STATE_SHIFT: u32 = POSITION_BITS + Size::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum State {
     Live,
-    /// Goes before any live block, since the block before it is gone or going.
-    Doomed,
+    /// Goes before any live block, usually because the block before it is gone or going.
+    Expendable,
     /// Chosen, with its eviction not yet applied.
     Victim,
     Vacant,
 }
 
-pub type List = Paged<Slot, { per_page::<Slot>(16 << 10) }>;
-static EMPTY: List = List::EMPTY;
+#[derive(Clone, Copy, PartialEq)]
+pub enum List {
+    Unpinned,
+    Pinned,
+    Expendable,
+}
 
-/// What its worth depends on comes first.
 #[derive(Clone, Copy)]
-#[repr(C)]
 pub struct Entry {
     /// The tick of its last use.
     pub used: u32,
     queue_and_history: u32,
-    place_size_position: u32,
+    state_size_position: u32,
     before: u32,
     child: u32,
 }
 
 impl Entry {
     const VACANT: Self =
-        Self { used: 0, queue_and_history: 0, place_size_position: u32::MAX, before: NO_SLOT, child: NO_SLOT };
+        Self { used: 0, queue_and_history: 0, state_size_position: u32::MAX, before: NO_SLOT, child: NO_SLOT };
 
     pub fn history(self) -> History {
         History::unpack(self.queue_and_history)
     }
 
-    pub fn place(self) -> Place {
-        [Place::Live, Place::Doomed, Place::Victim, Place::Vacant][(self.place_size_position >> PLACE_SHIFT) as usize]
+    pub fn state(self) -> State {
+        [State::Live, State::Expendable, State::Victim, State::Vacant]
+            [(self.state_size_position >> STATE_SHIFT) as usize]
     }
 
     pub fn size(self) -> Size {
-        Size::unpack(self.place_size_position >> POSITION_BITS)
+        Size::unpack(self.state_size_position >> POSITION_BITS)
     }
 
-    fn queue(self) -> Queue {
-        Queue(self.queue_and_history >> History::BITS)
+    fn queue(self) -> usize {
+        (self.queue_and_history >> History::BITS) as usize
+    }
+
+    fn list(self) -> Option<List> {
+        match self.state() {
+            State::Live => Some(if self.history().pinned { List::Pinned } else { List::Unpinned }),
+            State::Expendable => Some(List::Expendable),
+            State::Victim | State::Vacant => None,
+        }
     }
 
     fn position(self) -> usize {
-        (self.place_size_position & POSITION) as usize
+        (self.state_size_position & POSITION) as usize
     }
 
-    fn set_place(&mut self, place: Place, position: usize) {
-        self.place_size_position =
-            (place as u32) << PLACE_SHIFT | self.size().pack() << POSITION_BITS | position as u32;
+    fn set_position(&mut self, position: usize) {
+        assert!(position <= POSITION as usize, "a queue is full");
+        self.state_size_position = self.state_size_position & !POSITION | position as u32;
     }
 }
 
 #[derive(Default)]
 pub struct Table {
-    entries: Paged<Entry, ENTRIES_PER_PAGE>,
-    queues: Paged<Members, { per_page::<Members>(64 << 10) }>,
-    forks: Paged<Fork, { per_page::<Fork>(64 << 10) }>,
+    entries: Paged<Entry>,
+    queues: Vec<Members>,
+    forks: Paged<Fork>,
     vacant_fork: Option<u32>,
     records: usize,
+    pinned_bytes: u64,
 }
 
-/// One queue. All that an insert touches is in the first of its two cache lines.
 #[derive(Default)]
-#[repr(C, align(64))]
 struct Members {
-    shares: Shares,
-    /// Its live slots and its doomed ones.
-    lists: [List; 2],
+    lists: [Vec<Slot>; 3],
+    pinned_bytes: u64,
 }
 
 impl Table {
@@ -103,23 +104,21 @@ impl Table {
         self.entries.len() as u32
     }
 
-    /// One more than the highest queue ever used.
-    pub fn queues(&self) -> usize {
-        self.queues.len()
-    }
-
     pub fn records(&self) -> usize {
         self.records
     }
 
-    pub fn shares(&self, queue: Queue) -> Shares {
-        self.queues.get(queue.0 as usize).map_or(Shares::default(), |members| members.shares)
+    pub fn pinned_bytes(&self, queue: Queue) -> u64 {
+        self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes)
+    }
+
+    pub fn all_pinned_bytes(&self) -> u64 {
+        self.pinned_bytes
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let lists = (0..self.queues()).flat_map(|queue| &self.queues[queue].lists);
-        let listed: usize = lists.map(List::memory_bytes).sum();
-        self.entries.memory_bytes() + self.queues.memory_bytes() + listed + self.forks.memory_bytes()
+        let listed: usize = self.queues.iter().flat_map(|members| &members.lists).map(Vec::capacity).sum();
+        self.entries.len() * size_of::<Entry>() + listed * size_of::<Slot>() + self.forks.len() * size_of::<Fork>()
     }
 
     /// A vacant entry for any slot that is not stored.
@@ -128,27 +127,11 @@ impl Table {
     }
 
     pub fn stored(&self, slot: Slot) -> Option<Entry> {
-        Some(self.get(slot)).filter(|entry| entry.place() != Place::Vacant)
+        Some(self.get(slot)).filter(|entry| entry.state() != State::Vacant)
     }
 
-    /// Empty for a place that has no list.
-    pub fn list(&self, queue: Queue, place: Place) -> &List {
-        self.queues.get(queue.0 as usize).and_then(|members| members.lists.get(place as usize)).unwrap_or(&EMPTY)
-    }
-
-    /// Makes victims of the newest doomed slots of these queues, and appends them to `out`.
-    pub fn pop_doomed(&mut self, queues: &[Queue], count: usize, out: &mut Vec<Slot>) {
-        let start = out.len();
-        queues.iter().for_each(|&queue| self.warm_queue(queue));
-        queues.iter().for_each(|&queue| self.warm_list_end(queue, Place::Doomed));
-        for &queue in queues {
-            for _ in 0..self.list(queue, Place::Doomed).len().min(count - (out.len() - start)) {
-                let slot = self.queues[queue.0 as usize].lists[Place::Doomed as usize].pop().expect("it was counted");
-                self.warm_entry(slot);
-                out.push(slot);
-            }
-        }
-        out[start..].iter().for_each(|&slot| self.entry(slot).set_place(Place::Victim, 0));
+    pub fn list(&self, queue: Queue, list: List) -> &[Slot] {
+        self.queues.get(queue.0 as usize).map_or(&[], |members| &members.lists[list as usize])
     }
 
     /// Replaces whatever the slot held.
@@ -156,16 +139,13 @@ impl Table {
         assert!(queue.0 < Queue::LIMIT, "{queue:?} is out of range");
         self.remove(slot);
         self.grow_to(slot);
-        while self.queues.len() <= queue.0 as usize {
-            self.queues.push(Members::default());
+        if self.queues.len() <= queue.0 as usize {
+            self.queues.resize_with(queue.0 as usize + 1, Members::default);
         }
         self.records += 1;
-        self.queues[queue.0 as usize].shares.all += size.weight();
-        let entry = self.entry(slot);
-        entry.queue_and_history = queue.0 << History::BITS;
-        entry.place_size_position = (Place::Vacant as u32) << PLACE_SHIFT | size.pack() << POSITION_BITS;
-        self.update(slot, history, used);
-        self.move_to(slot, Place::Live);
+        let queue_and_history = queue.0 << History::BITS | history.pack();
+        let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
+        self.replace(slot, Entry { used, queue_and_history, state_size_position, ..Entry::VACANT });
     }
 
     fn grow_to(&mut self, slot: Slot) {
@@ -178,52 +158,72 @@ impl Table {
         assert!(self.stored(to).is_none(), "{to:?} is in use");
         self.grow_to(to);
         self.relink(from, to);
-        if let Some(list) = self.queues[entry.queue().0 as usize].lists.get_mut(entry.place() as usize) {
-            list[entry.position()] = to;
+        if let Some(list) = entry.list() {
+            self.queues[entry.queue()].lists[list as usize][entry.position()] = to;
         }
         *self.entry(to) = std::mem::replace(self.entry(from), Entry::VACANT);
     }
 
     pub fn remove(&mut self, slot: Slot) {
-        if let Some(entry) = self.stored(slot) {
-            self.queues[entry.queue().0 as usize].shares.all -= entry.size().weight();
+        if self.stored(slot).is_some() {
             self.leave_siblings(slot);
             self.leave_children(slot);
-            self.update(slot, History::default(), 0);
-            self.move_to(slot, Place::Vacant);
+            self.replace(slot, Entry::VACANT);
             self.records -= 1;
         }
     }
 
     /// The slot must be stored, as for all the calls below.
     pub fn update(&mut self, slot: Slot, history: History, used: u32) {
-        let entry = self.entry(slot);
-        let was_pinned = entry.history().pinned;
-        entry.queue_and_history = entry.queue_and_history >> History::BITS << History::BITS | history.pack();
-        entry.used = used;
-        if history.pinned != was_pinned {
-            let (queue, weight) = (entry.queue(), entry.size().weight());
-            let pinned = &mut self.queues[queue.0 as usize].shares.pinned;
-            *pinned = if was_pinned { *pinned - weight } else { *pinned + weight };
+        let old = self.get(slot);
+        let queue_and_history = (old.queue() as u32) << History::BITS | history.pack();
+        self.replace(slot, Entry { used, queue_and_history, ..old });
+    }
+
+    pub fn set_state(&mut self, slot: Slot, state: State) {
+        let old = self.get(slot);
+        let state_size_position = (state as u32) << STATE_SHIFT | old.state_size_position & ((1 << STATE_SHIFT) - 1);
+        self.replace(slot, Entry { state_size_position, ..old });
+    }
+
+    /// Overwrites an entry, and moves its slot to the list that it now belongs in.
+    #[inline]
+    fn replace(&mut self, slot: Slot, new: Entry) {
+        let old = std::mem::replace(self.entry(slot), new);
+        if old.list() != new.list() {
+            old.list().into_iter().for_each(|list| self.unlist(old, list));
+            new.list().into_iter().for_each(|list| self.enlist(slot, new, list));
         }
     }
 
-    pub fn move_to(&mut self, slot: Slot, place: Place) {
-        let entry = &mut self.entries[slot.0 as usize];
-        let (old, lists) = (*entry, &mut self.queues[entry.queue().0 as usize].lists);
-        let filler = lists.get_mut(old.place() as usize).and_then(|list| {
-            let filler = list.pop().filter(|&last| last != slot)?;
-            list[old.position()] = filler;
-            Some(filler)
-        });
-        let position = lists.get_mut(place as usize).map_or(0, |list| {
-            list.push(slot);
-            list.len() - 1
-        });
-        assert!(position < 1 << POSITION_BITS, "a queue is full");
-        entry.set_place(place, position);
-        if let Some(filler) = filler {
-            self.entry(filler).set_place(old.place(), old.position());
+    fn enlist(&mut self, slot: Slot, entry: Entry, list: List) {
+        let members = &mut self.queues[entry.queue()];
+        if list == List::Pinned {
+            members.pinned_bytes += entry.size().bytes();
+            self.pinned_bytes += entry.size().bytes();
+        }
+        let slots = &mut members.lists[list as usize];
+        if slots.len() == slots.capacity() {
+            // Doubling would waste up to four bytes a record.
+            slots.reserve_exact(slots.len() / 8 + 16);
+        }
+        self.entries[slot.0 as usize].set_position(slots.len());
+        slots.push(slot);
+    }
+
+    fn unlist(&mut self, entry: Entry, list: List) {
+        let members = &mut self.queues[entry.queue()];
+        if list == List::Pinned {
+            members.pinned_bytes -= entry.size().bytes();
+            self.pinned_bytes -= entry.size().bytes();
+        }
+        let slots = &mut members.lists[list as usize];
+        slots.swap_remove(entry.position());
+        if let Some(moved) = slots.get(entry.position()) {
+            self.entries[moved.0 as usize].set_position(entry.position());
+        }
+        if slots.capacity() > 2 * slots.len() + 512 {
+            slots.shrink_to(slots.len() * 9 / 8);
         }
     }
 

@@ -13,6 +13,12 @@ fn key(block: u32) -> KeyDigest {
     KeyDigest::of(TenantId::default(), &block.to_le_bytes())
 }
 
+/// As a primary does, with room for 50 pinned blocks.
+fn pop(policy: &mut Policy, now: Time, queues: &[Queue]) -> Option<Slot> {
+    policy.limit_pins(now, queues, 56 * BYTES);
+    policy.victims(queues, |_| false).next()
+}
+
 /// A cache of one queue, with a standby that sees only its log and its reads.
 struct Cache {
     policy: Policy,
@@ -30,7 +36,7 @@ impl Cache {
     }
 
     fn evict(&mut self) -> u32 {
-        let slot = self.policy.pop_victim(self.now, &[QUEUE]).unwrap();
+        let slot = pop(&mut self.policy, self.now, &[QUEUE]).unwrap();
         let block = self.slots[slot.0 as usize].take().unwrap();
         self.stored.remove(&block);
         [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.evicted(slot, &key(block)));
@@ -38,12 +44,17 @@ impl Cache {
     }
 
     fn request(&mut self, chain: Range<u32>, pinned: bool) {
-        let hits: Vec<_> = chain.clone().map_while(|block| self.stored.get(&block).copied()).collect();
+        let hits: Vec<_> = chain.clone().map_while(|block| Some((key(block), *self.stored.get(&block)?))).collect();
         [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.touch_chain(self.now, &hits));
         let missing = chain.start + hits.len() as u32..chain.end;
         let keys: Vec<_> = missing.clone().map(key).collect();
-        let save =
-            Save { keys: &keys, parent: hits.last().copied(), depth: hits.len() as u32, ends_chain: true, pinned };
+        let save = Save {
+            keys: &keys,
+            parent: hits.last().map(|hit| hit.1),
+            depth: hits.len() as u32,
+            ends_chain: true,
+            pinned,
+        };
         let ranks = self.policy.assess(&save);
         while self.stored.len() + keys.len() > self.slots.len() {
             self.evict();
@@ -101,8 +112,8 @@ fn an_orphan_goes_before_anything_reachable_in_any_queue() {
         let parent = (slot > 96).then(|| Slot(slot - 1));
         policy.insert(now, Slot(slot), Queue(slot % 2), BYTES, &Hint { key: key(slot), rank: Rank::default(), parent });
     }
-    policy.remove(Slot(96));
-    let victims = [1, 1, 0].map(|queue| policy.pop_victim(now, &[Queue(queue)]).unwrap());
+    policy.remove(Slot(96), &key(96));
+    let victims = [1, 1, 0].map(|queue| pop(&mut policy, now, &[Queue(queue)]).unwrap());
     assert_eq!(victims, [99, 97, 98].map(Slot));
 }
 
@@ -115,10 +126,10 @@ fn every_branch_goes_before_the_block_that_it_forks_from() {
             policy.insert(now, Slot(slot), QUEUE, BYTES, &Hint { key: key(slot), rank: Rank(0), parent: parent(slot) });
         }
         if remove_root {
-            policy.remove(Slot(50));
+            policy.remove(Slot(50), &key(50));
         }
         let mut gone = Vec::new();
-        while let Some(victim) = policy.pop_victim(now, &[QUEUE]) {
+        while let Some(victim) = pop(&mut policy, now, &[QUEUE]) {
             assert!(parent(victim.0).is_none_or(|parent| !gone.contains(&parent)), "{victim:?} outlived its parent");
             policy.evicted(victim, &key(victim.0));
             gone.push(victim);
@@ -140,9 +151,9 @@ fn one_tenants_scan_spares_many_small_tenants() {
             &Hint { key: key(slot), rank: Rank(0), parent: None },
         );
     }
-    (0..100).for_each(|slot| policy.touch_chain(now, &[Slot(slot)]));
-    assert!((0..700).all(|_| policy.pop_victim(now, &queues).unwrap() >= Slot(100)));
-    assert_eq!(iter::from_fn(|| policy.pop_victim(now, &queues)).count(), 300);
+    (0..100).for_each(|slot| policy.touch_chain(now, &[(key(slot), Slot(slot))]));
+    assert!((0..700).all(|_| pop(&mut policy, now, &queues).unwrap() >= Slot(100)));
+    assert_eq!(iter::from_fn(|| pop(&mut policy, now, &queues)).count(), 300);
 }
 
 #[test]
@@ -153,7 +164,7 @@ fn a_chain_survives_the_loss_of_a_spare_copy() {
     let (first, spare) = (cache.stored[&1], Slot(19));
     cache.policy.load(spare, Queue(1), BYTES, cache.policy.rank(first));
     cache.policy.hand_over(first, spare);
-    cache.policy.remove(first);
+    cache.policy.remove(first, &key(1));
     assert_eq!(cache.evict(), 100);
 }
 
@@ -162,7 +173,7 @@ fn a_head_stays_while_only_its_tail_is_read() {
     let mut cache = Cache::new(20);
     cache.request(0..4, false);
     for block in 100..300 {
-        cache.policy.touch_chain(cache.now, &[cache.stored[&3]]);
+        cache.policy.touch_chain(cache.now, &[(key(3), cache.stored[&3])]);
         cache.scan(block..block + 1);
     }
     assert_eq!(cache.held(0..4), 4);
@@ -240,7 +251,8 @@ fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
         let large = block % 100 == 99;
         let (bytes, pinned) = (if large { 100 * BYTES } else { BYTES }, large || block < 10);
         while used + bytes > DISK {
-            let victim = policy.pop_victim(now, &[QUEUE]).unwrap();
+            policy.limit_pins(now, &[QUEUE], DISK / 4);
+            let victim = policy.victims(&[QUEUE], |_| false).next().unwrap();
             policy.evicted(victim, &key(victim.0));
             used -= stored.remove(&victim.0).unwrap();
         }
@@ -282,11 +294,15 @@ fn a_budget_holds_and_favours_what_comes_back() {
 proptest! {
     /// Whatever the calls, rings of parents included, each stored slot is a victim once, and only of its own queue.
     #[test]
-    fn any_calls_keep_the_queues_exact(calls in vec((0..11, 0..60u32, 0..60u32, any::<u32>()), 0..700)) {
+    fn any_calls_keep_the_queues_exact(calls in vec((0..10, 0..60u32, 0..60u32, any::<u32>()), 0..700)) {
         let (mut policy, now) = (Policy::new(1), Time::default());
         let mut model = BTreeMap::new();
         let pop = |policy: &mut Policy, model: &mut BTreeMap<Slot, (Queue, bool)>, queue| {
-            let victim = policy.pop_victim(now, &[queue]);
+            // The search itself pins blocks, for the sake of pinned descendants in the other queue.
+            let victim = (0..60).find_map(|_| {
+                policy.limit_pins(now, &[queue], 0);
+                policy.victims(&[queue], |_| false).next()
+            });
             match victim {
                 Some(slot) => assert_eq!(model.insert(slot, (queue, true)), Some((queue, false))),
                 None => assert!(!model.values().any(|&state| state == (queue, false))),
@@ -300,7 +316,7 @@ proptest! {
                     policy.insert(now, slot, queue, u64::from(bits), &Hint { key: key(first), rank: Rank(bits), parent: Some(other) });
                     model.insert(slot, (queue, false));
                 }
-                3 => policy.touch_chain(now, &[slot, other, slot]),
+                3 => policy.touch_chain(now, &[(key(0), slot), (key(bits & 1), other), (key(2), slot)]),
                 4 if bits & 1 == 0 => policy.adopt(slot, other),
                 4 => policy.hand_over(slot, other),
                 5 => drop(pop(&mut policy, &mut model, queue)),
@@ -308,15 +324,9 @@ proptest! {
                     policy.restore(slot);
                     model.entry(slot).and_modify(|state| state.1 = false);
                 }
-                9 => policy.stock(now, &[(&[queue], first as usize % 4)], |slot| slot == other),
-                10 => {
-                    let mut victims = Vec::new();
-                    policy.warm(&[slot, other], &[key(first)]);
-                    policy.pop_doomed(&[queue], first as usize % 4, &mut victims);
-                    victims.into_iter().for_each(|slot| assert_eq!(model.insert(slot, (queue, true)), Some((queue, false))));
-                }
+                9 => policy.pin(slot),
                 _ => {
-                    if call == 7 { policy.remove(slot) } else { policy.evicted(slot, &key(first)) }
+                    if call == 7 { policy.remove(slot, &key(first)) } else { policy.evicted(slot, &key(first)) }
                     model.remove(&slot);
                 }
             }

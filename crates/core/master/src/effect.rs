@@ -40,10 +40,6 @@ pub struct Frames {
 }
 
 impl Frames {
-    pub(crate) fn with_capacity(frames: usize, bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), listed: Vec::with_capacity(frames) }
-    }
-
     /// Where each is in `bytes`.
     pub fn spans(&self) -> impl Iterator<Item = (ConnectionId, Range<usize>)> {
         self.listed.iter().map(|(connection, listed)| (*connection, listed.span.clone()))

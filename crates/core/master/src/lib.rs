@@ -24,15 +24,15 @@ mod turn;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
 
-use kvkeep_catalog::{Ahead, Catalog, Change, Command, Image};
-use kvkeep_consensus::{Consensus, PeerMessage, Restored, SnapshotMeta, Stored, TransferDone};
+use kvkeep_catalog::{Ahead, Catalog, Change, Command};
+use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
 };
 use parking_lot::RwLockReadGuard;
 
-pub use config::{Aside, Config, Errand};
+pub use config::Config;
 pub use effect::{Effect, Frames, Grants};
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
@@ -57,7 +57,7 @@ pub struct Master {
     /// Whether what [`Announce`] says may have changed.
     news: bool,
     /// A snapshot whose ranks are still being gathered.
-    snapshot: Option<(SnapshotMeta, Image)>,
+    snapshot: Option<SnapshotJob>,
     /// Room for applying an entry.
     commands: Vec<Command>,
     ahead: Ahead,
@@ -74,7 +74,7 @@ impl Master {
     /// `seed` must be secret, and fresh at each start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, unix_s: u32) -> Self {
         let consensus = Consensus::new(config.consensus.clone(), restored, derive(&seed, "consensus"), now);
-        let State { catalog, retention } = State::new(&seed, config.aside.clone());
+        let State { catalog, retention } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
@@ -186,7 +186,6 @@ impl Master {
         while self.feed_consensus() || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.retention.pass_on(now);
         self.lookups.publish(&self.consensus, self.office.role(), self.unix_s);
         if mem::take(&mut self.news) {
             self.announce();

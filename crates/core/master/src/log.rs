@@ -43,7 +43,6 @@ impl Master {
                     meta,
                     seed: self.seed,
                     run_all: self.config.run_all,
-                    aside: self.config.aside.clone(),
                 })),
             }
         }
@@ -92,7 +91,7 @@ impl Master {
         if let (&Command::Used { tenant, ref chain, pin }, Office::Standby | Office::Promoting { .. }) =
             (command, &self.office)
         {
-            self.retention.told(catalog, tenant, chain, pin);
+            self.retention.told(now, catalog, tenant, chain, pin);
         }
         let mut changes = mem::take(&mut self.changes);
         catalog.apply(position, command, &mut changes);

@@ -240,8 +240,8 @@ impl Reads {
         }
     }
 
-    /// Gives each chain with a slot for each of its keys, as far as they are still stored.
-    pub fn resolve(&self, catalog: &Catalog, mut visit: impl FnMut(TenantId, &[KeyDigest], &[Slot])) {
+    /// Gives each chain with the copies of its keys, as far as they are still stored.
+    pub fn resolve(&self, catalog: &Catalog, mut visit: impl FnMut(TenantId, &[Slot])) {
         let mut keys = &self.keys[..];
         let chain = |&(tenant, length): &_| (tenant, keys.split_off(..length).expect("each chain has its keys"));
         let chains: Vec<_> = self.chains.iter().map(chain).collect();
@@ -250,8 +250,8 @@ impl Reads {
             let count = finder.find_some(catalog, rest.iter().map(|&(tenant, keys)| (tenant, keys.iter().copied())));
             for (&(tenant, keys), held) in rest.iter().zip(finder.held()) {
                 slots.clear();
-                slots.extend((0..keys.len()).map_while(|at| held.copies(at).first()));
-                visit(tenant, &keys[..slots.len()], &slots);
+                slots.extend((0..keys.len()).map(|at| held.copies(at)).take_while(|it| !it.is_empty()).flatten());
+                visit(tenant, &slots);
             }
             rest = &rest[count..];
         }

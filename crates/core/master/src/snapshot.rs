@@ -5,16 +5,14 @@ use std::{
     mem,
 };
 
-use kvkeep_catalog::{Catalog, Image, RunAll};
+use kvkeep_catalog::{Catalog, Image, RunAll, Slot};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
 
-use crate::{
-    Aside, Effect, Master,
-    retention::{Ranks, Retention},
-    secrets::derive_word,
-};
+use crate::{Effect, Master, retention::Retention, secrets::derive_word};
 
-/// Of ranks.
+/// The slots whose ranks are gathered at once, in some 50 microseconds. That begins when the catalog's image is frozen,
+/// so a few ranks belong to later records, which costs only hits.
+const LOT_SLOTS: usize = 1 << 13;
 pub(crate) const LOTS_PER_FLUSH: usize = 1;
 /// So that an idle master gets on too.
 pub(crate) const LOTS_PER_TICK: usize = 16;
@@ -26,10 +24,10 @@ pub struct State {
 }
 
 impl State {
-    pub(crate) fn new(seed: &[u8; 32], aside: Aside) -> Self {
+    pub(crate) fn new(seed: &[u8; 32]) -> Self {
         Self {
             catalog: Catalog::new(derive_word(seed, "index")),
-            retention: Retention::new(derive_word(seed, "policy"), aside),
+            retention: Retention::new(derive_word(seed, "policy")),
         }
     }
 }
@@ -37,7 +35,8 @@ impl State {
 pub struct SnapshotJob {
     meta: SnapshotMeta,
     image: Image,
-    ranks: Ranks,
+    ranks: Vec<u32>,
+    slots: usize,
 }
 
 pub struct SnapshotWritten {
@@ -48,7 +47,7 @@ pub struct SnapshotWritten {
 impl SnapshotJob {
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
-            self.image.write(&mut writer, |slot| self.ranks.of(slot))?;
+            self.image.write(&mut writer, |slot| self.ranks[slot.0 as usize])?;
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes }
@@ -59,12 +58,11 @@ pub struct LoadJob {
     pub(crate) meta: SnapshotMeta,
     pub(crate) seed: [u8; 32],
     pub(crate) run_all: RunAll,
-    pub(crate) aside: Aside,
 }
 
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
-        let mut retention = State::new(&self.seed, self.aside).retention;
+        let mut retention = State::new(&self.seed).retention;
         let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
             Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |catalog, slot, rank| {
@@ -103,16 +101,14 @@ impl Master {
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
         let catalog = &self.lookups.read().catalog;
-        self.retention.begin_ranks(Ranks::of_slots(catalog.slot_limit()));
-        self.snapshot = Some((meta, catalog.image_with(self.config.run_all)));
+        let (image, slots) = (catalog.image_with(self.config.run_all), catalog.slot_limit() as usize);
+        self.snapshot = Some(SnapshotJob { meta, image, ranks: Vec::with_capacity(slots), slots });
     }
 
     pub(crate) fn advance_snapshot(&mut self, lots: usize) {
-        if self.snapshot.is_some()
-            && let Some(ranks) = self.retention.gather_ranks(lots)
-            && let Some((meta, image)) = self.snapshot.take()
-        {
-            self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks }));
-        }
+        let Some(SnapshotJob { ranks, slots, .. }) = &mut self.snapshot else { return };
+        let next = (ranks.len()..*slots).take(lots * LOT_SLOTS);
+        ranks.extend(next.map(|slot| self.retention.rank(Slot(slot as u32))));
+        self.out.effects.extend(self.snapshot.take_if(|job| job.ranks.len() == job.slots).map(Effect::WriteSnapshot));
     }
 }

@@ -21,7 +21,7 @@ pub enum Request {
     /// Removes the key only if it holds `object`, so a resend can't remove a later put. With `None`, only asks what
     /// it holds. Answered by [`Reply::Removed`].
     Remove { key: KeyDigest, object: Option<ObjectId> },
-    /// Reads of these copies are crawling. A hint for placement and for hot copies. Not answered.
+    /// Nodes refused reads of these copies, or could not finish them in time. A hint for hot copies. Not answered.
     Slow(Vec<(KeyDigest, NamespaceId)>),
     /// This client can't connect to these disks' nodes. A hint for placement. Not answered.
     Unreachable(Vec<NamespaceId>),
@@ -216,6 +216,8 @@ pub enum NoRoom {
     LargerThanDisks,
     #[error("the object is larger than the tenant's quota")]
     LargerThanQuota,
+    #[error("the object does not fit beside the pinned objects")]
+    Pinned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -122,6 +122,14 @@ impl FreeMap {
         u64::from(self.hole_blocks + self.stretch.length()) * BLOCK_BYTES
     }
 
+    pub fn free_bytes_within(&self, extent: Extent) -> u64 {
+        let range = Run::of(extent);
+        let inside = self.holes.iter_from(range.start).take_while(|hole| hole.start < range.end);
+        let holes = inside.chain(self.holes.last_before(range.start)).chain([self.stretch]);
+        let overlaps = holes.map(|hole| hole.end.min(range.end).saturating_sub(hole.start.max(range.start)));
+        u64::from(overlaps.sum::<u32>()) * BLOCK_BYTES
+    }
+
     /// Whether [`take`](Self::take) would succeed. It reads no more than `self` if one extent will do.
     #[inline]
     pub fn can_take(&self, bytes: u64, max_extents: usize) -> bool {

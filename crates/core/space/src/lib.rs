@@ -10,6 +10,6 @@ mod runs;
 mod tree;
 
 pub use free_map::{Conflict, FreeMap};
-pub use headroom::{Headroom, outgrows};
+pub use headroom::{Headroom, is_full, outgrows};
 pub use occupied::Occupied;
-pub use placement::{Candidate, Placement};
+pub use placement::{RUN_BYTES, Turns, starts_run};

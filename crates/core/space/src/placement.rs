@@ -1,60 +1,78 @@
-//! Which namespace takes a put.
+//! Whose turn it is to be written, and how long a chain stays on one disk.
 //!
 //! Invariant: full disks are written in proportion to their size, so that all keep a block about equally long. An
-//! empty disk draws at most [`EMPTY_WEIGHT`] times its share.
+//! empty disk gets at most [`EMPTY_WEIGHT`] times its share.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use rand_distr::{Distribution, weighted::WeightedAliasIndex};
 
+/// A chain moves to its next node after this much. A shorter prefix loads in time from one node.
+pub const RUN_BYTES: u64 = 64 << 20;
+/// So that the run before can be found again in a short walk.
+const MAX_RUN_BLOCKS: u64 = 256;
 /// A write to a disk with room evicts nothing, so such a disk should fill sooner. But the newest blocks are the most
-/// read, so one that drew every write would soon serve most reads too.
+/// read, so one that took every write would soon serve most reads too.
 const EMPTY_WEIGHT: f64 = 3.0;
 
-/// A namespace that can take puts, under the caller's name for it.
-#[derive(Clone, Copy, Debug)]
-pub struct Candidate<Id> {
-    pub id: Id,
-    pub capacity_bytes: u64,
-    pub free_bytes: u64,
+/// Whether a block of this size, after `depth` like it, is the first of a run.
+pub fn starts_run(depth: u32, size: u64) -> bool {
+    u64::from(depth).is_multiple_of((RUN_BYTES / size).clamp(1, MAX_RUN_BLOCKS))
 }
 
-/// A weighted draw in constant time. Building one takes linear time: do so when the candidates change, and every
-/// heartbeat or so to follow their free space.
+/// Start-time fair queueing among disks. Unlike a random draw it evens out whatever is written out of turn, as the later
+/// blocks of a chain are.
 #[derive(Clone, Debug)]
-pub struct Placement<Id> {
-    ids: Vec<Id>,
-    table: Option<WeightedAliasIndex<f64>>,
+pub struct Turns<Id> {
+    disks: BTreeMap<Id, Disk>,
+    /// By the bits of `due`, which order as a positive float does.
+    order: BTreeSet<(u64, Id)>,
+    /// When the latest turn was due. A disk that was passed over for long earns no burst of turns.
+    clock: f64,
 }
 
-impl<Id> Default for Placement<Id> {
+#[derive(Clone, Copy, Debug, Default)]
+struct Disk {
+    weight: f64,
+    /// Bytes written over weight.
+    written: f64,
+    /// That, less a random part of the last write, so that disks do not fall in step with the traffic.
+    due: f64,
+}
+
+impl<Id> Default for Turns<Id> {
     fn default() -> Self {
-        Self { ids: Vec::new(), table: None }
+        Self { disks: BTreeMap::new(), order: BTreeSet::new(), clock: 0.0 }
     }
 }
 
-impl<Id: Copy> Placement<Id> {
-    pub fn new(candidates: impl IntoIterator<Item = Candidate<Id>>) -> Self {
-        let (ids, weights) = candidates
-            .into_iter()
-            .map(|disk| (disk.id, disk.capacity_bytes as f64 + (EMPTY_WEIGHT - 1.0) * disk.free_bytes as f64))
-            .unzip();
-        Self { ids, table: WeightedAliasIndex::new(weights).ok() }
+impl<Id: Copy + Ord> Turns<Id> {
+    /// Each with its capacity and its free bytes. Those already known keep their place.
+    pub fn set_disks(&mut self, disks: impl IntoIterator<Item = (Id, u64, u64)>) {
+        let disks = disks.into_iter().map(|(id, capacity, free)| {
+            let known = self.disks.get(&id).copied();
+            let weight = capacity as f64 + (EMPTY_WEIGHT - 1.0) * free as f64;
+            (id, Disk { weight, ..known.unwrap_or(Disk { weight, written: self.clock, due: self.clock }) })
+        });
+        self.disks = disks.collect();
+        self.order = self.disks.iter().map(|(&id, disk)| (disk.due.to_bits(), id)).collect();
     }
 
-    /// `None` if there is no candidate.
-    pub fn draw(&self, rng: &mut impl Rng) -> Option<Id> {
-        Some(self.ids[self.table.as_ref()?.sample(rng)])
+    /// The disk whose turn it is comes first.
+    pub fn iter(&self) -> impl Iterator<Item = Id> + Clone {
+        self.order.iter().map(|&(_, id)| id)
     }
 
-    /// Draws a candidate that is `suitable`. If a few draws fail it tries each in turn, so `None` means that none is.
-    pub fn draw_where(&self, rng: &mut impl Rng, mut suitable: impl FnMut(Id) -> bool) -> Option<Id> {
-        for _ in 0..4 {
-            let id = self.draw(rng)?;
-            if suitable(id) {
-                return Some(id);
-            }
+    /// Notes a write. It is `in_turn` if it went to the first disk of [`Self::iter`] that suited it.
+    pub fn take(&mut self, id: Id, bytes: u64, in_turn: bool, rng: &mut impl Rng) {
+        let Some(disk) = self.disks.get_mut(&id) else { return };
+        if in_turn {
+            self.clock = self.clock.max(disk.due);
         }
-        let (before, after) = self.ids.split_at(rng.random_range(0..self.ids.len()));
-        after.iter().chain(before).copied().find(|&id| suitable(id))
+        self.order.remove(&(disk.due.to_bits(), id));
+        let cost = bytes as f64 / disk.weight;
+        disk.written = disk.written.max(self.clock) + cost;
+        disk.due = disk.written - cost * rng.random::<f64>();
+        self.order.insert((disk.due.to_bits(), id));
     }
 }

@@ -44,7 +44,7 @@ pub struct Args {
     /// How long a disk may be dormant before its records are dropped. [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub retention: Option<Duration>,
-    /// The most disks that one save of a prefix is spread over. [default: 8]
+    /// How many nodes one prefix takes turns among. More load faster, and lose more when a node fails. [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     pub spread: Option<u16>,
     /// An object gets another copy while each is read faster than this, a second. [default: 256MiB]
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn the_help_states_the_real_defaults() {
         let stated = "--max-records 200000000 --snapshot-after 64MiB --election-timeout 300ms --lease 10s \
-                      --retention 7d --spread 8 --hot-rate 256MiB";
+                      --retention 7d --spread 2 --hot-rate 256MiB";
         assert_eq!(format!("{:?}", config(stated).unwrap()), format!("{:?}", config("").unwrap()));
     }
 }

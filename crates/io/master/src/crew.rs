@@ -1,27 +1,20 @@
-//! The threads that work beside the core thread: a few for lookups, and one for the eviction policy.
+//! The threads that work beside the core thread.
 //!
 //! They are given work only under load, and then every millisecond or so. Waking a thread costs the waker as much as a
 //! hundred lookups, so after each piece of work they look for the next between short naps before they sleep.
 
 use std::{
-    io, mem,
-    sync::{
-        Arc, Barrier, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-        mpsc::{Receiver, channel},
-    },
+    mem,
+    sync::{Barrier, OnceLock},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use kvkeep_master::{Aside, Errand, Task};
+use kvkeep_master::Task;
 use parking_lot::Mutex;
 use rayon::{Yield, prelude::*};
 
-use crate::{
-    event::{Event, Events},
-    threads::Threads,
-};
+use crate::threads::Threads;
 
 const WATCH: Duration = Duration::from_millis(5);
 /// The kernel adds some 50 microseconds. Spinning instead would take four cores.
@@ -74,38 +67,10 @@ pub fn run_all(tasks: &mut [Task]) {
     tasks.par_iter_mut().with_max_len(1).for_each(|task| task());
 }
 
-pub fn spawn_policy_thread(threads: &Threads, events: Events) -> io::Result<Aside> {
-    let ((sender, errands), under_way) = (channel::<Errand>(), Arc::new(AtomicUsize::new(0)));
-    let (begun, asked) = (under_way.clone(), under_way.clone());
-    threads.spawn("policy", move || {
-        while let Some(errand) = watch(&errands) {
-            errand();
-            under_way.fetch_sub(1, Relaxed);
-            events.urgent(Event::ErrandDone);
-        }
-        Ok(())
-    })?;
-    let run = move |errand| {
-        begun.fetch_add(1, Relaxed);
-        // If the thread has failed, it has already asked the process to stop.
-        let _ = sender.send(errand);
-    };
-    Ok(Aside { run: Arc::new(run), is_done: Arc::new(move || asked.load(Relaxed) == 0), ..Aside::default() })
-}
-
-fn watch(errands: &Receiver<Errand>) -> Option<Errand> {
-    let began = Instant::now();
-    while began.elapsed() < WATCH {
-        match errands.try_recv() {
-            Ok(errand) => return Some(errand),
-            Err(_) => thread::sleep(NAP),
-        }
-    }
-    errands.recv().ok()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::channel;
+
     use super::*;
 
     const LIMIT: Duration = Duration::from_secs(60);

@@ -131,7 +131,6 @@ impl Driver {
                 let replaced = self.master.snapshot_loaded(*state);
                 _ = self.background.snapshots.send(SnapshotTask::Discard(replaced.into()));
             }
-            Event::ErrandDone => {}
             Event::SnapshotWanted => self.master.snapshot_now(),
             Event::Status(asker) => _ = asker.try_send(self.master.status()),
             Event::Marker(connection, reader) => self.replies.push(connection, Outgoing::Reached(reader)),

@@ -27,8 +27,6 @@ pub enum Event {
     SnapshotWritten(Box<SnapshotWritten>),
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
-    /// The master needs only the flush that follows this.
-    ErrandDone,
     Status(SyncSender<ClusterStatus>),
     /// Tells a reader that what it queued before has been handled.
     Marker(ConnectionId, oneshot::Sender<()>),

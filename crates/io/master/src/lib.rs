@@ -98,14 +98,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(
     args: Args,
-    mut config: Config,
+    config: Config,
     threads: Threads,
     events: Events,
     cores: usize,
 ) -> anyhow::Result<Infallible> {
     // How many threads each kind of parallel work gets.
     let share = (cores / 4).clamp(1, 8);
-    config.aside = crew::spawn_policy_thread(&threads, events.clone())?;
     let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;

@@ -4,7 +4,7 @@
 
 use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, WriteBudget};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
-use kvkeep_space::{Candidate, FreeMap, Headroom, Placement, outgrows};
+use kvkeep_space::{FreeMap, Headroom, Turns, outgrows, starts_run};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -14,8 +14,6 @@ const PLACEMENT_PERIOD: u64 = 16;
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub evict_ahead: bool,
-    /// How many victims to choose at once for a disk that has none.
-    pub stock: Option<u32>,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
     pub seed: u64,
@@ -54,7 +52,7 @@ pub struct Cache {
     pub counts: Counts,
     settings: Settings,
     policy: Policy,
-    placement: Placement<usize>,
+    turns: Turns<usize>,
     rng: SmallRng,
     index: FxHashMap<u64, Slot>,
     records: Vec<Option<Record>>,
@@ -73,7 +71,7 @@ impl Cache {
             counts: Counts::default(),
             settings,
             policy: Policy::new(settings.seed),
-            placement: Placement::default(),
+            turns: Turns::default(),
             rng: SmallRng::seed_from_u64(settings.seed),
             index: FxHashMap::default(),
             records: Vec::new(),
@@ -118,51 +116,54 @@ impl Cache {
     /// Loads the longest cached prefix, whose length it returns, and saves the rest, each with this footprint.
     pub fn request(&mut self, now: Time, chain: &[u64], bytes: u64) -> usize {
         if self.requests.is_multiple_of(PLACEMENT_PERIOD) {
-            self.placement = Placement::new(self.disks.iter().enumerate().map(|(id, disk)| Candidate {
-                id,
-                capacity_bytes: disk.map.capacity_bytes() - disk.spare_bytes,
-                free_bytes: disk.map.free_bytes().saturating_sub(disk.spare_bytes),
+            self.turns.set_disks(self.disks.iter().enumerate().map(|(id, Disk { map, spare_bytes, .. })| {
+                (id, map.capacity_bytes() - spare_bytes, map.free_bytes().saturating_sub(*spare_bytes))
             }));
         }
         self.requests += 1;
-        let hits: Vec<_> = chain.iter().map_while(|block| self.index.get(block).copied()).collect();
+        let hits: Vec<_> = chain.iter().map_while(|block| Some((digest(*block), *self.index.get(block)?))).collect();
         self.policy.touch_chain(now, &hits);
         self.save(now, chain, &hits, bytes);
-        self.trim(now);
+        self.trim();
         hits.len()
     }
 
     /// Evicts until every disk has its spare room back.
-    fn trim(&mut self, now: Time) {
+    fn trim(&mut self) {
         for disk in 0..self.disks.len() {
-            while self.disks[disk].map.free_bytes() < self.disks[disk].spare_bytes && self.evict(now, disk).is_some() {}
+            while self.disks[disk].map.free_bytes() < self.disks[disk].spare_bytes && self.evict(disk).is_some() {}
         }
     }
 
     /// Reserves every block, then commits every block, as a client's batch does.
-    fn save(&mut self, now: Time, chain: &[u64], hits: &[Slot], bytes: u64) {
+    fn save(&mut self, now: Time, chain: &[u64], hits: &[(KeyDigest, Slot)], bytes: u64) {
         let keys: Vec<_> = chain[hits.len()..].iter().map(|&block| digest(block)).collect();
         let depth = hits.len() as u32;
-        let save = Save { keys: &keys, parent: hits.last().copied(), depth, ends_chain: true, pinned: false };
+        let save = Save { keys: &keys, parent: hits.last().map(|hit| hit.1), depth, ends_chain: true, pinned: false };
         let ranks = self.policy.assess(&save);
         let mut granted = Vec::new();
         let mut declining = false;
+        let parent = hits.last().map(|hit| hit.1).filter(|&parent| !self.policy.is_shared(parent));
+        let mut run = parent.and_then(|parent| Some(self.records[parent.0 as usize].as_ref()?.disk));
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
-                self.policy.touch_chain(now, &[slot]);
+                self.policy.touch_chain(now, &[(key, slot)]);
                 continue;
             }
-            let disk = self.placement.draw(&mut self.rng).expect("there is a disk");
+            let in_turn = run.is_none() || starts_run(depth as u32, bytes);
+            let disk = *run.insert(if in_turn { self.turns.iter().next() } else { run }.expect("there is a disk"));
+            self.turns.take(disk, bytes, in_turn, &mut self.rng);
             declining |= self.settings.evict_ahead
-                && outgrows(depth as u32, bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
+                && depth > 0
+                && outgrows((depth as u64 + 1) * bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
             if let Some(budget) = self.disks[disk].budget.as_mut().filter(|_| !declining) {
                 declining = !budget.spend(now, self.policy.standing(rank), bytes);
             }
             if declining {
                 self.policy.decline(now, &hint);
                 self.counts.declined += 1;
-            } else if let Some(extents) = self.reserve(now, disk, bytes) {
+            } else if let Some(extents) = self.reserve(disk, bytes) {
                 let parent = depth.checked_sub(1).map(|depth| chain[depth]);
                 granted.push((Record { block, parent, disk, extents }, hint));
             } else {
@@ -174,13 +175,13 @@ impl Cache {
         }
     }
 
-    fn reserve(&mut self, now: Time, disk: usize, bytes: u64) -> Option<Vec<Extent>> {
+    fn reserve(&mut self, disk: usize, bytes: u64) -> Option<Vec<Extent>> {
         let Settings { max_extents, evict_ahead, .. } = self.settings;
         self.counts.waited += u64::from(!self.disks[disk].map.can_take(bytes, max_extents));
         let extents = loop {
             match self.disks[disk].map.take(bytes, max_extents) {
                 Some(extents) => break extents.into_vec(),
-                None => self.evict(now, disk)?,
+                None => self.evict(disk)?,
             }
         };
         self.counts.written += 1;
@@ -189,10 +190,8 @@ impl Cache {
         self.counts.most_extents = self.counts.most_extents.max(extents.len());
         self.disks[disk].written += 1;
         self.disks[disk].headroom.saw_put(bytes);
-        while evict_ahead
-            && self.disks[disk].headroom.bytes_to_evict(&self.disks[disk].map, 0, 0) > 0
-            && self.evict(now, disk).is_some()
-        {}
+        let target = self.disks[disk].headroom.target_bytes(self.disks[disk].map.capacity_bytes());
+        while evict_ahead && self.disks[disk].map.free_bytes() < target && self.evict(disk).is_some() {}
         Some(extents)
     }
 
@@ -212,19 +211,8 @@ impl Cache {
         self.records[slot.0 as usize] = Some(record);
     }
 
-    fn victim(&mut self, now: Time, queues: &[Queue]) -> Option<Slot> {
-        let Some(stock) = self.settings.stock else { return self.policy.pop_victim(now, queues) };
-        let mut victim = Vec::new();
-        self.policy.pop_doomed(queues, 1, &mut victim);
-        if victim.is_empty() {
-            self.policy.stock(now, &[(queues, stock as usize)], |_| false);
-            self.policy.pop_doomed(queues, 1, &mut victim);
-        }
-        victim.pop()
-    }
-
-    fn evict(&mut self, now: Time, disk: usize) -> Option<()> {
-        let slot = self.victim(now, &[Queue(disk as u32)])?;
+    fn evict(&mut self, disk: usize) -> Option<()> {
+        let slot = self.policy.victims(&[Queue(disk as u32)], |_| false).next()?;
         let record = self.records[slot.0 as usize].take().expect("a victim is stored");
         self.policy.evicted(slot, &digest(record.block));
         self.index.remove(&record.block);

@@ -32,10 +32,21 @@ pub struct Rates {
     pub belady_hit_rate: f64,
 }
 
+/// Before compression.
+#[derive(Serialize)]
+pub struct Bytes {
+    pub block_bytes: u64,
+    pub capacity_bytes: u64,
+    /// With the headroom that a master keeps free.
+    pub disk_bytes: u64,
+}
+
 #[derive(Serialize)]
 pub struct Row {
     pub capacity_blocks: u32,
     pub distinct_blocks: usize,
+    #[serde(flatten)]
+    pub bytes: Option<Bytes>,
     #[serde(flatten)]
     pub whole: Rates,
     pub first_half: Rates,
@@ -50,7 +61,16 @@ pub struct Row {
 pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
     let distinct = requests.iter().flat_map(|request| &request.blocks).collect::<FxHashSet<_>>().len();
     let defaults = DEFAULT_SIZES.map(|size| ((distinct * size / 1000) as u32).max(args.disks));
-    let capacities = if args.capacity_blocks.is_empty() { &defaults[..] } else { &args.capacity_blocks };
+    let mut given = args.capacity_blocks.clone();
+    for (&bytes, block_bytes) in args.capacity.iter().zip(args.blocks.bytes().into_iter().cycle()) {
+        let blocks = bytes / block_bytes;
+        ensure!(
+            (1..=1_000_000_000).contains(&blocks),
+            "{bytes} bytes must hold 1 to a billion blocks of {block_bytes}"
+        );
+        given.push(blocks as u32);
+    }
+    let capacities = if given.is_empty() { &defaults[..] } else { &given };
     for &capacity in capacities {
         ensure!(capacity >= args.disks, "{} disks cannot share {capacity} blocks: lower --disks", args.disks);
     }
@@ -58,8 +78,8 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
 }
 
 fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
-    let Args { evict_ahead, stock, drive_writes_per_day, seed, disks, .. } = *args;
-    let mut cache = Cache::new(Settings { evict_ahead, stock, max_extents: MAX_EXTENTS, drive_writes_per_day, seed });
+    let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
+    let mut cache = Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, seed });
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };
@@ -75,7 +95,13 @@ fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct
         let rate = |hits: &[usize]| share(hits[range.clone()].iter().sum::<usize>() as u64, references);
         Rates { hit_rate: rate(&hits), lru_hit_rate: rate(&lru.hits), belady_hit_rate: rate(&belady.hits) }
     };
+    let bytes = args.blocks.bytes().map(|block_bytes| {
+        let capacity_bytes = block_bytes.saturating_mul(capacity_blocks.into());
+        let disk_bytes = if evict_ahead { capacity_bytes } else { capacity_bytes.saturating_add(capacity_bytes / 24) };
+        Bytes { block_bytes, capacity_bytes, disk_bytes }
+    });
     Row {
+        bytes,
         capacity_blocks,
         distinct_blocks,
         whole: rates(0..requests.len()),
@@ -89,10 +115,14 @@ fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct
 }
 
 pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
-    writeln!(out, "       capacity          hit rate, %        kvkeep/LRU by half    writes")?;
+    // A column for the disk space comes first, if the model is known.
+    let block_bytes = rows[0].bytes.as_ref().map(|bytes| bytes.block_bytes);
+    let column = |text: &str| block_bytes.map_or(String::new(), |_| format!("{text:>10}"));
+    let (blank, disk) = (column(""), column("disk"));
+    writeln!(out, "{blank}       capacity          hit rate, %        kvkeep/LRU by half    writes")?;
     writeln!(
         out,
-        "    blocks       %   kvkeep   LRU  Belady     first     second    /LRU's  (= LRU, # gain, . Belady)"
+        "{disk}    blocks       %   kvkeep   LRU  Belady     first     second    /LRU's  (= LRU, # gain, . Belady)"
     )?;
     let best = rows.iter().map(|row| row.whole.belady_hit_rate).fold(f64::MIN_POSITIVE, f64::max);
     for row in rows {
@@ -103,7 +133,8 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
         let bar = format!("{bar:#<0$}", length(hit_rate));
         writeln!(
             out,
-            "{:>10} {:>7.1} {:>8.1} {:>5.1} {:>7.1} {:>11} {:>10} {:>7.2}   {bar:.<width$}",
+            "{}{:>10} {:>7.1} {:>8.1} {:>5.1} {:>7.1} {:>11} {:>10} {:>7.2}   {bar:.<width$}",
+            column(&row.bytes.as_ref().map_or(String::new(), |bytes| size(bytes.disk_bytes))),
             row.capacity_blocks,
             100.0 * share(row.capacity_blocks.into(), row.distinct_blocks as u64),
             100.0 * hit_rate,
@@ -115,7 +146,14 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
             width = length(belady_hit_rate),
         )?;
     }
-    Ok(())
+    block_bytes.map_or(Ok(()), |bytes| {
+        writeln!(out, "A block is {}. Sizes are for one copy, before compression.", size(bytes))
+    })
+}
+
+fn size(bytes: u64) -> String {
+    let power = (bytes.max(1).ilog10() / 3).min(5);
+    format!("{:.1} {}", bytes as f64 / 1000f64.powi(power as i32), ["B", "kB", "MB", "GB", "TB", "PB"][power as usize])
 }
 
 #[cfg(test)]
@@ -147,13 +185,23 @@ mod tests {
         }
     }
 
+    /// A loop over four times the cache teaches the policy that young blocks are never read. Then all are.
     #[test]
-    fn choosing_victims_ahead_keeps_the_hits() {
-        for &kind in Kind::value_variants() {
-            let [single, stocked] = ["--capacity-blocks 4000", "--capacity-blocks 4000 --stock 16"]
-                .map(|flags| rows(kind, flags).unwrap()[0].whole.hit_rate);
-            assert!(stocked > single - 0.005, "{kind:?}: {stocked} {single}");
-        }
+    fn after_a_change_in_traffic_the_policy_trails_lru_for_one_turnover_at_most() {
+        const PROMPTS_HELD: u64 = 200;
+        let prompt = |number: u64| Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() };
+        let looping = (0..24 * PROMPTS_HELD).map(|turn| turn % (4 * PROMPTS_HELD));
+        let fitting = (0..8 * PROMPTS_HELD).map(|turn| 10_000 + turn % (PROMPTS_HELD * 8 / 10));
+        let requests: Vec<_> = looping.chain(fitting).map(prompt).collect();
+        let mut cache =
+            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
+        cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
+        let lru = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits;
+        let hits = requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES));
+        let (hits, change): (Vec<_>, _) = (hits.collect(), 24 * PROMPTS_HELD as usize);
+        assert!(hits[..change].iter().sum::<usize>() > change / 2 && lru[..change].iter().all(|&hits| hits == 0));
+        let behind = hits.iter().zip(&lru).skip(change).filter(|(ours, theirs)| ours < theirs).count();
+        assert!(behind <= PROMPTS_HELD as usize, "behind on {behind} requests");
     }
 
     #[test]
@@ -161,6 +209,16 @@ mod tests {
         let row = rows(Kind::Retrieval, "--capacity-blocks 2000 --disks 4 --write-budget 1000").unwrap().remove(0);
         assert!(row.written_blocks < row.lru_written_blocks / 2, "{} {}", row.written_blocks, row.lru_written_blocks);
         assert!(row.whole.hit_rate >= row.whole.lru_hit_rate);
+    }
+
+    #[test]
+    fn a_capacity_in_bytes_is_that_many_of_the_models_blocks() {
+        let row = rows(Kind::Chat, "--model llama-3-8b --block-tokens 256 --capacity 48GiB").unwrap().remove(0);
+        let Bytes { block_bytes, capacity_bytes, disk_bytes } = row.bytes.unwrap();
+        assert_eq!(
+            (row.capacity_blocks, block_bytes, capacity_bytes, disk_bytes),
+            (1536, 32 << 20, 48 << 30, 50 << 30)
+        );
     }
 
     #[test]

@@ -3,7 +3,7 @@
 mod baselines;
 mod cache;
 mod curve;
-mod puts;
+mod model;
 mod space;
 mod speed;
 
@@ -14,15 +14,19 @@ use std::{
 
 use clap::value_parser;
 use kvkeep_protocol::limits::MAX_EXTENTS;
-use kvkeep_traffic::{Generator, Kind, Shape, read_trace};
+use kvkeep_traffic::{Generator, Kind, Shape, TimeUnit, read_trace};
+use kvkeep_units::parse_size;
 use serde::Serialize;
 
 /// Replay traffic through the allocator and eviction policy, and print hit rate against capacity
 #[derive(clap::Args)]
 pub struct Args {
-    /// A trace to replay: a JSON object a line, with `timestamp` in ms and the chain of blocks in `hash_ids`
+    /// A trace to replay: a JSON object a line, with `timestamp` and the chain of blocks in `hash_ids`
     #[arg(long, value_name = "FILE", conflicts_with_all = ["traffic", "requests"])]
     trace: Option<PathBuf>,
+    /// The unit of the trace's timestamps [default: ms, or the one in which they are dates]
+    #[arg(long, requires = "trace", ignore_case = true)]
+    time_unit: Option<TimeUnit>,
     /// The traffic to generate when there is no trace
     #[arg(long, value_enum, default_value = "chat")]
     traffic: Kind,
@@ -32,16 +36,18 @@ pub struct Args {
     /// How many blocks the cache holds between requests; several sizes with commas [default: 0.5% to 50% of the distinct blocks]
     #[arg(long, value_name = "N", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=1_000_000_000))]
     capacity_blocks: Vec<u32>,
+    /// The same in bytes, such as 500GB,2TB
+    #[arg(long, value_name = "SIZE", value_delimiter = ',', value_parser = parse_size)]
+    #[arg(requires = "model", conflicts_with = "capacity_blocks")]
+    capacity: Vec<u64>,
+    #[command(flatten)]
+    blocks: model::Blocks,
     /// How many disks share that capacity
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000))]
     disks: u32,
     /// Take the capacity as raw disk, as a master does: keep 4% free, and evict before each save, not after
     #[arg(long)]
     evict_ahead: bool,
-    /// Choose this many victims at once for a disk, as a master of a large cache does
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]
-    #[arg(conflicts_with_all = ["space", "speed", "puts"])]
-    stock: Option<u32>,
     /// The most that each disk may be written, in drive writes a day
     #[arg(long = "write-budget", value_name = "DWPD", value_parser = positive)]
     drive_writes_per_day: Option<f64>,
@@ -53,13 +59,9 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u32).range(1..=MAX_EXTENTS as i64))]
     max_extents: u32,
     /// Time each operation with this many records stored, in place of hit rates
-    #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(10_000..=1_000_000_000))]
+    #[arg(long, alias = "puts", value_name = "RECORDS", value_parser = value_parser!(u32).range(10_000..=1_000_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day"])]
     speed: Option<u32>,
-    /// Time the policy's share of a put on 400 full disks with this many records, in place of hit rates
-    #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=1_000_000_000))]
-    #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
-    puts: Option<u32>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -79,11 +81,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(records) = args.speed {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
     }
-    if let Some(records) = args.puts {
-        return print(out, args.json, &puts::measure(records, args.seed), puts::print);
-    }
     let requests = match &args.trace {
-        Some(path) => read_trace(path)?,
+        // Only a write budget goes by the clock.
+        Some(path) if args.drive_writes_per_day.is_none() => read_trace(path, Some(TimeUnit::Nanoseconds))?,
+        Some(path) => read_trace(path, args.time_unit)?,
         None => Generator::new(Shape::new(args.traffic, args.seed)).take(args.requests as usize).collect(),
     };
     print(out, args.json, &curve::measure(&requests, &args)?, curve::print)

@@ -66,11 +66,13 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
 
     let insert = time("assess and insert a block", chains.len(), CHAIN, |index| save(&mut policy, rng, chains[index]));
     let touch = time("touch a block", CHAINS_TIMED, CHAIN, |_| {
-        policy.touch_chain(now, chains[rng.random_range(0..chains.len())]);
+        let chain = chains[rng.random_range(0..chains.len())].iter().map(|&slot| (KeyDigest(rng.random()), slot));
+        policy.touch_chain(now, &chain.collect::<Vec<_>>());
     });
     let replace = time("evict a block and save another", CHAINS_TIMED, CHAIN, |_| {
         let victims: [_; CHAIN] = std::array::from_fn(|_| {
-            let slot = policy.pop_victim(now, &[Queue(rng.random_range(0..queues))]).expect("every queue is full");
+            let slot =
+                policy.victims(&[Queue(rng.random_range(0..queues))], |_| false).next().expect("every queue is full");
             policy.evicted(slot, &KeyDigest(rng.random()));
             slot
         });

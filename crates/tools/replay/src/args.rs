@@ -7,7 +7,7 @@ use clap::value_parser;
 use kvkeep_cluster::Deployment;
 use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::Address;
-use kvkeep_traffic::{Generator, Kind, Request, Shape, read_trace};
+use kvkeep_traffic::{Generator, Kind, Request, Shape, TimeUnit, read_trace};
 use kvkeep_units::{parse_duration, parse_size};
 
 use crate::{fault::Fault, sizes::SizeMix};
@@ -52,9 +52,12 @@ pub struct Args {
     #[arg(long, conflicts_with = "masters")]
     pub sweep: bool,
 
-    /// JSON lines with `timestamp` in ms and `hash_ids`. Without it, traffic is generated
+    /// JSON lines with `timestamp` and `hash_ids`. Without it, traffic is generated
     #[arg(long, value_name = "FILE", help_heading = TRAFFIC)]
     pub trace: Option<PathBuf>,
+    /// The unit of the trace's timestamps [default: ms, or the one in which they are dates]
+    #[arg(long, requires = "trace", ignore_case = true, help_heading = TRAFFIC)]
+    pub time_unit: Option<TimeUnit>,
     /// One size, or a weighted mix such as 2MB:3,40MB:1
     #[arg(long, default_value = "256KiB", help_heading = TRAFFIC)]
     pub block_size: SizeMix,
@@ -149,7 +152,9 @@ impl Args {
         ensure!(self.peer.is_empty() || can_strike_peer, "with --peer, a fault must strike the primary");
         let max_blocks = self.max_blocks.into();
         let (source, duration): (Box<dyn Iterator<Item = Request>>, _) = match &self.trace {
-            Some(path) => (Box::new(read_trace(path)?.into_iter()), self.duration.unwrap_or(Duration::MAX)),
+            Some(path) => {
+                (Box::new(read_trace(path, self.time_unit)?.into_iter()), self.duration.unwrap_or(Duration::MAX))
+            }
             None => {
                 let duration = self.duration.unwrap_or(GENERATED_FOR);
                 let count = self.warmup.saturating_add(duration).as_secs_f64() * self.rate * self.speed

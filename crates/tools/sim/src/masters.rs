@@ -3,15 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use kvkeep_consensus::{LogStore, MemoryFolder, Opened, PeerMessage, SnapshotStore, StoreBatch, Timings, TransferJob};
-use kvkeep_master::{Aside, Config, Effect, Master};
+use kvkeep_master::{Config, Effect, Master};
 use kvkeep_protocol::{
     NamespaceId, Time,
     admin::{NamespaceState, Role},
@@ -48,12 +45,6 @@ pub struct Running {
     opened: BTreeSet<NamespaceId>,
 }
 
-/// Leaves the eviction policy behind after so few notes, and has it seem busy at two looks in three, as under load.
-fn lagging_aside(least_notes: usize) -> Aside {
-    let looks = AtomicUsize::new(0);
-    Aside { least_notes, is_done: Arc::new(move || looks.fetch_add(1, Relaxed).is_multiple_of(3)), ..Aside::default() }
-}
-
 impl World {
     pub fn start_master(&mut self, host: HostId) {
         let mut consensus = kvkeep_consensus::Config::new(address(host), self.master_hosts().map(address).collect());
@@ -61,8 +52,6 @@ impl World {
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
-            spread: 2,
-            aside: lagging_aside([1, 4, 256][host % 3]),
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
         };

@@ -7,7 +7,7 @@ mod trace;
 use std::time::Duration;
 
 pub use generate::{Generator, Kind, Shape};
-pub use trace::{TraceError, parse_trace, read_trace};
+pub use trace::{TimeUnit, TraceError, parse_trace, read_trace};
 
 /// One prompt: load its longest cached prefix, then save the rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,4 +1,4 @@
-//! Traces in the Mooncake format: a JSON object a line, with `timestamp` in milliseconds and `hash_ids`.
+//! Traces in the Mooncake format: a JSON object a line, with `timestamp` and `hash_ids`.
 //!
 //! Invariant: a trace is read whole or refused, with the number of its first bad line.
 
@@ -6,10 +6,12 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use serde::Deserialize;
+use serde_json::value::RawValue;
+use twox_hash::XxHash3_64;
 
 use crate::Request;
 
@@ -25,29 +27,68 @@ pub enum TraceError {
     BadLine { name: String, line: usize, problem: String },
     #[error("the trace {name} has no requests")]
     Empty { name: String },
+    #[error(
+        "the unit of the timestamps in {name} is in doubt: as milliseconds, its {requests} requests would take {span:.3?}. \
+         Name it with --time-unit s, ms, us or ns"
+    )]
+    UnitInDoubt { name: String, requests: usize, span: Duration },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum TimeUnit {
+    #[value(name = "s", aliases = ["sec", "seconds"])]
+    Seconds,
+    #[value(name = "ms", alias = "milliseconds")]
+    Milliseconds,
+    #[value(name = "us", aliases = ["µs", "microseconds"])]
+    Microseconds,
+    #[value(name = "ns", alias = "nanoseconds")]
+    Nanoseconds,
+}
+
+impl TimeUnit {
+    fn per_second(self) -> f64 {
+        1000f64.powi(self as i32)
+    }
+
+    /// The unit in which these count from 1970 to a recent date. Otherwise milliseconds, if that gives a usual pace.
+    fn infer(stamps: &[f64]) -> Option<Self> {
+        const YEARS_2015_TO_2050: std::ops::Range<f64> = 1.42e9..2.53e9;
+        let units = [Self::Seconds, Self::Milliseconds, Self::Microseconds, Self::Nanoseconds];
+        let dated = units.into_iter().find(|unit| YEARS_2015_TO_2050.contains(&(stamps[0] / unit.per_second())));
+        let mean_gap = span(stamps) / (stamps.len() - 1).max(1) as f64;
+        // Seconds are usually written with fractions, and milliseconds without.
+        let least_gap = if stamps.iter().all(|stamp| stamp.fract() == 0.0) { 1.0 } else { 100.0 };
+        dated.or((mean_gap == 0.0 || (least_gap..60_000.0).contains(&mean_gap)).then_some(Self::Milliseconds))
+    }
+}
+
+fn span(stamps: &[f64]) -> f64 {
+    stamps.iter().fold(0.0, |span, stamp| span.max(stamp - stamps[0]))
 }
 
 #[derive(Deserialize)]
 #[serde(expecting = r#"an object such as {"timestamp": 0, "hash_ids": [1, 2]}"#)]
-struct Line {
-    #[serde(default)]
-    timestamp: f64,
-    hash_ids: Vec<u64>,
+struct Line<'a> {
+    #[serde(borrow)]
+    timestamp: Option<&'a RawValue>,
+    #[serde(borrow)]
+    hash_ids: Vec<&'a RawValue>,
 }
 
-pub fn read_trace(path: &Path) -> Result<Vec<Request>, TraceError> {
+/// Without a `unit`, the timestamps must show theirs.
+pub fn read_trace(path: &Path, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
     let name = path.display().to_string();
     match File::open(path) {
-        Ok(file) => parse_trace(&name, BufReader::new(file)),
+        Ok(file) => parse_trace(&name, BufReader::new(file), unit),
         Err(cause) => Err(TraceError::Unreadable { name, cause }),
     }
 }
 
-/// Requests keep the order of the file. One stamped earlier than the one before it is due with that one.
-pub fn parse_trace(name: &str, mut input: impl BufRead) -> Result<Vec<Request>, TraceError> {
-    let mut requests: Vec<Request> = Vec::new();
-    let mut start = None;
-    let mut bytes = Vec::new();
+/// Requests keep the order of the file. One stamped earlier than the one before it, or not at all, is due with that one.
+pub fn parse_trace(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+    let (mut lines, mut bytes) = (Vec::new(), Vec::new());
+    let bad_line = |line, problem| TraceError::BadLine { name: name.into(), line, problem };
     for line in 1.. {
         bytes.clear();
         match input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut bytes) {
@@ -55,24 +96,34 @@ pub fn parse_trace(name: &str, mut input: impl BufRead) -> Result<Vec<Request>, 
             Ok(_) => {}
             Err(cause) => return Err(TraceError::Unreadable { name: name.into(), cause }),
         }
-        let parsed = parse_line(&bytes).map_err(|problem| TraceError::BadLine { name: name.into(), line, problem })?;
-        if let Some((stamp, blocks)) = parsed {
-            let at = stamp.saturating_sub(*start.get_or_insert(stamp));
-            // A trace names no sessions. The first block is a system prompt, and the second mostly one user's own.
-            let session = blocks.iter().take(2).next_back().copied().unwrap_or(0);
-            requests.push(Request {
-                at: requests.last().map_or(at, |last| last.at.max(at)),
-                blocks,
-                tenant: 0,
-                session,
-            });
-        }
+        let parsed = parse_line(&bytes, unit).map_err(|problem| bad_line(line, problem))?;
+        lines.extend(parsed.map(|(stamp, blocks)| (line, stamp, blocks)));
     }
-    if requests.is_empty() { Err(TraceError::Empty { name: name.into() }) } else { Ok(requests) }
+    if lines.is_empty() {
+        return Err(TraceError::Empty { name: name.into() });
+    }
+    let stamps: Vec<_> = lines.iter().filter_map(|line| line.1).collect();
+    let unit = unit.or_else(|| if stamps.is_empty() { Some(TimeUnit::Milliseconds) } else { TimeUnit::infer(&stamps) });
+    let unit = unit.ok_or_else(|| {
+        let span = Duration::try_from_secs_f64(span(&stamps) / 1000.0).unwrap_or(Duration::MAX);
+        TraceError::UnitInDoubt { name: name.into(), requests: lines.len(), span }
+    })?;
+    let mut at = Duration::ZERO;
+    let request = |(line, stamp, blocks): (usize, Option<f64>, Vec<u64>)| {
+        let since_start = stamp.map_or(0.0, |stamp| (stamp - stamps[0]).max(0.0)) / unit.per_second();
+        let too_late = |_| bad_line(line, "the timestamp is too large".into());
+        at = at.max(Duration::try_from_secs_f64(since_start).map_err(too_late)?);
+        // A trace names no sessions. The first block is a system prompt, and the second mostly one user's own.
+        let session = blocks.iter().take(2).next_back().copied().unwrap_or(0);
+        Ok(Request { at, blocks, tenant: 0, session })
+    };
+    lines.into_iter().map(request).collect()
 }
 
+type Parsed = (Option<f64>, Vec<u64>);
+
 /// `None` for a blank line.
-fn parse_line(bytes: &[u8]) -> Result<Option<(Duration, Vec<u64>)>, String> {
+fn parse_line(bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, String> {
     if bytes.len() as u64 > MAX_LINE_BYTES {
         return Err(format!("longer than {} MiB", MAX_LINE_BYTES >> 20));
     }
@@ -88,9 +139,50 @@ fn parse_line(bytes: &[u8]) -> Result<Option<(Duration, Vec<u64>)>, String> {
         // The parser saw one line, so its own line number would mislead.
         error.to_string().replace(" at line 1 column ", " at column ")
     })?;
-    let stamp = Duration::try_from_secs_f64(line.timestamp / 1000.0)
-        .map_err(|_| format!("the timestamp {:e} is negative or too large", line.timestamp))?;
-    Ok(Some((stamp, line.hash_ids)))
+    let stamp = line.timestamp.map(|stamp| parse_stamp(stamp, unit)).transpose()?;
+    Ok(Some((stamp, line.hash_ids.into_iter().map(parse_id).collect::<Result<_, _>>()?)))
+}
+
+/// A number as it was written, or a string's contents.
+fn scalar(value: &RawValue) -> Option<String> {
+    match value.get().as_bytes()[0] {
+        b'"' => serde_json::from_str::<String>(value.get()).ok().map(|text| text.trim().into()),
+        b'-' | b'0'..=b'9' => Some(value.get().into()),
+        _ => None,
+    }
+}
+
+/// A date is counted from 1970, in `unit` or else in seconds.
+fn parse_stamp(value: &RawValue, unit: Option<TimeUnit>) -> Result<f64, String> {
+    let date = |text: &str| {
+        let since =
+            humantime::parse_rfc3339_weak(text.trim_end_matches("+00:00")).ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(since.as_secs_f64() * unit.map_or(1.0, TimeUnit::per_second))
+    };
+    let stamp = scalar(value).and_then(|text| text.parse().ok().or_else(|| date(&text)));
+    stamp.filter(|stamp: &f64| stamp.is_finite() && *stamp >= 0.0).ok_or_else(|| {
+        format!(
+            "the timestamp {:.40} is neither a number from 0 up nor a UTC date such as 2025-01-31T12:00:00Z",
+            value.get()
+        )
+    })
+}
+
+/// `7`, `7.0` and `"7"` are one block. Any other text, or a number beyond 64 bits, stands for its hash.
+fn parse_id(value: &RawValue) -> Result<u64, String> {
+    const EXACT_IN_A_FLOAT: f64 = (1u64 << 53) as f64;
+    let refuse = |why| format!("the block id {:.40} {why}", value.get());
+    let mut text =
+        scalar(value).filter(|text| !text.is_empty()).ok_or_else(|| refuse("is neither a number nor text"))?;
+    // Hexadecimal text such as "12e4" is no float.
+    let is_float = text.contains('.') || !value.get().starts_with('"') && text.contains(['e', 'E']);
+    match text.parse::<f64>().ok().filter(|_| is_float) {
+        Some(id) if id.fract() != 0.0 => return Err(refuse("is not whole")),
+        Some(id) if id.abs() >= EXACT_IN_A_FLOAT => return Err(refuse("has lost digits: write large ids as text")),
+        Some(id) => text = (id as i64).to_string(),
+        None => {}
+    }
+    Ok(text.parse().unwrap_or_else(|_| XxHash3_64::oneshot(text.as_bytes())))
 }
 
 #[cfg(test)]
@@ -101,7 +193,7 @@ mod tests {
     const SECOND: &str = r#"{"timestamp": 1500, "hash_ids": [0, 2]}"#;
 
     fn parse(text: &str) -> Result<Vec<Request>, String> {
-        parse_trace("t", text.as_bytes()).map_err(|error| error.to_string())
+        parse_trace("t", text.as_bytes(), None).map_err(|error| error.to_string())
     }
 
     #[test]
@@ -111,9 +203,56 @@ mod tests {
         assert_eq!(parse(&format!("\u{feff}{FIRST}\r\n\r\n \t\r\n{SECOND}")).unwrap(), clean);
     }
 
+    fn stamped(stamps: &[&str]) -> String {
+        stamps.iter().map(|stamp| format!(r#"{{"timestamp": {stamp}, "hash_ids": [1]}}"#) + "\n").collect()
+    }
+
+    #[test]
+    fn ids_and_times_may_be_text_or_floats() {
+        let published = r#"{"timestamp": "1500.0", "hash_ids": ["0", 2.0]}"#;
+        assert_eq!(parse(&format!("{FIRST}\n{published}")), parse(&format!("{FIRST}\n{SECOND}")));
+        let ids = r#"{"hash_ids": ["ab", "12e4", 120000, -5, 18446744073709551616, 18446744073709551617, "ab", "-5"]}"#;
+        let blocks = parse(ids).unwrap().remove(0).blocks;
+        assert_eq!(blocks[6..], [blocks[0], blocks[3]]);
+        assert_eq!(blocks.iter().collect::<std::collections::BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn a_time_since_1970_shows_its_unit() {
+        for stamps in [
+            ["1700000000", "1700000002"],
+            ["1700000000000", "1700000002000"],
+            ["1700000000000000000", "1700000002000000000"],
+            [r#""2023-11-16 18:15:46""#, r#""2023-11-16T18:15:48Z""#],
+        ] {
+            assert_eq!(parse(&stamped(&stamps)).unwrap()[1].at, Duration::from_secs(2), "{stamps:?}");
+        }
+    }
+
+    #[test]
+    fn a_unit_in_doubt_is_asked_for() {
+        for (stamps, unit) in [
+            (["0", "0", "0", "2"], TimeUnit::Seconds),
+            (["0.5", "1", "1.5", "2.5"], TimeUnit::Seconds),
+            (["0", "0", "0", "2000000000"], TimeUnit::Nanoseconds),
+        ] {
+            let text = stamped(&stamps);
+            assert!(parse(&text).unwrap_err().contains("--time-unit"));
+            assert_eq!(parse_trace("t", text.as_bytes(), Some(unit)).unwrap()[3].at, Duration::from_secs(2));
+        }
+    }
+
     #[test]
     fn a_bad_line_is_named_counting_blank_ones() {
-        for bad in ["{", "7", "{}", r#"{"hash_ids": ["a"]}"#, r#"{"timestamp": -1, "hash_ids": []}"#] {
+        for bad in [
+            "{",
+            "7",
+            "{}",
+            r#"{"hash_ids": [null]}"#,
+            r#"{"hash_ids": [1.5]}"#,
+            r#"{"hash_ids": [1e19]}"#,
+            r#"{"timestamp": -1, "hash_ids": []}"#,
+        ] {
             let error = parse(&format!("{FIRST}\n\n{bad}\n{SECOND}")).unwrap_err();
             assert!(error.starts_with("t, line 3: ") && !error.contains("line 1"), "{error}");
         }
@@ -122,7 +261,7 @@ mod tests {
     #[test]
     fn files_that_are_no_trace_are_refused() {
         assert_eq!(parse("\r\n").unwrap_err(), "the trace t has no requests");
-        let endless = parse_trace("t", BufReader::new(io::repeat(b'x'))).unwrap_err();
+        let endless = parse_trace("t", BufReader::new(io::repeat(b'x')), None).unwrap_err();
         assert_eq!(endless.to_string(), "t, line 1: longer than 16 MiB");
     }
 

@@ -1,7 +1,7 @@
-//! Choosing what to evict.
+//! Choosing what to evict: the least valuable block of a random sample.
 //!
-//! Invariant: a block is chosen together with every branch that follows it, in whichever queues that lies. Those blocks are
-//! doomed: they go tail first, and before any live block, unless they are read meanwhile.
+//! Invariant: a block is chosen together with every branch that follows it, on whichever disks that lies. Those blocks
+//! are *expendable*: they go tail first, and before any other block, unless they are read meanwhile.
 
 use kvkeep_protocol::Time;
 use rand::Rng;
@@ -10,216 +10,222 @@ use super::{MAX_WALK, Policy};
 use crate::{
     Queue, Slot,
     history::History,
-    pins::Shares,
-    table::{Descendant, Entry, List, Place},
+    table::{Descendant, Entry, List, State},
 };
 
-/// Blocks looked at for each choice. One choice dooms the rest of a chain, so where chains are long it can afford more.
-const LEAST_SAMPLE: usize = 32;
-pub(super) const MOST_SAMPLE: usize = 128;
+/// One choice takes the rest of a chain with it, so where chains are long it can afford a larger sample.
 const LOOKS_PER_VICTIM: f32 = 16.0;
+const MIN_SAMPLE: usize = 32;
+const MAX_SAMPLE: usize = 128;
 /// In the bits of a float, a sixteenth of a doubling. Blocks of one save differ by less, being a few ticks apart.
 const CLEARLY_MORE: u32 = 1 << 19;
-/// How often a choice may be overturned by a better descendant.
-pub(super) const ATTEMPTS: usize = 8;
-/// Bounds the work of one round of choices, after which nothing more is spared.
-pub(super) const MAX_SPARED: usize = 16_384;
+/// How often a choice may be overturned by a more valuable descendant.
+const ATTEMPTS: usize = 8;
+/// Bounds the work of one search, after which growing chains are no longer passed over.
+const MAX_SKIPPED: usize = 16_384;
 const PINNED: u32 = u32::MAX;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Worth(u64);
+pub(super) struct Value {
+    level: u32,
+    recency: u32,
+}
 
-impl Worth {
+impl Value {
     pub fn new(level: u32, age: u32) -> Self {
-        Self(u64::from(level) << 32 | u64::from(!age))
+        Self { level, recency: !age }
     }
+}
 
-    fn level(self) -> u32 {
-        (self.0 >> 32) as u32
+/// Where the links of a chain stop.
+#[derive(Clone, Copy)]
+pub enum End {
+    Head(Slot),
+    Tail(Slot),
+}
+
+/// The unpinned blocks of some queues, in the order to evict them. Each stays known to the policy until it is removed or
+/// restored, but is not given again.
+pub struct Victims<'a, IsGrowing> {
+    policy: &'a mut Policy,
+    queues: &'a [Queue],
+    is_growing: IsGrowing,
+    /// The queue that gave the last victim, where the rest of its chain is likely to be.
+    current: usize,
+    /// Growing chains. They are marked as victims while this lives, so that no sample draws them again.
+    skipped: Vec<Slot>,
+}
+
+impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
+    type Item = Slot;
+
+    fn next(&mut self) -> Option<Slot> {
+        let mut attempts = 0;
+        loop {
+            let table = &mut self.policy.table;
+            let last = |at: usize| Some((at, *table.list(*self.queues.get(at)?, List::Expendable).last()?));
+            if let Some((at, slot)) = last(self.current).or_else(|| (0..self.queues.len()).find_map(last)) {
+                self.current = at;
+                table.set_state(slot, State::Victim);
+                return Some(slot);
+            }
+            let sample = self.policy.sample(self.queues, List::Unpinned);
+            let (value, slot) = sample.into_iter().map(|(slot, entry)| (self.policy.value(entry), slot)).min()?;
+            let descendants = self.policy.table.descendants(slot, MAX_WALK);
+            if self.skip_if_growing(slot, &descendants) {
+                continue;
+            }
+            attempts += 1;
+            let gained = self.policy.inherit_from_descendants(slot, value, &descendants);
+            if gained.is_none_or(|level| level != PINNED && attempts >= ATTEMPTS) {
+                self.policy.choose(slot, value, &descendants);
+            }
+        }
+    }
+}
+
+impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
+    fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {
+        let table = &mut self.policy.table;
+        let onward = || descendants.iter().map(|descendant| descendant.slot).chain([slot]);
+        let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(MAX_WALK);
+        let tails = onward().filter(|&slot| table.get(slot).child().is_none()).map(End::Tail);
+        if self.skipped.len() >= MAX_SKIPPED
+            || !tails.chain(earlier.clone().last().map(End::Head)).any(&self.is_growing)
+        {
+            return false;
+        }
+        // A walk from an earlier block would stop at the skipped ones, and never see the growing tail.
+        let earlier: Vec<_> = earlier.skip(1).take_while(|&slot| table.get(slot).state() == State::Live).collect();
+        for slot in onward().chain(earlier) {
+            table.set_state(slot, State::Victim);
+            self.skipped.push(slot);
+        }
+        true
+    }
+}
+
+impl<IsGrowing> Drop for Victims<'_, IsGrowing> {
+    fn drop(&mut self) {
+        self.skipped.iter().for_each(|&slot| self.policy.restore(slot));
     }
 }
 
 impl Policy {
-    /// Chooses a block to evict. It stays known until it is evicted, removed or restored, but is not chosen again.
-    ///
-    /// The queues compete as if they were one, at a cost of a few nanoseconds each.
-    pub fn pop_victim(&mut self, now: Time, queues: &[Queue]) -> Option<Slot> {
-        self.pop_victim_sparing(now, queues, |_| false)
-    }
-
-    /// Like [`Self::pop_victim`], but passes over each chain that ends in a block whose successor is on its way: that
-    /// end only looks like a tail. Call [`Self::stop_sparing`] after a round of these, before any other change.
-    pub fn pop_victim_sparing(
-        &mut self,
-        now: Time,
-        queues: &[Queue],
-        is_growing: impl Fn(Slot) -> bool,
-    ) -> Option<Slot> {
-        self.pin_clock.advance(now, self.tick);
-        let mut attempt = 1;
-        loop {
-            if let Some(&slot) = queues.iter().find_map(|&queue| self.table.list(queue, Place::Doomed).before_end(0)) {
-                self.table.move_to(slot, Place::Victim);
-                return Some(slot);
-            }
-            let (worth, slot) = self.least_of_sample(queues)?;
-            let may_spare = self.spared.len() < MAX_SPARED;
-            self.choose(slot, worth, attempt >= ATTEMPTS, |slot| may_spare && is_growing(slot));
-            attempt += usize::from(self.table.get(slot).place() == Place::Live);
-        }
-    }
-
-    /// Dooms a live block with all that follows it, and returns whether it did. A growing chain is spared instead, and
-    /// unless this is the `last_attempt`, a better descendant overturns the choice.
-    pub(super) fn choose(
-        &mut self,
-        slot: Slot,
-        worth: Worth,
-        last_attempt: bool,
-        is_growing: impl Fn(Slot) -> bool,
-    ) -> bool {
-        self.with_descendants(slot, |policy, descendants| {
-            if policy.spare_if_growing(slot, descendants, is_growing)
-                || policy.inherit_from_descendants(slot, worth, descendants) && !last_attempt
-            {
-                return false;
-            }
-            policy.table.move_to(slot, Place::Doomed);
-            descendants.iter().for_each(|descendant| policy.table.move_to(descendant.slot, Place::Doomed));
-            policy.doomed_per_choice += ((descendants.len() + 1) as f32 - policy.doomed_per_choice) / 64.0;
-            if worth.level() != PINNED && !policy.table.get(slot).history().last {
-                policy.victim_level = policy.victim_level - policy.victim_level / 64 + worth.level() / 64;
-            }
-            true
-        })
-    }
-
-    /// Lets the blocks that were passed over be chosen again.
-    pub fn stop_sparing(&mut self) {
-        std::mem::take(&mut self.spared).into_iter().for_each(|slot| self.restore(slot));
-    }
-
-    fn spare_if_growing(&mut self, slot: Slot, descendants: &[Descendant], is_growing: impl Fn(Slot) -> bool) -> bool {
-        let onward = || descendants.iter().map(|descendant| descendant.slot).chain([slot]);
-        let mut ends = onward().filter(|&slot| self.table.get(slot).child().is_none());
-        if !ends.any(is_growing) {
-            return false;
-        }
-        // A walk from an earlier block would stop at the spared ones, and never see the growing end.
-        let earlier = std::iter::successors(self.table.parent(slot), |&slot| self.table.parent(slot));
-        let earlier: Vec<_> =
-            earlier.take(MAX_WALK).take_while(|&slot| self.table.get(slot).place() == Place::Live).collect();
-        for slot in onward().chain(earlier) {
-            self.table.move_to(slot, Place::Victim);
-            self.spared.push(slot);
-        }
-        true
+    /// The queues compete as if they were one. A chain is passed over if it `is_growing` at an end: the next block there
+    /// is being saved, so that it only seems to end.
+    pub fn victims<'a, F: Fn(End) -> bool>(&'a mut self, queues: &'a [Queue], is_growing: F) -> Victims<'a, F> {
+        Victims { policy: self, queues, is_growing, current: 0, skipped: Vec::new() }
     }
 
     /// Takes back a victim whose eviction never committed. Does nothing to any other slot.
     pub fn restore(&mut self, slot: Slot) {
-        if self.table.get(slot).place() == Place::Victim {
-            self.table.move_to(slot, Place::Live);
+        if self.table.get(slot).state() == State::Victim {
+            self.table.set_state(slot, State::Live);
         }
     }
 
-    /// Where last blocks are partial, each request leaves one that is worthless. Samples would find them only once they
+    /// The hits that a block promises for each tick that it is kept, or `None` if it is pinned or not to be had.
+    pub fn expected_hits(&self, slot: Slot) -> Option<f64> {
+        let entry = self.table.get(slot);
+        match entry.state() {
+            State::Live if !self.is_pinned(entry) => Some(f32::from_bits(self.value(entry).level).into()),
+            State::Expendable => Some(0.0),
+            _ => None,
+        }
+    }
+
+    /// Roughly, as sizes are rounded.
+    pub fn pinned_bytes(&self, queues: &[Queue]) -> u64 {
+        queues.iter().map(|&queue| self.table.pinned_bytes(queue)).sum()
+    }
+
+    /// The same for all queues.
+    pub fn all_pinned_bytes(&self) -> u64 {
+        self.table.all_pinned_bytes()
+    }
+
+    /// Unpins blocks whose pin has lapsed, and then the largest and oldest until at most `max_bytes` are pinned. It works
+    /// by samples, and does a bounded share of that at each call.
+    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], max_bytes: u64) {
+        self.pin_clock.advance(now, self.tick);
+        for _ in 0..MAX_WALK {
+            let sample = self.sample(queues, List::Pinned).into_iter();
+            let cost = |entry: Entry| (!self.is_pinned(entry), entry.size().bytes(), self.age(entry.used));
+            let Some((slot, entry)) = sample.max_by_key(|&(_, entry)| cost(entry)) else { return };
+            if self.is_pinned(entry) && self.pinned_bytes(queues) <= max_bytes {
+                return;
+            }
+            // A pinned descendant would pin it again.
+            let descendants = self.table.descendants(slot, MAX_WALK);
+            for (slot, entry) in descendants.iter().map(|found| (found.slot, found.entry)).chain([(slot, entry)]) {
+                self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
+            }
+        }
+    }
+
+    fn choose(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) {
+        self.table.set_state(slot, State::Expendable);
+        descendants.iter().for_each(|descendant| self.table.set_state(descendant.slot, State::Expendable));
+        self.victims_per_choice += ((descendants.len() + 1) as f32 - self.victims_per_choice) / 64.0;
+        if !self.table.get(slot).history().last && !self.shadow.is_winning() {
+            self.victim_level = self.victim_level - self.victim_level / 64 + value.level / 64;
+        }
+    }
+
+    /// Where last blocks are partial, each request leaves one that is never read. Samples would find them only once they
     /// took up a few percent of the space.
-    pub(super) fn doom_if_worthless(&mut self, slot: Slot) {
+    pub(super) fn is_worthless(&self, history: History) -> bool {
         // The model has seen too little of the very youngest ages to judge by them.
-        let (history, age) = (self.table.get(slot).history(), self.table.records() as u32 / 4);
-        if history.last && !history.pinned && self.model.level(history, age) < self.victim_level {
-            self.table.move_to(slot, Place::Doomed);
-        }
+        let age = self.table.records() as u32 / 4;
+        history.last
+            && !history.pinned
+            && !self.shadow.is_winning()
+            && self.model.level(history, age) < self.victim_level
     }
 
-    pub(super) fn doom_descendants(&mut self, slot: Slot) {
-        if self.table.get(slot).child().is_some() {
-            self.with_descendants(slot, |policy, descendants| {
-                descendants.iter().for_each(|descendant| policy.table.move_to(descendant.slot, Place::Doomed));
-            });
-        }
-    }
-
-    fn with_descendants<T>(&mut self, slot: Slot, work: impl FnOnce(&mut Self, &[Descendant]) -> T) -> T {
-        let mut descendants = std::mem::take(&mut self.descendants);
-        self.table.descendants(slot, MAX_WALK, &mut descendants);
-        let result = work(self, &descendants);
-        self.descendants = descendants;
-        result
-    }
-
-    pub(super) fn worth(&self, entry: Entry) -> Worth {
+    fn value(&self, entry: Entry) -> Value {
         let age = self.age(entry.used);
-        Worth::new(if self.is_pinned(entry) { PINNED } else { self.model.level(entry.history(), age) }, age)
+        let level = match (self.is_pinned(entry), self.shadow.is_winning()) {
+            (true, _) => PINNED,
+            (false, true) => (1.0 / (age as f32 + 1.0)).to_bits(),
+            (false, false) => self.model.level(entry.history(), age),
+        };
+        Value::new(level, age)
     }
 
-    fn least_of_sample(&mut self, queues: &[Queue]) -> Option<(Worth, Slot)> {
-        let lists = queues.iter().map(|&queue| self.table.list(queue, Place::Live));
-        let total: usize = lists.clone().map(List::len).sum();
-        let count = ((self.doomed_per_choice * LOOKS_PER_VICTIM) as usize).clamp(LEAST_SAMPLE, MOST_SAMPLE);
-        let positions = &mut [0; MOST_SAMPLE][..count];
-        for (index, position) in positions.iter_mut().enumerate() {
-            *position = if total <= count { index } else { self.rng.random_range(0..total) };
-        }
-        if queues.len() > 1 {
-            positions.sort_unstable();
-        }
-        let mut sample = [Slot(0); MOST_SAMPLE];
-        let (mut sampled, mut passed) = (0, 0);
-        for live in lists {
-            while let Some(&slot) = positions.get(sampled).and_then(|position| live.get(position - passed)) {
-                sample[sampled] = slot;
-                sampled += 1;
+    /// Random members of this list of these queues, or all if they are few.
+    fn sample(&mut self, queues: &[Queue], list: List) -> Vec<(Slot, Entry)> {
+        let lists = queues.iter().map(|&queue| self.table.list(queue, list));
+        let total: usize = lists.clone().map(<[Slot]>::len).sum();
+        let count = ((self.victims_per_choice * LOOKS_PER_VICTIM) as usize).clamp(MIN_SAMPLE, MAX_SAMPLE).min(total);
+        // One from each equal part, so that the positions ascend.
+        let part_start = |part: usize| (part * total / count) as u32;
+        let mut positions =
+            (0..count).map(|part| self.rng.random_range(part_start(part)..part_start(part + 1)) as usize).peekable();
+        let (mut slots, mut passed) = (Vec::with_capacity(count), 0);
+        for list in lists {
+            while let Some(position) = positions.next_if(|&position| position < passed + list.len()) {
+                slots.push(&list[position - passed]);
             }
-            passed += live.len();
+            passed += list.len();
         }
-        let sample = &sample[..sampled];
-        self.table.warm_entries(sample);
-        self.bound_pins(queues, sample);
-        sample.iter().map(|&slot| (self.worth(self.table.get(slot)), slot)).min()
-    }
-
-    /// Lifts pins of the sample, the largest first and then the oldest, while too much is pinned both in these queues and in the
-    /// sample itself. So a small pin is not lifted for the sake of large ones that were not drawn.
-    pub(super) fn bound_pins(&mut self, queues: &[Queue], sample: &[Slot]) {
-        loop {
-            let entries = sample.iter().map(|&slot| (slot, self.table.get(slot)));
-            let shares = |(_, entry): (Slot, Entry)| {
-                let all = entry.size().weight();
-                Shares { all, pinned: if entry.history().pinned { all } else { 0 } }
-            };
-            let cost = |&(_, entry): &(Slot, Entry)| (entry.size().weight(), self.age(entry.used));
-            let Some(costliest) = entries.clone().filter(|(_, entry)| entry.history().pinned).max_by_key(cost) else {
-                return;
-            };
-            let overall: Shares = queues.iter().map(|&queue| self.table.shares(queue)).sum();
-            if !overall.is_overpinned() || !entries.map(shares).sum::<Shares>().is_overpinned() {
-                return;
-            }
-            self.with_descendants(costliest.0, |policy, descendants| {
-                for (slot, entry) in descendants.iter().map(|found| (found.slot, found.entry)).chain([costliest]) {
-                    policy.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
-                }
-            });
-        }
+        // Each step has a loop of its own, so that its cache misses overlap.
+        let slots: Vec<_> = slots.into_iter().copied().collect();
+        slots.into_iter().map(|slot| (slot, self.table.get(slot))).collect()
     }
 
     /// A block is worth as much as any that depends on it. That matters when an engine holds a prompt's head itself,
-    /// and reads or saves only the rest. Returns whether the block gained.
-    fn inherit_from_descendants(&mut self, slot: Slot, worth: Worth, descendants: &[Descendant]) -> bool {
-        let levels = descendants.iter().map(|descendant| self.worth(descendant.entry).level());
-        let Some((_, index)) =
-            levels.zip(0..).max().filter(|&(level, _)| level > worth.level().saturating_add(CLEARLY_MORE))
-        else {
-            return false;
-        };
+    /// and reads or saves only the rest. Gives the block's new level, if it gained.
+    fn inherit_from_descendants(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) -> Option<u32> {
+        let levels = descendants.iter().map(|descendant| self.value(descendant.entry).level);
+        let (level, index) = levels.zip(0..).max().filter(|best| best.0 > value.level.saturating_add(CLEARLY_MORE))?;
         let Descendant { entry: best, parent, .. } = descendants[index];
         let between = std::iter::successors(parent, |&index| descendants[index].parent);
         for heir in between.map(|index| descendants[index].slot).chain([slot]) {
             self.table.update(heir, History { tip: self.table.get(heir).history().tip, ..best.history() }, best.used);
         }
-        true
+        Some(level)
     }
 }

@@ -3,7 +3,7 @@
 //! Invariants: links are mutual, and only between stored slots. Few blocks have an older sibling, so only those pay for
 //! the third link, in a [`Fork`].
 
-use super::{Entry, NO_SLOT, Place, Table};
+use super::{Entry, NO_SLOT, State, Table};
 use crate::Slot;
 
 /// In an entry's `before`, marks the number of a fork.
@@ -53,17 +53,9 @@ impl Table {
         linked(self.links(entry).older)
     }
 
-    /// The slots whose links change when this entry goes.
-    pub(super) fn neighbours(&self, entry: Entry) -> impl Iterator<Item = Slot> {
-        let Fork { before, older } = self.links(entry);
-        [before, older, entry.child].into_iter().filter_map(linked)
-    }
-
-    /// Fills `found` with the live blocks that follow this one on any branch, each after its parent, from at most
-    /// `limit` looks.
-    pub fn descendants(&self, root: Slot, limit: usize, found: &mut Vec<Descendant>) {
-        let mut branches = Vec::new();
-        found.clear();
+    /// The live blocks that follow this one on any branch, each after its parent, from at most `limit` looks.
+    pub fn descendants(&self, root: Slot, limit: usize) -> Vec<Descendant> {
+        let (mut found, mut branches) = (Vec::new(), Vec::new());
         let mut next = self.get(root).child().map(|child| (child, None));
         for _ in 0..limit {
             let Some((slot, parent)) = next.take().or_else(|| branches.pop()) else { break };
@@ -72,11 +64,12 @@ impl Table {
                 branches.push((older, parent));
             }
             // Keys that a client chained in a ring lead back to the root.
-            if entry.place() == Place::Live && slot != root {
+            if entry.state() == State::Live && slot != root {
                 next = entry.child().map(|child| (child, Some(found.len())));
                 found.push(Descendant { slot, entry, parent });
             }
         }
+        found
     }
 
     /// Makes `child` the newest of `parent`, which must be another slot.
@@ -88,7 +81,7 @@ impl Table {
     }
 
     /// Gives `heir` the links of `slot` that it has no counterpart for. Either way `slot` is left with no children.
-    pub fn bequeath(&mut self, slot: Slot, heir: Slot) {
+    pub fn transfer_links(&mut self, slot: Slot, heir: Slot) {
         if self.links(self.get(heir)).before == slot.0 {
             self.leave_siblings(heir);
         }
@@ -173,7 +166,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::{Queue, history::History, pins::Size};
+    use crate::{Queue, history::History, pins::Size, table::List};
 
     proptest! {
         #[test]
@@ -184,7 +177,7 @@ mod tests {
             for (call, slot, other) in calls.into_iter().filter(|call| call.1 != call.2) {
                 match call {
                     0 => renew(&mut table, Slot(slot)),
-                    1 => table.bequeath(Slot(slot), Slot(other)),
+                    1 => table.transfer_links(Slot(slot), Slot(other)),
                     2 => {
                         // Swaps the two.
                         for (from, to) in [(slot, 12), (other, slot), (12, other)] {
@@ -198,12 +191,9 @@ mod tests {
                     let leading = (0..12).flat_map(|from| [(from, table.get(Slot(from)).child), (from, links(from).older)]);
                     let leading: Vec<_> = leading.filter(|&(_, to)| to == slot).map(|(from, _)| Slot(from)).collect();
                     prop_assert_eq!(leading, Vec::from_iter(linked(links(slot).before)));
-                    let mut descendants = Vec::new();
-                    table.descendants(Slot(slot), 100, &mut descendants);
-                    prop_assert!(descendants.len() < 12);
+                    prop_assert!(table.descendants(Slot(slot), 100).len() < 12);
                 }
-                let list = table.list(Queue(0), Place::Live);
-                let mut live: Vec<_> = (0..list.len()).map(|position| list[position]).collect();
+                let mut live = table.list(Queue(0), List::Unpinned).to_vec();
                 live.sort_unstable();
                 prop_assert_eq!(live, Vec::from_iter((0..12).map(Slot)));
                 prop_assert!(table.forks.len() <= 12);

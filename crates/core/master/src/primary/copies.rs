@@ -1,26 +1,28 @@
 //! Keeping the right number of copies. One rule serves repair, draining and hot objects: an object should have as many
 //! copies as were asked for, or as its heat calls for, on disks that are neither dormant nor draining.
 //!
-//! A copy is dropped only while enough others are readable, and the state machine checks that again.
+//! Invariants: a copy is dropped only while enough others are readable, and the state machine checks that again. A copy
+//! for heat alone takes only free room. No copy takes a tenant over its quota.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot};
-use kvkeep_namespace::Visibility;
+use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot, TenantNumber};
+use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ObjectId, Time,
-    data::Grant,
     mount::{CopyId, NodeOrder},
-    objects::CopyAt,
+    objects::Reserved,
     probe,
 };
 
 use super::{
-    Primary,
-    placement::{Need, Unplaced},
+    eviction::Evictions,
+    grants::allocate,
+    heat::Heat,
+    placement::{Need, Placed, Placement, Prefer},
 };
 use crate::turn::Turn;
 
@@ -35,11 +37,14 @@ struct Copying {
     object: ObjectId,
     home: NamespaceNumber,
     place: Place,
+    /// The quota that it counts against, and its footprint.
+    charged: Option<(TenantNumber, u64)>,
     deadline: Time,
     proposed: bool,
 }
 
 pub(super) struct Copies {
+    pub heat: Heat,
     under_way: BTreeMap<Name, Copying>,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
@@ -51,6 +56,7 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(now: Time) -> Self {
         Self {
+            heat: Heat::new(now),
             under_way: BTreeMap::new(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
@@ -63,10 +69,6 @@ impl Copies {
         if self.unchecked.len() < MAX_UNCHECKED { self.unchecked.push_back(name) } else { self.audit_due = true }
     }
 
-    pub fn check_first(&mut self, name: Name) {
-        self.unchecked.push_front(name);
-    }
-
     pub fn audit_soon(&mut self) {
         self.audit_due = true;
     }
@@ -74,45 +76,61 @@ impl Copies {
     pub fn is_idle(&self) -> bool {
         self.unchecked.is_empty()
     }
-}
 
-impl Primary {
-    pub(super) fn review_copies(&mut self, turn: &mut Turn) {
-        let over = |copying: &Copying| {
-            copying.deadline <= turn.now || self.namespaces.get(copying.home).is_none_or(|home| home.silent)
+    pub fn review(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+        let is_over = |copying: &Copying| {
+            copying.deadline <= turn.now || namespaces.get(copying.home).is_none_or(|home| home.silent)
         };
-        let failed: Vec<_> =
-            self.copies.under_way.extract_if(.., |_, copying| !copying.proposed && over(copying)).collect();
-        for (name, copying) in failed {
-            self.namespaces.end_hold(copying.home, &copying.place, copying.object, false);
-            self.copies.check(name);
+        let failed = self.under_way.iter().filter(|(_, copying)| !copying.proposed && is_over(copying));
+        for name in failed.map(|(&name, _)| name).collect::<Vec<_>>() {
+            self.end(namespaces, evictions, name, false);
+            self.check(name);
         }
-        self.copies.unchecked.extend(self.copies.postponed.drain(..));
-        self.take_temperatures(turn);
-        if self.copies.audit_due
-            && self.copies.is_idle()
-            && turn.now - self.copies.last_audit >= AUDIT_GAP
-            && self.sweeps.audit(turn.catalog)
-        {
-            (self.copies.audit_due, self.copies.last_audit) = (false, turn.now);
+        self.unchecked.extend(self.postponed.drain(..));
+        self.heat.review(turn).into_iter().for_each(|name| self.unchecked.push_front(name));
+    }
+
+    /// Calls `begin`, which says whether it could, if every replicated or draining record should be checked again.
+    pub fn audit_if_due(&mut self, now: Time, begin: impl FnOnce() -> bool) {
+        if self.audit_due && self.is_idle() && now - self.last_audit >= AUDIT_GAP && begin() {
+            (self.audit_due, self.last_audit) = (false, now);
         }
     }
 
-    pub(super) fn settle_copies(&mut self, turn: &mut Turn) {
+    /// Checks some of the keys that wait for it.
+    pub fn flush(
+        &mut self,
+        turn: &mut Turn,
+        namespaces: &mut Namespaces,
+        evictions: &mut Evictions,
+        placement: &mut Placement,
+    ) {
         for _ in 0..CHECKS_PER_FLUSH {
-            if self.copies.under_way.len() + self.copies.postponed.len() >= CONCURRENT_COPIES || turn.out.is_backed_up()
-            {
+            if self.under_way.len() + self.postponed.len() >= CONCURRENT_COPIES || turn.out.is_backed_up() {
                 break;
             }
-            let Some(name) = self.copies.unchecked.pop_front() else { break };
-            self.settle(turn, name);
+            let Some(name) = self.unchecked.pop_front() else { break };
+            if !self.under_way.contains_key(&name)
+                && self.settle(turn, namespaces, evictions, placement, name) == Err(Reserved::Later)
+            {
+                self.postponed.push(name);
+            }
         }
     }
 
-    fn settle(&mut self, turn: &mut Turn, name: Name) {
-        let catalog = turn.catalog;
-        let Some(record) = catalog.holder(name).filter(|_| !self.copies.under_way.contains_key(&name)) else { return };
-        let desired = self.heat.copies_wanted(name).max(record.terms().copies.into());
+    /// Drops the key's surplus copies, and starts one that it lacks.
+    fn settle(
+        &mut self,
+        turn: &mut Turn,
+        namespaces: &mut Namespaces,
+        evictions: &mut Evictions,
+        placement: &mut Placement,
+        name: Name,
+    ) -> Result<(), Reserved> {
+        let (catalog, tenant) = (turn.catalog, name.tenant);
+        let Some(record) = catalog.holder(name) else { return Ok(()) };
+        let (required, bytes) = (usize::from(record.terms().copies), record.footprint());
+        let desired = self.heat.copies_wanted(name).max(required);
         let (mut lasting, mut sources, mut readable) = (Vec::new(), Vec::new(), Vec::new());
         for slot in catalog.copies(name) {
             let home = catalog.namespace_of(slot);
@@ -120,84 +138,116 @@ impl Primary {
             if !mounted.is_dormant() && !mounted.draining {
                 lasting.push(home);
             }
-            if let Visibility::Visible(serving) = self.namespaces[home].visibility() {
+            if let Visibility::Visible(serving) = namespaces[home].visibility() {
                 sources.push(serving.locate(mounted, catalog.record(slot)));
                 readable.push(slot);
             }
         }
-        if lasting.len() >= desired {
-            readable.sort_by_key(|&slot| self.strain.is_strained(catalog.namespace_of(slot)));
-            drop_surplus(turn, name, &readable, desired);
-        } else if !sources.is_empty() && !catalog.is_dead(record) {
-            self.start_copy(turn, name, &lasting, sources);
+        drop_surplus(turn, name, &readable, required, desired);
+        if lasting.len() >= desired || sources.is_empty() || catalog.is_dead(record) {
+            return Ok(());
         }
-    }
 
-    fn start_copy(&mut self, turn: &mut Turn, name: Name, beside: &[NamespaceNumber], sources: Vec<CopyAt>) {
-        let (tenant, record) = (name.tenant, turn.catalog.holder(name).expect("it has sources"));
-        let need = Need { tenant, bytes: record.footprint(), beside, avoid: &[], own_disk: None, preferred: None };
-        let home = match self.choose(turn, &need) {
-            Ok(home) => home,
-            Err(Unplaced::Later) => return self.copies.postponed.push(name),
-            Err(Unplaced::Never(_)) => return,
+        let need = Need { name, bytes, writer: None, beside: &lasting, avoid: &[], prefer: Prefer::Apart(&[]) };
+        let (home, charged) = if lasting.len() >= required {
+            let quota = evictions.quota(catalog, tenant, bytes);
+            let has_room = quota.is_none_or(|(_, has_room)| has_room);
+            let home = has_room.then(|| placement.place_in_free_room(turn, namespaces, evictions, &need)).flatten();
+            (home.ok_or(Reserved::Declined)?, quota.map(|(number, _)| number))
+        } else {
+            // A copy off a draining disk replaces the one there, so it needs no more of the quota.
+            let is_move = draining_copy(turn, name).is_some();
+            let charged = if is_move { None } else { evictions.quota_room(turn, tenant, bytes)? };
+            let Placed::Now(home) = placement.place(turn, namespaces, evictions, &need)? else {
+                return Err(Reserved::Later);
+            };
+            placement.release_claim(name, lasting.len());
+            (home, charged)
         };
-        let Some(link) = self.namespaces[home].link else { return };
+        let Some(link) = namespaces[home].link else { return Ok(()) };
         let identity = record.identity();
-        let (place, key) = self.hold(turn.catalog, home, record.footprint());
-        let Place { namespace, mount, generation, ref extents } = place;
-        let address = turn.catalog.namespace(home).mounted.disk.address.clone();
-        let mut grant =
-            Grant { namespace, address, mount, generation, extents: extents.to_vec(), seal: [0; 16], priority: 0 };
-        grant.seal = key.seal(tenant, &identity, &grant);
-        turn.out.order(link, namespace, NodeOrder::Copy { tenant, identity, sources, grant });
-        self.copies.under_way.insert(
-            name,
-            Copying { object: identity.object, home, place, deadline: turn.now + COPY_DEADLINE, proposed: false },
-        );
+        let (place, grant) = allocate(namespaces, catalog, home, tenant, &identity, bytes, u8::MAX);
+        turn.out.order(link, place.namespace, NodeOrder::Copy { tenant, identity, sources, grant });
+        charged.into_iter().for_each(|tenant| evictions.charge(tenant, bytes));
+        let (charged, deadline) = (charged.map(|tenant| (tenant, bytes)), turn.now + COPY_DEADLINE);
+        self.under_way
+            .insert(name, Copying { object: identity.object, home, place, charged, deadline, proposed: false });
+        Ok(())
     }
 
-    pub(super) fn copied(&mut self, turn: &mut Turn, home: NamespaceNumber, name: Name, copy: CopyId, durable: bool) {
-        let Some(copying) = self.copies.under_way.get_mut(&name) else { return };
+    /// A node has made a copy, or failed to.
+    pub fn copied(
+        &mut self,
+        turn: &mut Turn,
+        (namespaces, evictions): (&mut Namespaces, &mut Evictions),
+        home: NamespaceNumber,
+        name: Name,
+        copy: CopyId,
+        durable: bool,
+    ) {
+        let Some(copying) = self.under_way.get_mut(&name) else { return };
         let ours = CopyId { generation: copying.place.generation, object: copying.object };
         if copying.proposed || copying.home != home || ours != copy {
             return;
         }
-        if durable {
-            copying.proposed = true;
-            turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
-        } else {
-            self.copy_stored(turn, name, false);
+        if !durable {
+            return self.stored(turn, namespaces, evictions, name, false);
         }
+        copying.proposed = true;
+        turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
+        // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
+        draining_copy(turn, name).into_iter().for_each(|slot| propose_surplus(turn, name, slot));
     }
 
-    pub(super) fn copy_stored(&mut self, turn: &mut Turn, name: Name, accepted: bool) {
-        let copying = self.copies.under_way.remove(&name).expect("a copy stays under way until its verdict");
-        self.namespaces.end_hold(copying.home, &copying.place, copying.object, accepted);
+    /// The log's verdict on a copy.
+    pub fn stored(
+        &mut self,
+        turn: &mut Turn,
+        namespaces: &mut Namespaces,
+        evictions: &mut Evictions,
+        name: Name,
+        accepted: bool,
+    ) {
+        self.end(namespaces, evictions, name, accepted);
         if accepted {
             probe::reached("master: made a further copy");
             turn.out.totals.copied += 1;
-            self.copies.check_first(name);
+            self.unchecked.push_front(name);
         } else {
-            self.copies.audit_soon();
+            self.audit_soon();
         }
+    }
+
+    fn end(&mut self, namespaces: &mut Namespaces, evictions: &mut Evictions, name: Name, recorded: bool) {
+        let copying = self.under_way.remove(&name).expect("a copy stays under way until its verdict");
+        namespaces.end_hold(copying.home, &copying.place, copying.object, recorded);
+        copying.charged.into_iter().for_each(|(tenant, bytes)| evictions.refund(tenant, bytes));
     }
 }
 
-/// Keeps `desired` readable copies on different hosts, and drops the other readable ones.
-fn drop_surplus(turn: &mut Turn, name: Name, readable: &[Slot], desired: usize) {
+fn draining_copy(turn: &Turn, name: Name) -> Option<Slot> {
     let catalog = turn.catalog;
-    let mounted = |slot| &catalog.namespace(catalog.namespace_of(slot)).mounted;
+    catalog.copies(name).find(|&slot| catalog.namespace(catalog.namespace_of(slot)).mounted.draining)
+}
+
+/// Keeps up to `desired` readable copies on different hosts, and drops the other readable ones if `required` are kept.
+fn drop_surplus(turn: &mut Turn, name: Name, readable: &[Slot], required: usize, desired: usize) {
+    let catalog = turn.catalog;
     let (mut kept, mut surplus) = (Vec::new(), Vec::new());
     for &slot in readable {
-        if kept.len() < desired && !mounted(slot).draining && !kept.contains(&&mounted(slot).disk.host) {
-            kept.push(&mounted(slot).disk.host);
+        let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
+        if kept.len() < desired && !mounted.draining && !kept.contains(&&mounted.disk.host) {
+            kept.push(&mounted.disk.host);
         } else {
             surplus.push(slot);
         }
     }
-    for slot in surplus.into_iter().filter(|_| kept.len() == desired) {
-        probe::reached("master: dropped a surplus copy");
-        let copies = vec![Doomed { name, copy: catalog.record(slot).copy_id() }];
-        turn.out.propose(&Command::Drop { namespace: mounted(slot).id, cause: Cause::Surplus, copies });
-    }
+    surplus.into_iter().filter(|_| kept.len() >= required).for_each(|slot| propose_surplus(turn, name, slot));
+}
+
+fn propose_surplus(turn: &mut Turn, name: Name, slot: Slot) {
+    probe::reached("master: dropped a surplus copy");
+    let namespace = turn.catalog.namespace(turn.catalog.namespace_of(slot)).mounted.id;
+    let copies = vec![Doomed { name, copy: turn.catalog.record(slot).copy_id() }];
+    turn.out.propose(&Command::Drop { namespace, cause: Cause::Surplus, copies });
 }

@@ -1,177 +1,236 @@
-//! Making room: on a disk, in its index, under a tenant's quota, and under the record limit.
+//! Evicting: from a disk, under a tenant's quota, and at the record limit.
 //!
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
+//! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
-mod ledger;
-mod record_limit;
+mod contiguous;
+mod growing;
+mod limits;
 
-use std::mem;
+use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Cause, Command, NamespaceNumber, Record, TenantNumber, Usage};
+use kvkeep_catalog::{Catalog, Cause, Command, Doomed, Gone, Move, NamespaceNumber, Record, Slot, TenantNumber};
+use kvkeep_eviction::{Policy, Queue};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::{
+    Time,
+    probe::{self, Guard},
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(super) use self::ledger::Evictions;
-use super::Primary;
-use crate::{retention::Scope, turn::Turn};
+pub(super) use self::contiguous::Cleared;
+use self::growing::Growing;
+use crate::{
+    retention::{Retention, Scope, ranked},
+    turn::Turn,
+};
 
-/// A few milliseconds of work. And one more for each copy just granted. The rest waits for the next flush.
-const VICTIMS_PER_FLUSH: usize = 1024;
-/// Eviction keeps this fraction of a quota or an index free, so that puts seldom wait.
-const SLACK: u64 = 32;
-/// A namespace that must evict gives up at least this fraction of what it holds. The visit costs more than a victim,
-/// as all that is known of the namespace has left the CPU's cache since the last.
-const BURSTS: u64 = 512;
-const MAX_BURST: u64 = 32;
-/// Bursts of this many victims or more are chosen ahead of need, off this thread. A small cache chooses at the last moment.
-const LEAST_STOCK: usize = 8;
+/// Pins may hold one part in this many of the disks, or of a quota.
+const PINNED_PART: u64 = 4;
+const VICTIMS_PER_COMMAND: usize = 1024;
 
-/// How much more must go.
-#[derive(Default)]
-struct Shortfall {
-    bytes: u64,
-    extents: u64,
-    /// A put found no room on this disk.
-    holds_up_puts: bool,
-    /// About how many victims that is, if they are chosen ahead.
-    stocked: usize,
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Amount {
+    pub bytes: u64,
+    /// Entries of a disk's index.
+    pub extents: u64,
 }
 
-impl Shortfall {
-    fn remains(&self) -> bool {
-        self.bytes > 0 || self.extents > 0
-    }
+impl Amount {
+    pub const NONE: Self = Self { bytes: 0, extents: 0 };
 
-    fn count(&mut self, victim: &Record) {
-        self.bytes = self.bytes.saturating_sub(victim.footprint());
-        self.extents = self.extents.saturating_sub(victim.extent_count());
+    fn less(self, record: &Record) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(record.footprint()),
+            extents: self.extents.saturating_sub(record.extent_count()),
+        }
     }
 }
 
-impl Primary {
-    pub(super) fn review_quotas(&mut self, turn: &Turn) {
-        let tenants = (0..=u16::MAX).map(TenantNumber).zip(turn.catalog.tenants());
-        let over = tenants.filter(|(_, tenant)| tenant.quota.is_some_and(|quota| tenant.used > quota));
-        self.evictions.to_review.extend(over.map(|(number, _)| Scope::Tenant(number)));
-    }
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Effort {
+    /// Passes over the chains that saves are adding to.
+    Usual,
+    /// Cuts those too, and holds each disk to its own share of pins. For when nothing else will ever make room.
+    LastResort,
+}
 
-    pub(super) fn make_room(&mut self, turn: &mut Turn) {
-        let most = VICTIMS_PER_FLUSH + mem::take(&mut self.evictions.granted);
-        let mut allowance = most;
-        let scopes = mem::take(&mut self.evictions.to_review);
-        let mut shortfalls = Vec::new();
-        for scope in scopes {
-            let mut short = self.shortfall(turn, scope);
-            if let (Scope::Namespace(number), 1..) = (scope, short.stocked) {
-                self.take_stocked(turn, number, &mut short, &mut allowance);
-            }
-            shortfalls.extend(short.remains().then_some((scope, short)));
-        }
-        let mut unmet = self.take_victims(turn, shortfalls, &mut allowance, true);
-        // Saves under way hold all that is left there. Their chains are cut only if no other room will do.
-        let is_room_coming = !self.evictions.victims.is_empty();
-        unmet.retain(|(scope, short)| match *scope {
-            Scope::Namespace(number) => {
-                short.holds_up_puts && (!is_room_coming || turn.catalog.namespace(number).mounted.owner.is_some())
-            }
-            Scope::Tenant(_) => true,
-        });
-        self.take_victims(turn, unmet, &mut allowance, false);
-        self.keep_to_record_limit(turn, most);
-        self.evictions.unproposed.sort_by_key(|&(number, _)| number);
-        for run in self.evictions.unproposed.chunk_by(|a, b| a.0 == b.0) {
-            let (namespace, copies) = (self.namespaces[run[0].0].id, run.iter().map(|&(_, copy)| copy).collect());
-            turn.out.propose(&Command::Drop { namespace, cause: Cause::Evicted, copies });
-        }
-        self.evictions.unproposed.clear();
-    }
+pub(super) struct Evictions {
+    victims: FxHashSet<Slot>,
+    unproposed: Vec<(NamespaceNumber, Doomed)>,
+    freeing: FxHashMap<Scope, Amount>,
+    pub growing: Growing,
+    accounts: FxHashMap<TenantNumber, limits::Account>,
+    /// Tenants that may be near their quota.
+    tenants_due: BTreeSet<TenantNumber>,
+    next_scan: Time,
+}
 
-    fn take_stocked(&mut self, turn: &mut Turn, number: NamespaceNumber, short: &mut Shortfall, allowance: &mut usize) {
-        let victims = turn.retention.pop_stocked(turn.now, &[number], short.stocked.min(*allowance));
-        turn.retention.stock(&[number], short.stocked.min(2 * MAX_BURST as usize));
-        turn.catalog.warm_slots(&victims);
-        self.evictions.warm(&victims);
-        for (at, &slot) in victims.iter().enumerate() {
-            // They were counted at the usual size, and may be a thousand times that.
-            if !short.remains() {
-                return turn.retention.restock(&victims[at..]);
-            }
-            *allowance -= 1;
-            short.count(turn.catalog.record(slot));
-            self.evict(turn, slot);
-        }
-        // Victims smaller than usual are made up for at the disk's next put.
-        if victims.len() == short.stocked && !short.holds_up_puts {
-            short.bytes = 0;
+impl Evictions {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            victims: FxHashSet::default(),
+            unproposed: Vec::new(),
+            freeing: FxHashMap::default(),
+            growing: Growing::new(hash_seed),
+            accounts: FxHashMap::default(),
+            tenants_due: BTreeSet::new(),
+            next_scan: Time::default(),
         }
     }
 
-    /// Returns the shortfalls that ran out of victims. Those that outlast the allowance wait for the next flush.
-    fn take_victims(
-        &mut self,
+    /// What the victims whose removal has not committed yet will free.
+    pub fn freeing(&self, scope: Scope) -> Amount {
+        self.freeing.get(&scope).copied().unwrap_or_default()
+    }
+
+    /// Evicts this much, or as much of it as `most` victims hold.
+    pub fn evict_up_to(&mut self, turn: &mut Turn, scope: Scope, wanted: Amount, most: usize, effort: Effort) {
+        let (victims, _) = self.choose(turn, scope, wanted, most, effort);
+        victims.into_iter().for_each(|slot| self.evict(turn.catalog, slot));
+    }
+
+    /// Evicts this much and returns true, or else evicts nothing.
+    pub fn evict_all_of(&mut self, turn: &mut Turn, scope: Scope, wanted: Amount, effort: Effort) -> bool {
+        let (victims, missing) = self.choose(turn, scope, wanted, usize::MAX, effort);
+        match missing {
+            Amount::NONE => victims.into_iter().for_each(|slot| self.evict(turn.catalog, slot)),
+            _ => victims.into_iter().for_each(|slot| turn.retention.policy.restore(ranked(slot))),
+        }
+        missing == Amount::NONE
+    }
+
+    /// Gives the victims, and what they fall short by.
+    fn choose(
+        &self,
         turn: &mut Turn,
-        mut shortfalls: Vec<(Scope, Shortfall)>,
-        allowance: &mut usize,
-        sparing: bool,
-    ) -> Vec<(Scope, Shortfall)> {
-        let mut unmet = Vec::new();
-        // Each pass takes a victim from every scope, so that their records can be read ahead for together.
-        loop {
-            shortfalls.retain(|(_, short)| short.remains());
-            if shortfalls.is_empty() || *allowance == 0 {
-                break;
-            }
-            let mut victims = Vec::new();
-            unmet.extend(shortfalls.extract_if(.., |&mut (scope, _)| {
-                victims.len() < *allowance
-                    && turn.retention.pop_victim(turn.now, scope, sparing).inspect(|&slot| victims.push(slot)).is_none()
-            }));
-            *allowance -= victims.len();
-            turn.catalog.warm_slots(&victims);
-            for (slot, (_, short)) in victims.into_iter().zip(&mut shortfalls) {
-                short.count(turn.catalog.record(slot));
-                self.evict(turn, slot);
+        scope: Scope,
+        mut wanted: Amount,
+        most: usize,
+        effort: Effort,
+    ) -> (Vec<Slot>, Amount) {
+        let (catalog, Retention { policy, queues, .. }) = (turn.catalog, &mut *turn.retention);
+        let (queues, mut chosen) = (queues.within(scope), Vec::new());
+        if wanted != Amount::NONE {
+            policy.limit_pins(turn.now, queues, max_pinned_bytes(catalog, policy, scope, effort));
+            let mut victims = self.victims(catalog, policy, queues, effort);
+            while wanted != Amount::NONE
+                && chosen.len() < most
+                && let Some(slot) = victims.next()
+            {
+                wanted = wanted.less(catalog.record(slot));
+                chosen.push(slot);
             }
         }
-        turn.retention.stop_sparing();
-        self.evictions.to_review.extend(shortfalls.into_iter().map(|(scope, _)| scope));
-        unmet
+        (chosen, wanted)
     }
 
-    fn shortfall(&mut self, turn: &Turn, scope: Scope) -> Shortfall {
-        match scope {
-            Scope::Namespace(number) => {
-                let Some(serving) = self.namespaces.serving(number) else { return Shortfall::default() };
-                let logged = turn.catalog.namespace(number);
-                let room = self.evictions.room(number);
-                room.awaits_review = false;
-                let holds_up_puts = room.waiting_bytes > 0;
-                let (bytes, Usage { records, bytes: used, .. }) = (
-                    room.headroom.bytes_to_evict(
-                        serving.free_map(),
-                        room.freeing_bytes,
-                        mem::take(&mut room.waiting_bytes),
-                    ),
-                    logged.usage,
-                );
-                let (usual_bytes, burst) = ((used / records.max(1)).max(1), (records / BURSTS).min(MAX_BURST));
-                let bytes = if bytes > 0 { bytes.max(usual_bytes * burst) } else { 0 };
-                Shortfall {
-                    bytes,
-                    stocked: if burst >= LEAST_STOCK as u64 { bytes.div_ceil(usual_bytes) as usize } else { 0 },
-                    extents: (logged.mounted.disk.geometry.max_extents / SLACK)
-                        .saturating_sub(serving.index_room(logged) + room.freeing_extents),
-                    holds_up_puts,
-                }
-            }
-            Scope::Tenant(number) => {
-                let (tenant, account) =
-                    (turn.catalog.tenant(number), self.evictions.accounts.entry(number).or_default());
-                let quota = tenant.quota.unwrap_or(u64::MAX);
-                let target = quota.saturating_sub(mem::take(&mut account.waiting).max(quota / SLACK));
-                Shortfall {
-                    bytes: (tenant.used + account.reserved - account.freeing).saturating_sub(target),
-                    ..Shortfall::default()
-                }
+    fn victims<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+        policy: &'a mut Policy,
+        queues: &'a [Queue],
+        effort: Effort,
+    ) -> impl Iterator<Item = Slot> {
+        let is_growing = move |end| effort == Effort::Usual && self.growing.at(catalog, end);
+        // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
+        policy.victims(queues, is_growing).map(|slot| Slot(slot.0)).filter(|slot| !self.victims.contains(slot))
+    }
+
+    /// An object that would be left with fewer copies than were asked for goes whole, or it would only be copied back.
+    fn evict(&mut self, catalog: &Catalog, slot: Slot) {
+        let record = catalog.record(slot);
+        self.add_victim(catalog, slot);
+        if record.terms().copies > 1 {
+            let copies = || catalog.copies_in(record.tenant, record.key);
+            let survives = |copy: &Slot| {
+                !self.victims.contains(copy) && !catalog.namespace(catalog.namespace_of(*copy)).mounted.is_dormant()
+            };
+            if copies().filter(survives).count() < record.terms().copies.into() {
+                copies().for_each(|copy| self.add_victim(catalog, copy));
             }
         }
     }
+
+    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) {
+        if self.victims.insert(slot) {
+            let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
+            for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
+                let freeing = self.freeing.entry(scope).or_default();
+                freeing.bytes += record.footprint();
+                freeing.extents += record.extent_count();
+            }
+            self.unproposed.push((home, Doomed { name: catalog.name_of(slot), copy: record.copy_id() }));
+        }
+    }
+
+    /// Keeps to the quotas and the record limit, and proposes every victim so far. `reserved` counts the puts under way.
+    pub fn flush(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, reserved: usize) {
+        self.keep_to_limits(turn, reserved);
+        if probe::broken(Guard::FreeAfterCommit) {
+            let copies = self
+                .unproposed
+                .iter()
+                .flat_map(|(home, it)| turn.catalog.copies(it.name).map(move |slot| (home, slot)));
+            let slots =
+                copies.filter(|&(&home, slot)| turn.catalog.namespace_of(slot) == home && self.victims.contains(&slot));
+            slots.for_each(|(_, slot)| namespaces.free_too_early(turn.catalog, slot));
+        }
+        self.unproposed.sort_by_key(|&(number, _)| number);
+        for run in self.unproposed.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(VICTIMS_PER_COMMAND)) {
+            // The disk may have been forgotten since, with these very records.
+            let Some(home) = turn.catalog.get_namespace(run[0].0) else { continue };
+            let copies = run.iter().map(|&(_, copy)| copy).collect();
+            turn.out.propose(&Command::Drop { namespace: home.mounted.id, cause: Cause::Evicted, copies });
+        }
+        self.unproposed.clear();
+    }
+
+    pub fn review(&mut self, turn: &Turn) {
+        self.growing.review(turn.now);
+        self.review_quotas(turn.catalog);
+    }
+
+    /// A record has gone, for any cause. Returns whether it was a victim.
+    pub fn removed(&mut self, gone: &Gone) -> bool {
+        let was_victim = self.victims.remove(&gone.slot);
+        if was_victim {
+            for scope in [Scope::Namespace(gone.namespace), Scope::Tenant(gone.record.tenant)] {
+                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(&gone.record));
+            }
+        }
+        was_victim
+    }
+
+    pub fn moved(&mut self, moves: &[Move]) {
+        for &Move { from, to } in moves {
+            if self.victims.remove(&from) {
+                self.victims.insert(to);
+            }
+        }
+    }
+
+    /// For a primary that steps down, since its evictions may never commit.
+    pub fn restore_victims(&mut self, turn: &mut Turn) {
+        self.victims.drain().for_each(|slot| turn.retention.policy.restore(ranked(slot)));
+    }
+}
+
+fn max_pinned_bytes(catalog: &Catalog, policy: &Policy, scope: Scope, effort: Effort) -> u64 {
+    let number = match scope {
+        Scope::Tenant(number) => return catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART,
+        Scope::Namespace(number) => number,
+    };
+    let disk = &catalog.namespace(number).mounted;
+    let share = disk.disk.geometry.data.length / PINNED_PART;
+    // A chain lies on few disks, so one of a node's may hold more than its share while they all together do not.
+    let is_within_total = || {
+        let disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let mut shares = disks.scan(0, |total, it| {
+            *total += it.disk.geometry.data.length / PINNED_PART;
+            Some(*total)
+        });
+        shares.any(|total| total >= policy.all_pinned_bytes())
+    };
+    if effort == Effort::Usual && disk.owner.is_none() && is_within_total() { u64::MAX } else { share }
 }

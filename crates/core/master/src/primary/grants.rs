@@ -1,267 +1,264 @@
-//! Deciding which keys of a reserve may be put, and granting each its ranges.
+//! Answering a reserve: which of its keys may be put, and the ranges that each is granted.
 
-use std::{mem, time::Duration};
+mod chain;
+mod declined;
 
-use kvkeep_catalog::{Catalog, Few, Held, Name, NamespaceNumber, Save, Slot, Standing, Terms};
-use kvkeep_eviction::Rank;
-use kvkeep_namespace::Directory;
+use std::time::Duration;
+
+use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Place, Save, Standing, Terms};
+use kvkeep_eviction::{Hint, Rank};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    KeyDigest, ListFrame, ObjectId, TenantId, Time, Unsealed,
-    limits::MAX_RESERVATION,
-    objects::{Found, Reply, Reserved, Wanted},
-    prefetch_room,
+    ConnectionId, Identity, ObjectId, TenantId, Time,
+    data::Grant,
+    is_footprint,
+    limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
+    objects::{Found, Reply, Reserve, Reserved, Wanted},
 };
-use kvkeep_space::outgrows;
-use smallvec::SmallVec;
 
+use self::chain::{Chain, depth, parent};
+pub(super) use self::declined::Declined;
 use super::{
-    Primary,
-    placement::{Need, Unplaced},
-    reads::Read,
-    reservations::Reservation,
-    reserves::{Prospect, Reserving, depth},
+    eviction::Evictions,
+    placement::{Need, Placed, Placement, Prefer},
+    reservations::{Reservation, Reservations},
 };
 use crate::{
-    Effect, Frames, Grants,
-    retention::{Use, Uses},
-    turn::Turn,
+    retention::ranked,
+    turn::{Caller, Turn},
 };
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
-/// Enough for a grant of one extent with a short address, in a reply of its own.
-const USUAL_GRANT_BYTES: usize = 128;
+const MAX_AVOIDED: usize = 64;
 
-/// One request, part way through being granted.
-struct Granting<'a> {
-    asked: &'a Reserving,
-    held: Held<'a>,
-    /// Where each object should go, if that was planned.
-    plan: &'a [Option<NamespaceNumber>],
-    sights: &'a Directory,
-    deadline: Time,
-    frame: ListFrame<'a, Reserved>,
-    unsealed: &'a mut Vec<Unsealed>,
-    /// The number of the object that is being answered.
-    at: usize,
-    /// The namespaces of this chain's first blocks, which its later blocks reuse in turn.
-    stripe: SmallVec<[NamespaceNumber; 32]>,
-    /// A block was declined, so nobody could reach those after it.
-    cut: bool,
-    /// If this chain may outgrow the room, the footprint of its smallest block, which stands for those before it.
-    smallest: Option<u64>,
+pub(super) struct Reserving {
+    pub caller: Caller,
+    pub tenant: TenantId,
+    pub request: Reserve,
 }
 
-impl Primary {
-    /// Empties `requests`. They are `confirmed` if this master is known to have led since they came.
-    pub(super) fn grant_all(&mut self, turn: &mut Turn, requests: &mut Vec<Reserving>, confirmed: bool) {
-        if requests.is_empty() {
-            return;
-        }
-        let objects: usize = requests.iter().map(|asked| asked.prospects.len()).sum();
-        let frames = Frames::with_capacity(requests.len(), objects * USUAL_GRANT_BYTES);
-        let mut grants = Grants { frames, unsealed: Vec::with_capacity(objects) };
-        let (mut finder, mut plan, mut requests) = (mem::take(&mut self.finder), Vec::new(), requests.drain(..));
-        while requests.len() > 0 {
-            finder.find_some(turn.catalog, requests.as_slice().iter().map(|asked| (asked.tenant, asked.keys())));
-            // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
-            let must_wait = |held: Held| held.any() && !confirmed;
-            let ready = finder.held().zip(requests.as_slice()).filter(|&(held, _)| !must_wait(held));
-            self.plan_homes(turn, ready, &mut plan);
-            let mut plans = &plan[..];
-            for (held, asked) in finder.held().zip(&mut requests) {
-                if must_wait(held) {
-                    self.confirm_first(turn, Read::Reserve(asked));
-                } else {
-                    let plan = plans.split_off(..asked.prospects.len()).unwrap_or_default();
-                    self.grant(turn, &asked, held, plan, &mut grants);
-                }
-            }
-        }
-        self.finder = finder;
-        turn.out.effects.push(Effect::SendGrants(grants));
-    }
+/// One request, and the parts of the primary that granting it changes.
+pub(super) struct Granting<'a> {
+    pub writer: ConnectionId,
+    pub tenant: TenantId,
+    pub request: &'a Reserve,
+    /// The disk that the writer lends, if it is open. An error is the answer for every block that needs room.
+    pub own_disk: Result<Option<NamespaceNumber>, Reserved>,
+    pub namespaces: &'a mut Namespaces,
+    pub reservations: &'a mut Reservations,
+    pub evictions: &'a mut Evictions,
+    pub placement: &'a mut Placement,
+    pub declined: &'a mut Declined,
+}
 
-    fn grant(
-        &mut self,
-        turn: &mut Turn,
-        asked: &Reserving,
-        held: Held,
-        plan: &[Option<NamespaceNumber>],
-        Grants { frames, unsealed }: &mut Grants,
-    ) {
-        let Reserving { caller, ref request, .. } = *asked;
+/// A block that is not stored, and what the eviction policy makes of it.
+struct Block<'a> {
+    wanted: &'a Wanted,
+    /// The hidden or expired object that its key holds.
+    replaces: Option<ObjectId>,
+    rank: Rank,
+    /// From 0 for the saves likeliest to be read, to 1.
+    standing: f64,
+}
+
+/// What is wrong with a request, if anything.
+pub(super) fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Option<String> {
+    if !(1..=MAX_COPIES).contains(&request.copies.into()) {
+        Some(format!("a put takes 1 to {MAX_COPIES} copies"))
+    } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
+        Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
+    } else if request.objects.iter().any(|wanted| !is_footprint(wanted.identity.size, wanted.footprint)) {
+        Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
+    } else if turn.catalog.tenants().len() >= MAX_TENANTS && turn.catalog.tenant_number(tenant).is_none() {
+        Some(format!("the cluster already has {MAX_TENANTS} tenants"))
+    } else {
+        None
+    }
+}
+
+impl Granting<'_> {
+    /// `held` is what the request's keys hold.
+    pub fn answer(mut self, turn: &mut Turn, held: Held) -> Reply {
         if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
-            return turn.out.reply(caller, Reply::Overloaded);
+            return Reply::Overloaded;
         }
-        let sights = self.namespaces.directory();
-        let mut granting = Granting {
-            asked,
-            held,
-            plan,
-            sights: &sights,
-            unsealed,
-            deadline: turn.now + MAX_RESERVATION.min(Duration::from_millis(request.hold_ms.into()) + GRACE),
-            frame: ListFrame::reserved(caller.request, &mut frames.bytes),
-            at: 0,
-            stripe: SmallVec::new(),
-            cut: false,
-            smallest: None,
-        };
-        asked.chains().for_each(|chain| self.grant_chain(turn, &mut granting, chain));
-        frames.listed.push((caller.connection, granting.frame.finish()));
+        let mut answers = Vec::with_capacity(self.request.objects.len());
+        let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.identity.key);
+        for blocks in self.request.objects.chunk_by(follows) {
+            self.answer_chain(turn, blocks, held, &mut answers);
+        }
+        Reply::Reserved(answers)
     }
 
-    fn grant_chain(&mut self, turn: &mut Turn, granting: &mut Granting, chain: &[Wanted]) {
-        let Reserving { tenant, ref request, .. } = *granting.asked;
-        let smallest = chain.iter().map(|wanted| wanted.footprint).min().unwrap_or(0);
-        let (deepest, bytes) = (chain.iter().map(depth).max().unwrap_or(0), smallest * u64::from(request.copies));
-        granting.smallest = outgrows_room(turn.catalog, tenant, deepest, bytes).then_some(bytes);
-        granting.stripe.clear();
-        granting.cut = false;
-        // The leading blocks that exist count as used, and so do their copies.
-        let (mut existing, mut leading_copies) = (Vec::new(), 0);
-        let mut readable = Vec::new();
-        for (in_chain, wanted) in chain.iter().enumerate() {
-            let copies = granting.held.copies(granting.at);
-            match granting.sights.find(turn.catalog, copies, &mut readable) {
-                Ok(()) => {
-                    if existing.len() == in_chain {
-                        existing.push(wanted.identity.key);
-                        leading_copies = readable.len();
-                    }
-                    granting.frame.push(&Reserved::Exists);
-                }
-                Err(Found::Later) => granting.frame.push(&Reserved::Later),
-                Err(_) => {
-                    let replaces = copies.first().map(|&slot| turn.catalog.record(slot).object);
-                    let refusal = self.grant_one(turn, granting, wanted, replaces).err();
-                    if let (None | Some(Reserved::Later), Some(key)) = (&refusal, wanted.link.and_then(|it| it.parent))
-                    {
-                        let of_head = || turn.catalog.copies(Name { tenant, key }).collect::<Few<Slot>>();
-                        let copies = if in_chain == 0 { &of_head() } else { granting.held.copies(granting.at - 1) };
-                        turn.retention.expect_successor(key, copies, granting.deadline);
-                    }
-                    refusal.iter().for_each(|refusal| granting.frame.push(refusal));
-                }
-            }
-            granting.at += 1;
+    fn answer_chain(&mut self, turn: &mut Turn, blocks: &[Wanted], held: Held, answers: &mut Vec<Reserved>) {
+        let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
+        let (directory, mut readable, mut existing) = (self.namespaces.directory(), Vec::new(), 0);
+        let find = |at, readable: &mut _| directory.find(turn.catalog, held.copies(first + at), readable);
+        let ranks = self.assess(turn, blocks);
+        // The leading blocks that exist count as used.
+        while existing < blocks.len() && find(existing, &mut readable).is_ok() {
+            existing += 1;
+            answers.push(Reserved::Exists);
         }
-        let used = Use { tenant: Some(tenant), keys: 0..existing.len(), slots: 0..leading_copies, pin: request.pin };
-        if existing.is_empty() {
-            turn.retention.missed();
-        } else {
-            turn.retention.used(Uses { list: vec![used], keys: existing, slots: readable });
+        turn.retention.used(turn.now, turn.catalog, tenant, &readable, self.request.pin);
+        let Some(head) = blocks.get(existing) else { return };
+
+        let mut chain = Chain::before(turn, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
+        let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
+        let (mut standing, mut is_blocked) = (0.0f64, false);
+        for (at, wanted) in blocks.iter().enumerate().skip(existing) {
+            is_cut |= chain.outgrows_with(turn.catalog, tenant, wanted, copies);
+            // A block is of no use without those before it.
+            standing = standing.max(turn.retention.policy.standing(ranks[at]));
+            let replaces = held.copies(first + at).first().map(|&slot| turn.catalog.record(slot).object);
+            let block = Block { wanted, replaces, rank: ranks[at], standing };
+            let answer = match directory.find(turn.catalog, held.copies(first + at), &mut readable) {
+                Ok(()) => Reserved::Exists,
+                Err(Found::Later) => Reserved::Later,
+                Err(_) if self.is_busy(wanted) => Reserved::Busy,
+                Err(_) if is_cut => Reserved::Declined,
+                Err(_) if is_blocked => Reserved::Later,
+                Err(_) => self.grant(turn, &mut chain, &block).unwrap_or_else(|answer| {
+                    is_blocked = answer == Reserved::Later;
+                    answer
+                }),
+            };
+            if answer == Reserved::Declined {
+                is_cut = true;
+                self.decline(turn, &block, at + 1 == blocks.len());
+            }
+            answers.push(answer);
         }
     }
 
-    /// Adds the grant to the reply, or gives the answer that should stand in its place.
-    fn grant_one(
-        &mut self,
-        turn: &mut Turn,
-        granting: &mut Granting,
-        wanted: &Wanted,
-        replaces: Option<ObjectId>,
-    ) -> Result<(), Reserved> {
-        let (&Reserving { caller, tenant, ref request, ref prospects }, identity) = (granting.asked, wanted.identity);
-        let (Prospect { rank, standing }, bytes) = (prospects[granting.at], wanted.footprint);
-        let name = Name { tenant, key: identity.key };
-        if self.reservations.has(name) {
-            // It may be held by an earlier sending of this very request.
-            self.abort(tenant, &[(identity.key, identity.object)]);
-            if self.reservations.has(name) {
-                return Err(Reserved::Busy);
-            }
+    fn assess(&self, turn: &Turn, blocks: &[Wanted]) -> Vec<Rank> {
+        let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
+        let parent = parent(&blocks[0]).and_then(|key| turn.catalog.copies(Name { tenant: self.tenant, key }).next());
+        turn.retention.policy.assess(&kvkeep_eviction::Save {
+            keys: &keys,
+            parent: parent.map(ranked),
+            depth: depth(&blocks[0]),
+            ends_chain: blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last),
+            pinned: self.request.pin,
+        })
+    }
+
+    fn is_busy(&mut self, wanted: &Wanted) -> bool {
+        let name = Name { tenant: self.tenant, key: wanted.identity.key };
+        // It may be held by an earlier sending of this very request.
+        self.reservations.get(name).is_some()
+            && (self.reservations.take_aborted(name, wanted.identity.object))
+                .map(|earlier| end(&earlier, self.namespaces, self.evictions, false))
+                .is_none()
+    }
+
+    fn deadline(&self, now: Time) -> Time {
+        now + MAX_RESERVATION.min(Duration::from_millis(self.request.hold_ms.into()) + GRACE)
+    }
+
+    fn decline(&mut self, turn: &mut Turn, block: &Block, ends_request: bool) {
+        let name = Name { tenant: self.tenant, key: block.wanted.identity.key };
+        (0..self.request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
+        turn.retention.policy.decline(turn.now, &Hint { key: name.key, rank: block.rank, parent: None });
+        turn.out.totals.declined += 1;
+        if ends_request && block.wanted.link.is_some() {
+            self.declined.insert(name, self.deadline(turn.now));
         }
-        if turn.now < self.handover.no_grants_until {
-            return Err(Reserved::Later);
+    }
+
+    /// Gives the grants, or `Later` if room is being made for the block. After an error of `Later`, none can be made yet.
+    fn grant(&mut self, turn: &mut Turn, chain: &mut Chain, block: &Block) -> Result<Reserved, Reserved> {
+        let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
+        let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(turn.now));
+        let own_disk = self.own_disk.clone()?;
+        if let Some(parent) = parent(block.wanted) {
+            self.evictions.growing.expect(parent, name.key, deadline);
         }
-        granting.cut |=
-            granting.smallest.is_some_and(|bytes| outgrows_room(turn.catalog, tenant, depth(wanted), bytes));
-        if granting.cut {
-            return Err(decline(turn, identity.key, rank));
-        }
-        let charged = self.evictions.quota_room(turn, tenant, bytes * u64::from(request.copies))?;
-        let mut homes = Few::new();
-        self.choose_homes(turn, granting, bytes, &mut homes)?;
-        let within_budget = |&home: &NamespaceNumber| {
-            self.evictions
-                .room(home)
-                .budget
-                .as_mut()
-                .is_none_or(|budget| budget.spend(turn.now, standing.into(), bytes))
+        let charged = match self.evictions.quota_room(turn, name.tenant, bytes * u64::from(request.copies)) {
+            Err(Reserved::Later) => return Ok(Reserved::Later),
+            other => other?,
         };
-        if !homes.iter().all(within_budget) {
-            granting.cut = true;
-            return Err(decline(turn, identity.key, rank));
+
+        let (mut homes, mut is_ready) = (Few::new(), true);
+        let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
+        for copy in 0..request.copies {
+            let prefer = match (copy, own_disk) {
+                (0, Some(own)) => Prefer::OwnDisk(own),
+                (0, None) => chain.prefer(block.wanted),
+                _ => Prefer::Apart(&[]),
+            };
+            let need = Need { name, bytes, writer: Some(self.writer), beside: &homes, avoid, prefer };
+            let placed = self.placement.place(turn, self.namespaces, self.evictions, &need)?;
+            let (Placed::Now(home) | Placed::Soon(home)) = placed;
+            is_ready &= matches!(placed, Placed::Now(_));
+            homes.push(home);
         }
-        granting.stripe.push(homes[0]);
-        prefetch_room(granting.unsealed);
-        granting.frame.begin_granted(homes.len());
-        let mut places = Few::new();
-        for &home in &homes {
-            let (place, key) = self.hold(turn.catalog, home, bytes);
-            let (site, at) = (
-                (place.namespace, granting.sights.site(home).expect("it is writable")),
-                (place.mount, place.generation, &*place.extents),
-            );
-            granting.unsealed.push(granting.frame.push_grant((key, tenant, identity), site, at));
+        chain.went_to(homes[0]);
+        if !is_ready {
+            return Ok(Reserved::Later);
+        }
+        if !homes.iter().all(|&home| self.placement.spend(turn.now, home, block.standing, bytes)) {
+            return Err(Reserved::Declined);
+        }
+
+        let (mut places, mut grants) = (Few::new(), Vec::with_capacity(homes.len()));
+        for (copy, &home) in homes.iter().enumerate() {
+            self.placement.release_claim(name, copy);
+            self.placement.reachability.granted(turn.now, self.writer, name.tenant, home);
+            let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
+            let (place, grant) = allocate(self.namespaces, turn.catalog, home, name.tenant, &identity, bytes, priority);
             places.push(place);
+            grants.push(grant);
         }
-        let expires_unix_s =
-            if request.ttl_s == 0 { 0 } else { turn.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
-        let standing = Standing { rank: rank.0, parent: wanted.link.and_then(|link| link.parent) };
-        let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
+        self.declined.granted(name);
         if let Some(tenant) = charged {
             self.evictions.charge(tenant, bytes * homes.len() as u64);
         }
+        let expires_unix_s =
+            if request.ttl_s == 0 { 0 } else { turn.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
+        let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
+        let standing = Standing { rank: block.rank.0, parent: parent(block.wanted) };
+        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places, standing, terms };
         self.reservations.insert(Reservation {
-            save: Save { tenant, identity, replaces, places, standing, terms },
+            save,
             homes,
-            connection: caller.connection,
+            connection: self.writer,
             charged,
-            deadline: granting.deadline,
+            deadline,
             proposed: false,
         });
-        Ok(())
-    }
-
-    fn choose_homes(
-        &mut self,
-        turn: &mut Turn,
-        granting: &Granting,
-        bytes: u64,
-        homes: &mut Few<NamespaceNumber>,
-    ) -> Result<(), Unplaced> {
-        let (&Reserving { tenant, ref request, .. }, spread) = (granting.asked, turn.config.spread.max(1));
-        // Few disks need no stripe, and repeating a lopsided one would fill a disk while the chain goes on elsewhere.
-        let is_striped = turn.catalog.namespaces().len() > spread;
-        let striped = granting.stripe.len().checked_sub(spread).filter(|_| is_striped).map(|at| granting.stripe[at]);
-        let preferred = striped.or_else(|| *granting.plan.get(granting.at)?);
-        for copy in 0..request.copies {
-            let (own_disk, preferred) = if copy == 0 { (request.own_disk, preferred) } else { (None, None) };
-            let home =
-                self.choose(turn, &Need { tenant, bytes, beside: homes, avoid: &request.avoid, own_disk, preferred })?;
-            homes.push(home);
-        }
-        Ok(())
+        Ok(Reserved::Granted(grants))
     }
 }
 
-/// Disks count whether or not they are open, so that a failover declines nothing.
-fn outgrows_room(catalog: &Catalog, tenant: TenantId, depth: u32, bytes: u64) -> bool {
-    let quota = || catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
-    let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-    let usable = disks.filter(|mounted| mounted.owner.is_none_or(|owner| owner == tenant));
-    depth > 0
-        && (outgrows(depth, bytes, usable.map(|mounted| mounted.disk.geometry.data.length))
-            || outgrows(depth, bytes, quota()))
+/// Takes ranges of a disk that has just been found to have room, and seals the permission to write them.
+pub(super) fn allocate(
+    namespaces: &mut Namespaces,
+    catalog: &Catalog,
+    home: NamespaceNumber,
+    tenant: TenantId,
+    identity: &Identity,
+    bytes: u64,
+    priority: u8,
+) -> (Place, Grant) {
+    let (logged, serving) = (catalog.namespace(home), namespaces.serving(home).expect("it was chosen"));
+    let place = serving.allocate(logged, bytes).expect("it has room");
+    let (&Place { namespace, mount, generation, .. }, address) = (&place, logged.mounted.disk.address.clone());
+    let mut grant =
+        Grant { namespace, address, mount, generation, extents: place.extents.to_vec(), seal: [0; 16], priority };
+    grant.seal = serving.key().seal(tenant, identity, &grant);
+    (place, grant)
 }
 
-fn decline(turn: &mut Turn, key: KeyDigest, rank: Rank) -> Reserved {
-    turn.retention.declined(key, rank);
-    turn.out.totals.declined += 1;
-    Reserved::Declined
+/// Gives back what a reservation holds, now that it has become a record or never will.
+pub(super) fn end(reservation: &Reservation, namespaces: &mut Namespaces, evictions: &mut Evictions, recorded: bool) {
+    if let Some(tenant) = reservation.charged {
+        evictions.refund(tenant, reservation.bytes());
+    }
+    for (home, place) in reservation.holds() {
+        namespaces.end_hold(home, place, reservation.save.identity.object, recorded);
+    }
 }

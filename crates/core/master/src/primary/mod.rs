@@ -15,25 +15,22 @@ mod leases;
 mod mounts;
 mod opening;
 mod placement;
-mod plan;
 mod purges;
 mod reads;
 mod reservations;
-mod reserves;
-mod strain;
 mod sweeps;
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Doomed, Gone, Mounted, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Doomed, Gone, Mounted, Move, Name, NamespaceNumber};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
     mount::{Health, NodeMessage},
-    objects::{Removed, Reply, Request},
-    probe,
+    objects::{Removed, Reply, Request, Reserve, Reserved},
+    probe::{self, Guard},
 };
 
 use self::{
@@ -41,17 +38,15 @@ use self::{
     barriers::Barriers,
     copies::Copies,
     eviction::Evictions,
+    grants::{Declined, Granting, Reserving},
     handover::Handover,
-    heat::HeatMeter,
     leases::Leases,
     mounts::{MountRequest, Mounts},
     opening::Openings,
-    placement::Placements,
-    plan::Runs,
+    placement::Placement,
     purges::Purges,
     reads::{Read, Reads},
     reservations::{Reservation, Reservations},
-    reserves::Reserving,
     sweeps::Sweeps,
 };
 pub(crate) use self::{finder::Finder, reservations::Saving};
@@ -59,7 +54,6 @@ use crate::{
     effect::Effect,
     job::{Finished, Outcome},
     lookups::{self, Role},
-    retention::{Use, Uses},
     secrets::derive_word,
     turn::{Caller, Turn},
 };
@@ -67,31 +61,24 @@ use crate::{
 /// How often leases, reservations and placement weights are looked over.
 const ROUND: Duration = Duration::from_millis(50);
 
-/// With this many requests waiting for the eviction policy to come back, the primary waits too.
-const MAX_UNRESERVED: usize = 4096;
-
 pub(crate) struct Primary {
     pub reads: Reads,
     namespaces: Namespaces,
     mounts: Mounts,
     openings: Openings,
     leases: Leases,
-    placements: Placements,
-    runs: Runs,
-    /// Requests to reserve, until a flush that has the eviction policy at hand.
-    unreserved: Vec<Reserving>,
+    placement: Placement,
+    declined: Declined,
     reservations: Reservations,
     finder: Finder,
     evictions: Evictions,
     copies: Copies,
-    heat: HeatMeter,
-    strain: strain::Strain,
     sweeps: Sweeps,
     handover: Handover,
     purges: Purges,
     admin: Admin,
     removals: Barriers<Caller>,
-    /// The version of `namespaces` that placement and copies last heard of.
+    /// The version of `namespaces` that copies last heard of.
     seen_version: u64,
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
@@ -107,15 +94,12 @@ impl Primary {
             mounts: Mounts::new(secret),
             openings: Openings::default(),
             leases: Leases::default(),
-            placements: Placements::default(),
-            runs: Runs::default(),
-            unreserved: Vec::new(),
+            placement: Placement::new(hash_seed),
+            declined: Declined::new(hash_seed),
             reservations: Reservations::new(hash_seed),
             finder: Finder::default(),
-            evictions: Evictions::default(),
-            strain: Default::default(),
+            evictions: Evictions::new(hash_seed),
             copies: Copies::new(now),
-            heat: HeatMeter::new(now, hash_seed),
             sweeps: Sweeps::new(catalog),
             handover: Handover::default(),
             purges: Purges::default(),
@@ -141,21 +125,8 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, turn: &mut Turn, reads: &lookups::Reads) {
-        let (mut uses, sampler) = (Uses::default(), self.heat.sampler());
-        reads.resolve(turn.catalog, |tenant, keys, slots| {
-            let (first_key, first_slot) = (uses.keys.len(), uses.slots.len());
-            for (&key, &slot) in keys.iter().zip(slots) {
-                let name = Name { tenant, key };
-                uses.slots.extend(turn.catalog.copies(name));
-                if let Some(bytes) = sampler.sample(turn.catalog.record(slot).size(), &mut turn.out.rng) {
-                    self.heat.saw(name, bytes);
-                }
-            }
-            uses.keys.extend(keys);
-            let (keys, slots) = (first_key..uses.keys.len(), first_slot..uses.slots.len());
-            uses.list.push(Use { tenant: Some(tenant), keys, slots, pin: false });
-        });
-        turn.retention.used(uses);
+        reads
+            .resolve(turn.catalog, |tenant, copies| turn.retention.used(turn.now, turn.catalog, tenant, copies, false));
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
@@ -165,16 +136,19 @@ impl Primary {
     pub fn request(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, request: Request) {
         match request {
             Request::Lookup(_) => unreachable!("any master answers lookups"),
-            Request::Reserve(reserve) => self.reserve(turn, caller, tenant, reserve),
+            Request::Reserve(request) => match grants::mistake(turn, tenant, &request) {
+                Some(mistake) => turn.out.reply(caller, Reply::Invalid(mistake)),
+                None => self.reserve(turn, Reserving { caller, tenant, request }, false),
+            },
             Request::Commit(objects) => self.reservations.commit(turn, caller, tenant, objects),
             Request::Abort(objects) => {
-                self.assess_unreserved(turn);
-                self.grant_unreserved(turn);
                 self.abort(tenant, &objects);
                 self.confirm_first(turn, Read::Abort(tenant, objects));
             }
-            Request::Slow(copies) => self.strain.report(turn.catalog, tenant, &copies),
-            Request::Unreachable(_) => {}
+            Request::Slow(copies) => self.copies.heat.were_late(turn, tenant, &copies),
+            Request::Unreachable(disks) => {
+                self.placement.reachability.report(turn.now, turn.catalog, caller.connection, tenant, &disks);
+            }
             Request::Remove { key, object: None } => {
                 self.confirm_first(turn, Read::Holder(caller, Name { tenant, key }))
             }
@@ -186,25 +160,57 @@ impl Primary {
         }
     }
 
+    /// It is `confirmed` if this master is known to have led since the request came.
+    fn reserve(&mut self, turn: &mut Turn, asked: Reserving, confirmed: bool) {
+        let Reserving { caller, tenant, ref request } = asked;
+        let keys = request.objects.iter().map(|wanted| wanted.identity.key);
+        self.finder.find_some(turn.catalog, [(tenant, keys)].into_iter());
+        let held = self.finder.held().next().expect("one request was given");
+        // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
+        if held.any() && !confirmed {
+            return self.confirm_first(turn, Read::Reserve(asked));
+        }
+        let own_disk = match turn.now < self.handover.no_grants_until {
+            true => Err(Reserved::Later),
+            false => self.own_disk(turn.catalog, request),
+        };
+        let Self { namespaces, reservations, evictions, placement, declined, .. } = self;
+        let writer = caller.connection;
+        let granting =
+            Granting { writer, tenant, request, own_disk, namespaces, reservations, evictions, placement, declined };
+        let reply = granting.answer(turn, held);
+        turn.out.reply(caller, reply);
+    }
+
+    /// A put waits for the disk that its client lends, unless that has failed.
+    fn own_disk(&self, catalog: &Catalog, request: &Reserve) -> Result<Option<NamespaceNumber>, Reserved> {
+        let usable = |id: &NamespaceId| !request.avoid.contains(id) && !self.mounts.is_ahead(*id);
+        let Some(id) = request.own_disk.filter(usable) else { return Ok(None) };
+        let number = catalog.namespace_number(id).ok_or(Reserved::Later)?;
+        let namespace = &self.namespaces[number];
+        let is_mounting = (namespace.silent || namespace.serving().is_none()) && namespace.health == Health::Good;
+        if is_mounting { Err(Reserved::Later) } else { Ok(Some(number)) }
+    }
+
     fn abort(&mut self, tenant: TenantId, objects: &[(KeyDigest, ObjectId)]) {
         for &(key, object) in objects {
             if let Some(reservation) = self.reservations.take_aborted(Name { tenant, key }, object) {
-                self.end_reservation(&reservation, false);
+                self.abandon(&reservation);
             }
         }
     }
 
     fn cancel_reservations(&mut self, over: impl Fn(&Reservation) -> bool) {
-        self.reservations.take_lapsed(over).iter().for_each(|reservation| self.end_reservation(reservation, false));
+        self.reservations.take_lapsed(over).iter().for_each(|reservation| self.abandon(reservation));
     }
 
-    fn end_reservation(&mut self, reservation: &Reservation, recorded: bool) {
-        if let Some(tenant) = reservation.charged {
-            self.evictions.refund(tenant, reservation.bytes());
-        }
-        for (home, place) in reservation.holds() {
-            self.namespaces.end_hold(home, place, reservation.save.identity.object, recorded);
-        }
+    fn abandon(&mut self, reservation: &Reservation) {
+        self.declined.abandoned(reservation);
+        grants::end(reservation, &mut self.namespaces, &mut self.evictions, false);
+    }
+
+    pub fn moved(&mut self, moves: &[Move]) {
+        self.evictions.moved(moves);
     }
 
     pub fn node_message(
@@ -243,7 +249,14 @@ impl Primary {
                 drop_lost(turn, number, Doomed { name: Name { tenant, key }, copy });
             }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
-                self.copied(turn, number, Name { tenant, key }, copy, durable);
+                self.copies.copied(
+                    turn,
+                    (namespaces, &mut self.evictions),
+                    number,
+                    Name { tenant, key },
+                    copy,
+                    durable,
+                );
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
@@ -283,20 +296,13 @@ impl Primary {
 
     pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
-            let (mut others, mut reserves) = (waiting.others.into_iter().peekable(), Vec::new());
-            while let Some(read) = others.next() {
-                self.serve(turn, read, &mut reserves);
-                if !matches!(others.peek(), Some(Read::Reserve(_))) {
-                    self.grant_all(turn, &mut reserves, true);
-                }
-            }
+            waiting.others.into_iter().for_each(|read| self.serve(turn, read));
         }
     }
 
-    /// Reserves that follow each other are gathered, to be granted together.
-    fn serve(&mut self, turn: &mut Turn, read: Read, reserves: &mut Vec<Reserving>) {
+    fn serve(&mut self, turn: &mut Turn, read: Read) {
         match read {
-            Read::Reserve(asked) => reserves.push(asked),
+            Read::Reserve(asked) => self.reserve(turn, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
                 let holder = turn.catalog.holder(name).filter(|record| !turn.catalog.is_dead(record));
@@ -320,11 +326,7 @@ impl Primary {
         let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
             Outcome::Merged { missing, unknown } => openings.merged(turn, namespaces, sweeps, id, &missing, unknown),
-            Outcome::Rebuilt(rebuilt) => {
-                if let Some(number) = openings.rebuilt(turn, namespaces, sweeps, rebuilt) {
-                    self.evictions.opened(turn, number);
-                }
-            }
+            Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(turn, namespaces, sweeps, rebuilt),
             Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
         }
     }
@@ -336,12 +338,13 @@ impl Primary {
             self.leases.review(turn, &mut self.namespaces, gap);
             self.openings.review();
             self.cancel_reservations(|reservation| reservation.deadline <= turn.now);
-            self.review_copies(turn);
-            self.review_quotas(turn);
+            self.declined.review(turn);
+            self.placement.review(turn.now);
+            self.evictions.review(turn);
+            self.copies.review(turn, &mut self.namespaces, &mut self.evictions);
+            self.copies.audit_if_due(turn.now, || self.sweeps.audit(turn.catalog));
             self.purges.review(turn, &self.namespaces, &mut self.sweeps);
             self.admin.answer_due(turn, &self.namespaces, &self.purges);
-            self.placements.invalidate();
-            self.runs.end();
         }
         self.sweeps.review_expiry(turn);
     }
@@ -349,25 +352,10 @@ impl Primary {
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, turn: &mut Turn) {
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
-            self.placements.invalidate();
             self.copies.audit_soon();
-        }
-        let has_policy = turn.retention.is_at_hand() || self.unreserved.len() >= MAX_UNRESERVED;
-        // Under load, all that needs the eviction policy comes first, so that it can work beside the rest.
-        let is_busy = turn.retention.is_busy();
-        if has_policy {
-            self.assess_unreserved(turn);
-            if is_busy {
-                self.make_room(turn);
-                turn.retention.pass_on(turn.now);
-            }
-            self.grant_unreserved(turn);
-        } else if !self.unreserved.is_empty() || self.evictions.is_due() {
-            turn.retention.await_policy();
         }
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);
-            self.unreserved.retain(|asked| !closed.contains(&asked.caller.connection));
             self.namespaces.unlink(&closed);
             self.mounts.closed(&closed);
             self.reads.withdraw(&closed);
@@ -376,11 +364,10 @@ impl Primary {
         self.mounts.review_contenders(turn, &self.namespaces);
         self.openings.admit_reports(turn, &self.namespaces);
         if !self.admin.is_purge_in_log() {
-            self.settle_copies(turn);
+            self.copies.flush(turn, &mut self.namespaces, &mut self.evictions, &mut self.placement);
         }
-        if has_policy && !is_busy {
-            self.make_room(turn);
-        }
+        self.placement.evict_ahead(turn, &self.namespaces, &mut self.evictions);
+        self.evictions.flush(turn, &mut self.namespaces, self.reservations.len());
         self.sweeps.advance(turn, self.copies.is_idle());
         for used in turn.retention.take_news() {
             if !turn.out.is_backed_up() {
@@ -394,6 +381,7 @@ impl Primary {
         match *change {
             Change::Mounted(number) => {
                 self.openings.abandon(number);
+                self.placement.reachability.forget(number);
                 self.mounts.mounted(turn, &mut self.namespaces, number);
             }
             Change::Reported(number) => {
@@ -403,6 +391,7 @@ impl Primary {
             Change::Hidden(number) => self.hidden(turn, number),
             Change::Forgotten(number, _) => {
                 self.openings.abandon(number);
+                self.placement.reachability.forget(number);
                 self.namespaces.forget(number);
             }
             Change::Removed(ref gone) => self.removed(turn, gone),
@@ -424,7 +413,7 @@ impl Primary {
     }
 
     fn removed(&mut self, turn: &mut Turn, gone: &Gone) {
-        let freed_early = self.evictions.finish(&self.namespaces, gone);
+        let freed_early = self.evictions.removed(gone) && probe::broken(Guard::FreeAfterCommit);
         if !freed_early {
             self.namespaces.free_record(gone);
         }
@@ -436,14 +425,18 @@ impl Primary {
     /// The log's verdict on a put or a further copy.
     fn stored(&mut self, turn: &mut Turn, name: Name, object: ObjectId, accepted: bool) {
         let Some(reservation) = self.reservations.take_decided(name, object) else {
-            return self.copy_stored(turn, name, accepted);
+            return self.copies.stored(turn, &mut self.namespaces, &mut self.evictions, name, accepted);
         };
         turn.out.totals.saved += u64::from(accepted);
         // Its disk may have begun to drain, and been scanned, since the grant.
         if accepted && reservation.homes.iter().any(|&home| turn.catalog.namespace(home).mounted.draining) {
             self.copies.check(name);
         }
-        self.end_reservation(&reservation, accepted);
+        reservation.homes.iter().for_each(|&home| self.placement.reachability.committed(turn.now, home));
+        if let Some(key) = reservation.save.standing.parent.filter(|_| accepted) {
+            self.evictions.growing.stored(turn.catalog, Name { key, ..name });
+        }
+        grants::end(&reservation, &mut self.namespaces, &mut self.evictions, accepted);
     }
 
     fn passed(&mut self, turn: &mut Turn, token: u64) {
@@ -481,6 +474,7 @@ impl Primary {
     /// What is wrong now, as far as only the primary can tell.
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);
+        problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);
         self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
     }

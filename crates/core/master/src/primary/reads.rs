@@ -10,7 +10,7 @@ use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{ConnectionId, KeyDigest, ObjectId, TenantId, objects::Reply};
 
-use super::{Primary, mounts::MountRequest, reserves::Reserving};
+use super::{Primary, grants::Reserving, mounts::MountRequest};
 use crate::turn::{Caller, Turn};
 
 /// Keys of waiting puts. A third of a second at the fleet's peak, and 64 MB or so.

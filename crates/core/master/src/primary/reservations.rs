@@ -86,8 +86,8 @@ impl Reservations {
         self.by_name.len()
     }
 
-    pub fn has(&self, name: Name) -> bool {
-        self.by_name.contains_key(&name)
+    pub fn get(&self, name: Name) -> Option<&Reservation> {
+        self.by_name.get(&name).map(Box::as_ref)
     }
 
     pub fn insert(&mut self, reservation: Reservation) {

@@ -1,61 +1,33 @@
-//! Keeps the eviction policy in step with the catalog, on every master.
-//!
-//! The policy is a third of a put's cost, and nothing in it bears on safety. So what happens is written down as notes,
-//! and a large batch of them goes with the policy to another thread while the master carries on. New puts and
-//! evictions wait for it to come back, and nothing else does.
+//! Keeps the eviction policy in step with the catalog, on every master. Nothing here bears on safety.
 
-mod aside;
-mod gossip;
-mod growing;
-mod keeper;
-mod notes;
-mod pace;
 mod queues;
-mod ranks;
-mod victims;
+mod read_log;
 
-use std::sync::mpsc::Receiver;
+use std::{collections::HashMap, mem};
 
+use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Move, Name, Slot, Standing, TenantNumber};
-use kvkeep_eviction::{self as eviction, Hint, Rank};
+use kvkeep_eviction::{self as eviction, Hint, Policy, Rank};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::{
-    keeper::Keeper,
-    notes::{Note, Notes},
-    pace::Pace,
-    queues::QueueNumbers,
-};
-pub(crate) use self::{
-    notes::{Use, Uses},
-    queues::Scope,
-    ranks::Ranks,
-};
-use crate::Aside;
+pub(crate) use self::queues::Scope;
+use self::{queues::Queues, read_log::ReadLog};
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
+/// An object that is read often enough to be hot is likely to be among the first so many.
+const MAX_COUNTED: usize = 65_536;
 
 pub(crate) struct Retention {
-    /// `None` while it is on the other thread.
-    keeper: Option<Box<Keeper>>,
-    returning: Option<Receiver<Box<Keeper>>>,
-    /// A put found the policy away in this flush.
-    is_awaited: bool,
-    aside: Aside,
-    pace: Pace,
-    notes: Notes,
-    /// Slots whose removal is among the notes, and which the policy may still take for live.
-    unnoticed: FxHashSet<Slot>,
-    /// Uses that should go into the log.
-    news: Vec<Command>,
-    whole_ranks: Option<Ranks>,
-    queues: QueueNumbers,
+    pub policy: Policy,
+    pub queues: Queues,
     /// Blocks that committed before their parent, by the parent's key.
-    early: FxHashMap<KeyDigest, KeyDigest>,
+    early: HashMap<KeyDigest, KeyDigest, FixedState>,
     /// The last block saved, which is usually the next one's parent.
-    newest: Option<(TenantNumber, KeyDigest, eviction::Slot)>,
+    newest: Option<(TenantNumber, KeyDigest, Slot)>,
+    read_log: ReadLog,
+    /// The bytes read along with each popular object, since they were last taken.
+    demand: HashMap<Name, u64, FixedState>,
 }
 
 /// The policy's name for a slot.
@@ -64,109 +36,130 @@ pub(crate) fn ranked(slot: Slot) -> eviction::Slot {
 }
 
 impl Retention {
-    pub fn new(seed: u64, aside: Aside) -> Self {
+    pub fn new(seed: u64) -> Self {
         Self {
-            keeper: Some(Box::new(Keeper::new(seed))),
-            returning: None,
-            is_awaited: false,
-            aside,
-            pace: Pace::default(),
-            notes: Notes::default(),
-            unnoticed: FxHashSet::default(),
-            news: Vec::new(),
-            whole_ranks: None,
-            queues: QueueNumbers::default(),
-            early: FxHashMap::default(),
+            policy: Policy::new(seed),
+            queues: Queues::default(),
+            early: HashMap::with_hasher(FixedState::with_seed(seed)),
             newest: None,
+            read_log: ReadLog::default(),
+            demand: HashMap::with_hasher(FixedState::with_seed(seed)),
         }
     }
 
-    pub fn take_news(&mut self) -> impl Iterator<Item = Command> {
-        self.news.drain(..)
+    /// For a record of a snapshot.
+    pub fn load(&mut self, catalog: &Catalog, slot: Slot, rank: u32) {
+        self.policy.load(ranked(slot), self.queues.of(catalog, slot), catalog.record(slot).footprint(), Rank(rank));
     }
 
-    pub fn load(&mut self, catalog: &Catalog, slot: Slot, rank: u32) {
-        let queue = self.queues.of(catalog, slot);
-        let keeper = self.keeper.as_mut().expect("a snapshot is loaded before anything is noted");
-        keeper.policy.load(ranked(slot), queue, catalog.record(slot).footprint(), Rank(rank));
+    /// What a snapshot stores for this slot.
+    pub fn rank(&self, slot: Slot) -> u32 {
+        self.policy.rank(ranked(slot)).0
     }
 
     pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change) {
         match *change {
-            Change::Inserted { slot, standing } => self.inserted(catalog, slot, standing),
+            Change::Inserted { slot, standing: Some(standing) } => self.saved(now, catalog, slot, standing),
+            Change::Inserted { slot, standing: None } => self.copied(catalog, slot),
             Change::Removed(ref gone) => self.removed(gone),
-            // The last primary's victims were not this policy's.
-            Change::Promoted { .. } => _ = self.settled(now),
             _ => {}
         }
     }
 
-    fn inserted(&mut self, catalog: &Catalog, slot: Slot, standing: Option<Standing>) {
+    /// The first copies of a chain's blocks are linked to each other, and so are the second.
+    fn saved(&mut self, now: Time, catalog: &Catalog, slot: Slot, Standing { rank, parent: follows }: Standing) {
         let (queue, record) = (self.queues.of(catalog, slot), catalog.record(slot));
-        let other = |key| catalog.copies_in(record.tenant, key).find(|&other| other != slot).map(ranked);
-        let (key, bytes, slot) = (record.key, record.footprint(), ranked(slot));
-        let Some(Standing { rank, parent: follows }) = standing else {
-            return self.notes.push(Note::Copied { slot, queue, bytes, key, original: other(key) });
-        };
-        let newest =
-            |key| self.newest.filter(|it| (it.0, it.1) == (record.tenant, key) && key != record.key).map(|it| it.2);
-        let hint = Hint { key, rank: Rank(rank), parent: follows.and_then(|key| newest(key).or_else(|| other(key))) };
-        self.newest = Some((record.tenant, key, slot));
-        self.notes.push(Note::Saved { slot, queue, bytes, hint, follows });
-        if !self.early.is_empty()
-            && let Some(child) = self.early.remove(&key).and_then(other)
-        {
-            self.notes.push(Note::Adopted { parent: slot, child });
+        let copies = |key| catalog.copies_in(record.tenant, key);
+        let is_replicated = record.terms().copies > 1;
+        let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);
+        let parent = follows.and_then(|parent| match self.newest {
+            Some((tenant, key, slot)) if (tenant, key) == (record.tenant, parent) && !is_replicated => Some(slot),
+            _ => copies(parent).nth(nth),
+        });
+        let hint = Hint { key: record.key, rank: Rank(rank), parent: parent.map(ranked) };
+        match nth {
+            0 => self.policy.insert(now, ranked(slot), queue, record.footprint(), &hint),
+            _ => self.policy.insert_copy(ranked(slot), queue, record.footprint(), &hint),
         }
-        if let Some(missing) = follows.filter(|_| hint.parent.is_none()) {
+        self.newest = Some((record.tenant, record.key, slot));
+        if !self.early.is_empty()
+            && let Some(child) = self.early.remove(&record.key).and_then(|child| copies(child).nth(nth))
+        {
+            self.policy.adopt(ranked(slot), ranked(child));
+        }
+        if let Some(missing) = follows.filter(|_| parent.is_none()) {
             if self.early.len() >= MAX_EARLY {
                 self.early.clear();
             }
-            self.early.insert(missing, key);
+            self.early.insert(missing, record.key);
         }
+    }
+
+    fn copied(&mut self, catalog: &Catalog, slot: Slot) {
+        let record = catalog.record(slot);
+        let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
+        self.load(catalog, slot, original.map_or(0, |original| self.rank(original)));
     }
 
     fn removed(&mut self, gone: &Gone) {
         self.newest = None;
-        let evicted = (gone.cause == Cause::Evicted).then_some(gone.record.key);
-        // An object in several copies may have been evicted for the sake of another copy.
-        if evicted.is_none() || gone.record.terms().copies > 1 {
-            self.unnoticed.insert(gone.slot);
+        if let Some(heir) = gone.heir {
+            self.policy.hand_over(ranked(gone.slot), ranked(heir));
         }
-        self.notes.push(Note::Removed { slot: ranked(gone.slot), heir: gone.heir.map(ranked), evicted });
+        match gone.cause {
+            Cause::Evicted => self.policy.evicted(ranked(gone.slot), &gone.record.key),
+            _ => self.policy.remove(ranked(gone.slot), &gone.record.key),
+        }
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
-        (self.notes.has_moves, self.newest) = (true, None);
-        self.notes.push(Note::Moved(moves.iter().map(|it| (ranked(it.from), ranked(it.to))).collect()));
+        self.newest = None;
+        moves.iter().for_each(|it| self.policy.rename(ranked(it.from), ranked(it.to)));
     }
 
-    /// The primary has seen a use of this chain.
-    pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
-        let slots: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
-        let list = vec![Use { tenant: None, keys: 0..0, slots: 0..slots.len(), pin }];
-        self.used(Uses { list, keys: Vec::new(), slots });
+    /// A client has used these copies of a chain's leading blocks, head first. A lone key is a chain of one, and a chain
+    /// that missed at its head has none.
+    pub fn used(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, copies: &[Slot], pin: bool) {
+        let chain = self.touch(now, catalog, copies, pin);
+        self.read_log.consider(now, &self.policy, tenant, &chain, pin);
+        let popular = chain.chunk_by(|a, b| a.0 == b.0).map(|copies| copies[0]);
+        let popular = popular.take_while(|&(_, slot)| self.policy.is_popular(slot));
+        let size = |slot: eviction::Slot| catalog.record(Slot(slot.0)).size();
+        // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
+        let run = popular.clone().map(|(_, slot)| size(slot)).sum::<u64>().min(kvkeep_space::RUN_BYTES);
+        let demand: Vec<_> = popular.map(|(key, slot)| (key, run.max(size(slot)))).collect();
+        demand.into_iter().for_each(|(key, bytes)| self.add_demand(Name { tenant, key }, bytes));
     }
 
-    pub fn used(&mut self, uses: Uses) {
-        if !uses.list.is_empty() {
-            self.notes.push(Note::Used(uses));
+    pub fn add_demand(&mut self, name: Name, bytes: u64) {
+        if self.demand.len() < MAX_COUNTED || self.demand.contains_key(&name) {
+            let demand = self.demand.entry(name).or_default();
+            *demand = demand.saturating_add(bytes);
         }
     }
 
-    pub fn missed(&mut self) {
-        self.notes.push(Note::Missed);
+    /// On a standby, for a [`Command::Used`].
+    pub fn told(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
+        let copies: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
+        self.touch(now, catalog, &copies, pin);
     }
 
-    pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
-        self.notes.push(Note::Declined(Hint { key, rank, parent: None }));
+    fn touch(&mut self, now: Time, catalog: &Catalog, copies: &[Slot], pin: bool) -> Vec<(KeyDigest, eviction::Slot)> {
+        let chain: Vec<_> = copies.iter().map(|&slot| (catalog.record(slot).key, ranked(slot))).collect();
+        self.policy.touch_chain(now, &chain);
+        chain.iter().filter(|_| pin).for_each(|&(_, slot)| self.policy.pin(slot));
+        chain
     }
 
-    /// A save is about to store the block after this one, whose copies may not be stored yet either.
-    pub fn expect_successor(&mut self, parent: KeyDigest, copies: &[Slot], deadline: Time) {
-        if copies.is_empty() {
-            self.notes.push(Note::Awaited { key: parent, deadline });
-        }
-        copies.iter().for_each(|&slot| self.notes.push(Note::Growing { slot: ranked(slot), deadline }));
+    /// The uses that should go into the log, for the standbys.
+    pub fn take_news(&mut self) -> Vec<Command> {
+        mem::take(&mut self.read_log.unlogged)
+    }
+
+    /// Gives the demand so far, and starts again with room kept for the `watched` objects.
+    pub fn take_demand(&mut self, watched: impl Iterator<Item = Name>) -> HashMap<Name, u64, FixedState> {
+        let mut fresh = HashMap::with_hasher(self.demand.hasher().clone());
+        fresh.extend(watched.map(|name| (name, 0)));
+        mem::replace(&mut self.demand, fresh)
     }
 }

@@ -3,9 +3,6 @@
 use kvkeep_catalog::{Catalog, MAX_NAMESPACES, NamespaceNumber, Slot, TenantNumber};
 use kvkeep_eviction::Queue;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-
-pub(super) type Queues = SmallVec<[Queue; 8]>;
 
 /// Whose space is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,13 +12,13 @@ pub(crate) enum Scope {
 }
 
 #[derive(Default)]
-pub(super) struct QueueNumbers {
+pub(crate) struct Queues {
     by_pair: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
-    by_scope: FxHashMap<Scope, Queues>,
+    by_scope: FxHashMap<Scope, Vec<Queue>>,
 }
 
-impl QueueNumbers {
-    pub fn of(&mut self, catalog: &Catalog, slot: Slot) -> Queue {
+impl Queues {
+    pub(super) fn of(&mut self, catalog: &Catalog, slot: Slot) -> Queue {
         let (namespace, tenant) = (catalog.namespace_of(slot), catalog.record(slot).tenant);
         if let Some(&queue) = self.by_pair.get(&(namespace, Some(tenant))) {
             return queue;
@@ -37,16 +34,7 @@ impl QueueNumbers {
         })
     }
 
-    pub fn within(&self, scope: Scope) -> Option<&Queues> {
-        self.by_scope.get(&scope)
-    }
-
-    /// Each queue once, however often its namespace is named.
-    pub fn among(&self, namespaces: &[NamespaceNumber]) -> Queues {
-        let queues = namespaces.iter().filter_map(|&number| self.within(Scope::Namespace(number)));
-        let mut queues: Queues = queues.flatten().copied().collect();
-        queues.sort_unstable();
-        queues.dedup();
-        queues
+    pub fn within(&self, scope: Scope) -> &[Queue] {
+        self.by_scope.get(&scope).map_or(&[], Vec::as_slice)
     }
 }

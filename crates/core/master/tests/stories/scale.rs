@@ -1,26 +1,12 @@
-//! What only a large cache or a busy master does: choose victims ahead, plan homes, share out lookups, write disks in
-//! sequence, and leave the eviction policy behind.
+//! Large caches under crowds of clients, with faults in between.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
-
-use kvkeep_master::{Aside, Config};
+use kvkeep_master::Config;
 use kvkeep_protocol::{admin::*, objects::*, *};
 use rand::Rng;
 
 use crate::{crowd::*, stage::*};
 
 const MIB: u64 = 1 << 20;
-
-/// The policy is away at two looks in three, and shares of lookups run in the reverse of their order.
-fn as_under_load(config: &mut Config) {
-    let looks = AtomicUsize::new(0);
-    let is_done = Arc::new(move || looks.fetch_add(1, Relaxed).is_multiple_of(3));
-    config.aside = Aside { least_notes: 16, is_done, ..Aside::default() };
-    config.run_all = |tasks| tasks.iter_mut().rev().for_each(|task| task());
-}
 
 fn crowd(seed: u64, disks: u128, disk_bytes: u64, configure: fn(&mut Config)) -> Crowd {
     let mut stage = Stage::new(0, configure);
@@ -86,10 +72,10 @@ fn evict_everything(crowd: &mut Crowd) {
 }
 
 #[test]
-fn full_disks_stay_full_and_right_while_victims_are_chosen_ahead() {
+fn full_disks_stay_full_and_right_through_faults() {
     const DISK_BYTES: u64 = 160 * MIB;
-    for (seed, configure) in (0..).zip([as_under_load, |_: &mut Config| {}]) {
-        let mut crowd = crowd(seed, 3, DISK_BYTES, configure);
+    for seed in 0..2 {
+        let mut crowd = crowd(seed, 3, DISK_BYTES, |_| {});
         set_quota(&mut crowd, other_tenant(), DISK_BYTES);
         churn(&mut crowd, 600, 40, 32_000, |crowd| {
             let catalog = crowd.stage.master.catalog();
@@ -106,7 +92,6 @@ fn full_disks_stay_full_and_right_while_victims_are_chosen_ahead() {
 fn many_large_disks_keep_to_the_record_limit() {
     const LIMIT: u64 = 70_000;
     let mut crowd = crowd(0, 70, 200 << 30, |config| {
-        as_under_load(config);
         config.max_records = LIMIT;
     });
     churn(&mut crowd, 400, 100, 20 * MIB, |crowd| assert!(crowd.stage.master.catalog().records() <= LIMIT + 500));
@@ -118,7 +103,7 @@ fn many_large_disks_keep_to_the_record_limit() {
 #[test]
 fn records_stay_right_while_quotas_swing_and_the_log_jobs_and_snapshots_lag() {
     const LARGEST: u64 = 32_000;
-    let mut crowd = crowd(0, 3, 160 * MIB, as_under_load);
+    let mut crowd = crowd(0, 3, 160 * MIB, |_| {});
     crowd.stage.slow_snapshots = Some(Vec::new());
     for step in 1..900 {
         ask_for_more(&mut crowd, step, 60, LARGEST);
@@ -187,42 +172,7 @@ fn eviction_keeps_up_however_many_puts_share_a_flush() {
     assert!(records.abs_diff(LIMIT) <= 8 * PUTS as u64, "{records}");
 }
 
-/// One flush with so many reads that the policy is sent aside. They wait for nothing.
-fn flood(stage: &mut Stage) {
-    let lookup = || Request::Lookup(Lookup { keys: vec![0.into(); 1000], prefix: false, probe: false, asked: 0 });
-    let asked = [(); 4].map(|()| stage.post(CLIENT, lookup()));
-    stage.turn();
-    assert!(asked.into_iter().all(|id| stage.reply(id).is_some()));
-}
-
-/// From here on, the policy's thread never ends its work before the master next looks.
-fn behind_on_lookups() -> Stage {
-    let mut stage = Stage::new(1, |config| config.aside.is_done = Arc::new(|| false));
-    stage.put(0);
-    flood(&mut stage);
-    stage
-}
-
-#[test]
-fn a_put_is_granted_although_lookups_keep_the_policy_busy() {
-    let mut stage = behind_on_lookups();
-    let reserve = stage.wanted(1, SMALL);
-    let id = stage.post(CLIENT, Request::Reserve(reserve));
-    (0..100).for_each(|_| flood(&mut stage));
-    assert!(matches!(stage.reply(id), Some(Reply::Reserved(_))));
-}
-
-#[test]
-fn a_snapshot_begins_although_lookups_keep_the_policy_busy() {
-    let mut stage = behind_on_lookups();
-    stage.slow_snapshots = Some(Vec::new());
-    stage.master.snapshot_now();
-    stage.master.tick(Time(stage.now), 1);
-    (0..100).for_each(|_| flood(&mut stage));
-    assert_eq!(stage.slow_snapshots.unwrap().len(), 1);
-}
-
-/// Victims chosen ahead are counted at the disk's mean size, and these are some two hundred times that.
+/// The victims are some two hundred times the disk's mean size.
 #[test]
 fn large_victims_among_small_objects_do_not_empty_a_disk() {
     const DISK_BYTES: u64 = 1 << 30;

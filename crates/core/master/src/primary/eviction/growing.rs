@@ -1,0 +1,67 @@
+//! The chains that saves are adding to.
+//!
+//! A save's blocks wait for room and commit in any order, so the stored parts of its chain seem to end where they do
+//! not. This is only advice to eviction: a missing or stale entry costs hits, and never keeps a put waiting for good.
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+use kvkeep_catalog::{Catalog, Name, Slot};
+use kvkeep_eviction::End;
+use kvkeep_protocol::{KeyDigest, Time};
+
+/// As many as there may be reservations.
+const MAX_ENTRIES: usize = 1 << 18;
+
+/// By the key of a block, that of a neighbour which is not stored yet, and their save's deadline.
+type Awaited = HashMap<KeyDigest, (KeyDigest, Time), FixedState>;
+
+pub(in crate::primary) struct Growing {
+    /// An abort leaves its entry here, since the client usually starts that block over.
+    successors: Awaited,
+    parents: Awaited,
+}
+
+impl Growing {
+    pub(super) fn new(hash_seed: u64) -> Self {
+        let empty = HashMap::with_hasher(FixedState::with_seed(hash_seed));
+        Self { successors: empty.clone(), parents: empty }
+    }
+
+    pub fn expect(&mut self, parent: KeyDigest, successor: KeyDigest, deadline: Time) {
+        if self.successors.len() < MAX_ENTRIES {
+            self.successors.insert(parent, (successor, deadline));
+        }
+    }
+
+    pub fn expected_after(&self, parent: KeyDigest) -> Option<KeyDigest> {
+        self.successors.get(&parent).map(|&(successor, _)| successor)
+    }
+
+    /// The block after `parent` has been stored.
+    pub fn stored(&mut self, catalog: &Catalog, parent: Name) {
+        if let Some((successor, deadline)) = self.successors.remove(&parent.key)
+            && self.parents.len() < MAX_ENTRIES
+            && catalog.holder(parent).is_none()
+        {
+            self.parents.insert(successor, (parent.key, deadline));
+        }
+    }
+
+    pub(super) fn at(&self, catalog: &Catalog, end: End) -> bool {
+        let (End::Head(slot) | End::Tail(slot)) = end;
+        let record = catalog.record(Slot(slot.0));
+        match end {
+            End::Tail(_) => self.successors.contains_key(&record.key),
+            End::Head(_) => (self.parents.get(&record.key))
+                .is_some_and(|&(parent, _)| catalog.copies_in(record.tenant, parent).next().is_none()),
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Time) {
+        for awaited in [&mut self.successors, &mut self.parents] {
+            awaited.retain(|_, &mut (_, deadline)| now < deadline);
+            awaited.shrink_to(4 * awaited.len() + 1024);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Keeping each tenant to its quota, and the cluster to its record limit.
+
+use std::mem;
+
+use kvkeep_catalog::{Catalog, Slot, TenantNumber};
+use kvkeep_protocol::{
+    TenantId,
+    objects::{NoRoom, Reserved},
+};
+use rand::Rng;
+
+use super::{Amount, Effort, Evictions, PINNED_PART};
+use crate::{
+    retention::{Retention, Scope},
+    turn::Turn,
+};
+
+/// A millisecond or so of work, beside one more victim for each put under way. The rest waits for the next flush.
+const VICTIMS_PER_FLUSH: usize = 1024;
+/// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
+const QUOTA_HEADROOM: u64 = 32;
+/// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
+/// records that they hold, compete for each batch.
+const DISKS_PER_BATCH: usize = 6;
+/// A batch is about a chain long, but a negligible part of the records.
+const MAX_BATCH: u64 = 64;
+const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
+
+/// Bytes of a tenant that has a quota.
+#[derive(Default)]
+pub(super) struct Account {
+    /// Granted, and not yet records.
+    reserved: u64,
+    /// Of puts told to wait since the last flush.
+    waiting: u64,
+}
+
+impl Evictions {
+    /// The tenant's number if it has a quota, and whether that has room for `bytes` now.
+    pub fn quota(&self, catalog: &Catalog, tenant: TenantId, bytes: u64) -> Option<(TenantNumber, bool)> {
+        let number = catalog.tenant_number(tenant)?;
+        let quota = catalog.tenant(number).quota?;
+        let reserved = self.accounts.get(&number).map_or(0, |account| account.reserved);
+        Some((number, catalog.tenant(number).used + reserved + bytes <= quota))
+    }
+
+    /// Gives the tenant to charge, if it has a quota. If that is full, its own objects start to make way.
+    pub fn quota_room(&mut self, turn: &mut Turn, id: TenantId, bytes: u64) -> Result<Option<TenantNumber>, Reserved> {
+        let number = match self.quota(turn.catalog, id, bytes) {
+            Some((number, false)) => number,
+            other => return Ok(other.map(|(number, _)| number)),
+        };
+        let (scope, tenant) = (Scope::Tenant(number), turn.catalog.tenant(number));
+        let (freeing, quota) = (self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
+        if bytes > quota {
+            return Err(Reserved::Refused(NoRoom::LargerThanQuota));
+        }
+        self.tenants_due.insert(number);
+        let account = self.accounts.entry(number).or_default();
+        let is_stuck = account.reserved + account.waiting + freeing == 0;
+        account.waiting += bytes;
+        // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
+        let excess = (tenant.used + account.reserved + account.waiting - freeing).saturating_sub(quota);
+        let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
+        if self.evict_all_of(turn, scope, wanted, Effort::Usual)
+            || !is_stuck
+            || self.evict_all_of(turn, scope, wanted, Effort::LastResort)
+        {
+            return Err(Reserved::Later);
+        }
+        Err(Reserved::Refused(NoRoom::Pinned))
+    }
+
+    pub fn charge(&mut self, tenant: TenantNumber, bytes: u64) {
+        self.accounts.entry(tenant).or_default().reserved += bytes;
+        self.tenants_due.insert(tenant);
+    }
+
+    pub fn refund(&mut self, tenant: TenantNumber, bytes: u64) {
+        self.accounts.entry(tenant).or_default().reserved -= bytes;
+    }
+
+    pub(super) fn review_quotas(&mut self, catalog: &Catalog) {
+        let tenants = (0..=u16::MAX).map(TenantNumber).zip(catalog.tenants());
+        let over = tenants.filter(|(_, tenant)| tenant.quota.is_some_and(|quota| tenant.used > quota));
+        self.tenants_due.extend(over.map(|(number, _)| number));
+    }
+
+    pub(super) fn keep_to_limits(&mut self, turn: &mut Turn, reserved: usize) {
+        let most = VICTIMS_PER_FLUSH + reserved;
+        for number in mem::take(&mut self.tenants_due) {
+            let (scope, tenant) = (Scope::Tenant(number), turn.catalog.tenant(number));
+            let (staying, quota) = (tenant.used - self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
+            let account = self.accounts.entry(number).or_default();
+            account.waiting = 0;
+            let bytes = (staying + account.reserved).saturating_sub(quota - quota / QUOTA_HEADROOM);
+            let before = self.victims.len();
+            let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
+            self.evict_up_to(turn, scope, Amount { bytes, extents: 0 }, most, effort);
+            if self.victims.len() >= before + most {
+                self.tenants_due.insert(number);
+            }
+        }
+        self.keep_to_record_limit(turn, reserved, most);
+    }
+
+    fn keep_to_record_limit(&mut self, turn: &mut Turn, reserved: usize, most: usize) {
+        let (catalog, Retention { policy, queues, .. }) = (turn.catalog, &mut *turn.retention);
+        let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH) as usize;
+        for _ in 0..most / batch {
+            let staying = catalog.records() - self.victims.len() as u64;
+            if staying == 0 || staying + reserved as u64 <= turn.config.max_records {
+                break;
+            }
+            let mut draw = || catalog.namespace_of(Slot(turn.out.rng.random_range(0..catalog.slot_limit())));
+            let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
+            disks.sort_unstable();
+            disks.dedup();
+            let queues: Vec<_> = disks.iter().flat_map(|&it| queues.within(Scope::Namespace(it))).copied().collect();
+            let used: u64 = disks.iter().filter_map(|&it| Some(catalog.get_namespace(it)?.usage.bytes)).sum();
+            policy.limit_pins(turn.now, &queues, used / PINNED_PART);
+            let victims: Vec<_> = self.victims(catalog, policy, &queues, Effort::Usual).take(batch).collect();
+            victims.into_iter().for_each(|slot| self.evict(catalog, slot));
+        }
+    }
+}

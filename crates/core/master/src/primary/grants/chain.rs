@@ -1,0 +1,130 @@
+//! What the blocks before a new one say about it: which disk it should go to, and whether the cache can hold them all.
+//!
+//! A prefix is of use only up to its first missing block, so each node that it lies on is another way to lose most of it.
+//! It therefore keeps to `spread` nodes, from one save to the next, and takes turns among them in runs.
+
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
+use kvkeep_protocol::{KeyDigest, TenantId, objects::Wanted};
+use kvkeep_space::{outgrows, starts_run};
+
+use crate::{
+    primary::{eviction::Evictions, placement::Prefer, reservations::Reservations},
+    retention::ranked,
+    turn::Turn,
+};
+
+/// Two runs of the smallest blocks.
+const MAX_ANCESTORS: usize = 512;
+
+pub(super) fn depth(wanted: &Wanted) -> u32 {
+    wanted.link.map_or(0, |link| link.depth.into())
+}
+
+pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
+    wanted.link?.parent
+}
+
+/// A chain, as far as it has been placed.
+pub(super) struct Chain {
+    /// The disks that it has run on, the latest first.
+    disks: Vec<NamespaceNumber>,
+    spread: usize,
+    /// The footprint of its blocks so far, if it may come to outgrow the cache.
+    bytes: Option<u64>,
+}
+
+impl Chain {
+    /// For `blocks`, which follow each other and whatever is stored or reserved before the first.
+    pub fn before(
+        turn: &Turn,
+        reservations: &Reservations,
+        evictions: &Evictions,
+        tenant: TenantId,
+        blocks: &[Wanted],
+        copies: u64,
+    ) -> Self {
+        let (head, spread) = (&blocks[0], turn.config.spread.max(1));
+        let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(turn, reservations, tenant, key));
+        let mut chain = Self { disks: Vec::new(), spread, bytes: None };
+
+        // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
+        let is_branch = parent(head).is_some_and(|key| {
+            let is_shared = |slot| turn.retention.policy.is_shared(ranked(slot));
+            turn.catalog.copies(Name { tenant, key }).next().is_some_and(is_shared)
+                || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
+        });
+        let changes_disk = blocks.iter().any(|block| starts_run(depth(block), block.identity.size));
+        for (disk, _) in ancestors().take(if is_branch {
+            0
+        } else if changes_disk {
+            MAX_ANCESTORS
+        } else {
+            1
+        }) {
+            if !chain.disks.contains(&disk) && chain.disks.len() < spread {
+                chain.disks.push(disk);
+            }
+        }
+
+        let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
+        let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
+        if outgrows_cache(turn.catalog, tenant, at_most * copies) {
+            // The ancestors that can be found stand for the rest.
+            let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
+            chain.bytes = Some(u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint));
+        }
+        chain
+    }
+
+    /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
+    pub fn outgrows_with(&mut self, catalog: &Catalog, tenant: TenantId, block: &Wanted, copies: u64) -> bool {
+        self.bytes.as_mut().is_some_and(|bytes| {
+            *bytes += block.footprint;
+            depth(block) > 0 && outgrows_cache(catalog, tenant, *bytes * copies)
+        })
+    }
+
+    pub fn prefer(&self, block: &Wanted) -> Prefer<'_> {
+        match (self.disks.first(), self.disks.get(self.spread - 1)) {
+            (Some(&latest), _) if !starts_run(depth(block), block.identity.size) => Prefer::Run(latest),
+            (_, Some(&longest_ago)) => Prefer::Run(longest_ago),
+            _ => Prefer::Apart(&self.disks),
+        }
+    }
+
+    pub fn went_to(&mut self, disk: NamespaceNumber) {
+        if self.disks.first() != Some(&disk) {
+            self.disks.retain(|&other| other != disk);
+            self.disks.insert(0, disk);
+            self.disks.truncate(self.spread);
+        }
+    }
+}
+
+/// The disk and footprint of this block and of those before it, whether reserved or stored. Links can be missing, so it
+/// may end early, and clients can make a ring, so it may never end.
+fn ancestors(
+    turn: &Turn,
+    reservations: &Reservations,
+    tenant: TenantId,
+    key: KeyDigest,
+) -> impl Iterator<Item = (NamespaceNumber, u64)> {
+    let keys =
+        std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.standing.parent);
+    keys.flat_map(move |key| {
+        let (name, catalog) = (Name { tenant, key }, turn.catalog);
+        let reserved = reservations.get(name).map(|held| (held.homes[0], held.save.footprint()));
+        let first_stored = catalog.copies(name).next().filter(|_| reserved.is_none());
+        let stored = first_stored.into_iter().flat_map(|slot| turn.retention.policy.branch(ranked(slot)));
+        let stored = stored.map(|slot| (catalog.namespace_of(Slot(slot.0)), catalog.record(Slot(slot.0)).footprint()));
+        reserved.into_iter().chain(stored)
+    })
+}
+
+/// Disks count whether or not they are open, so that a failover declines nothing.
+fn outgrows_cache(catalog: &Catalog, tenant: TenantId, bytes: u64) -> bool {
+    let quota = catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
+    let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+    let usable = disks.filter(|mounted| mounted.owner.is_none_or(|owner| owner == tenant));
+    outgrows(bytes, usable.map(|mounted| mounted.disk.geometry.data.length)) || outgrows(bytes, quota)
+}

@@ -1,0 +1,108 @@
+//! Disks whose node heartbeats, but which some clients can't connect to.
+//!
+//! A report keeps the reporter's own puts away. It also puts the disk in doubt for the rest of that tenant: one client at
+//! a time tries it, and a put that commits there opens it to all. So a client that is cut off, or lies, can't close a
+//! good disk to others. Reads are never affected.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kvkeep_catalog::{Catalog, NamespaceNumber};
+use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, Time, admin::Problem};
+
+/// A client repeats its report while it holds.
+const REPORT_LIFETIME: Duration = Duration::from_secs(30);
+/// How long one client's try lasts, and how long a commit proves the disk reachable.
+const TRIAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(in crate::primary) struct Reachability {
+    /// Each client's disks, sorted, and when its report lapses.
+    reports: BTreeMap<ConnectionId, (Vec<NamespaceNumber>, Time)>,
+    reported: BTreeMap<NamespaceNumber, Reported>,
+}
+
+#[derive(Default)]
+struct Reported {
+    tenants: BTreeMap<TenantId, Doubt>,
+    proven_until: Time,
+}
+
+#[derive(Default)]
+struct Doubt {
+    until: Time,
+    /// The client that is trying the disk, and until when.
+    trial: Option<(ConnectionId, Time)>,
+}
+
+impl Reachability {
+    /// Replaces the client's last report.
+    pub fn report(
+        &mut self,
+        now: Time,
+        catalog: &Catalog,
+        client: ConnectionId,
+        tenant: TenantId,
+        ids: &[NamespaceId],
+    ) {
+        let may_use = |&number: &_| catalog.namespace(number).mounted.owner.is_none_or(|owner| owner == tenant);
+        let mut disks: Vec<_> = ids.iter().filter_map(|&id| catalog.namespace_number(id)).filter(may_use).collect();
+        disks.sort_unstable();
+        for &disk in &disks {
+            self.reported.entry(disk).or_default().tenants.entry(tenant).or_default().until = now + REPORT_LIFETIME;
+        }
+        self.reports.insert(client, (disks, now + REPORT_LIFETIME));
+    }
+
+    pub fn excludes(&self, now: Time, client: ConnectionId, tenant: TenantId, disk: NamespaceNumber) -> bool {
+        let Some(reported) = self.reported.get(&disk) else { return false };
+        let trial =
+            reported.tenants.get(&tenant).and_then(|doubt| doubt.trial).filter(|_| now >= reported.proven_until);
+        self.reports.get(&client).is_some_and(|(disks, _)| disks.binary_search(&disk).is_ok())
+            || trial.is_some_and(|(trier, until)| trier != client && now < until)
+    }
+
+    /// Whether the disk's free space may be of use to nobody.
+    pub fn is_in_doubt(&self, now: Time, disk: NamespaceNumber) -> bool {
+        self.reported.get(&disk).is_some_and(|reported| now >= reported.proven_until)
+    }
+
+    pub fn granted(&mut self, now: Time, client: ConnectionId, tenant: TenantId, disk: NamespaceNumber) {
+        if let Some(doubt) = self.reported.get_mut(&disk).and_then(|reported| reported.tenants.get_mut(&tenant)) {
+            doubt.trial = doubt.trial.filter(|&(_, until)| now < until).or(Some((client, now + TRIAL)));
+        }
+    }
+
+    pub fn committed(&mut self, now: Time, disk: NamespaceNumber) {
+        if let Some(reported) = self.reported.get_mut(&disk) {
+            reported.proven_until = now + TRIAL;
+        }
+    }
+
+    /// The disk has been mounted again, perhaps at another address, or forgotten.
+    pub fn forget(&mut self, disk: NamespaceNumber) {
+        if self.reported.remove(&disk).is_some() {
+            self.reports.values_mut().for_each(|(disks, _)| disks.retain(|&other| other != disk));
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Time) {
+        self.reports.retain(|_, &mut (_, until)| now < until);
+        self.reported.retain(|_, reported| {
+            reported.tenants.retain(|_, doubt| now < doubt.until);
+            !reported.tenants.is_empty()
+        });
+    }
+
+    pub fn problems(&self, catalog: &Catalog) -> impl Iterator<Item = Problem> {
+        let is_reported = |disk| self.reports.values().any(|(disks, _)| disks.binary_search(disk).is_ok());
+        self.reported.keys().filter(move |&disk| is_reported(disk)).map(|&disk| {
+            let mounted = &catalog.namespace(disk).mounted;
+            let message = format!(
+                "Disk {} is unreachable for some clients at {}, so their saves avoid it. Check the node's --advertise \
+                 address, and the network in between.",
+                mounted.id, mounted.disk.address
+            );
+            Problem::new("disk_unreachable", mounted.id, message)
+        })
+    }
+}
