@@ -5,7 +5,7 @@
     benchmarks/capacity.py plot capacity.jsonl docs/capacity.svg
 
 Four worker machines, which each cache a tenth of the cluster's size, reach four nodes through one 10 Gbit/s link. The
-systems run at the same time, each on a network of its own and in about 14 GB of memory. Flags after `--` go to
+systems run at the same time, each on a network of its own and in about 8 GB of memory. Flags after `--` go to
 `kvkeep bench replay`, in place of those of the same name here.
 """
 
@@ -20,20 +20,21 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-#: A block of 2 MiB is 16 tokens of a model with 8 billion parameters. The cluster holds about twice the live sessions.
+#: Link and blocks are both a tenth of a fleet's, whose blocks of about 10 MB cross links of 100 Gbit/s, so that a load
+#: takes as long as it does there. The cluster holds about twice the state of the live sessions.
 SETUP = {
     "--link": "10Gbit",
     "--machines": "4",
     "--clients": "8",
     "--nodes": "4",
-    "--disk-size": "2GiB",
-    "--local-cache-size": "819MiB",
+    "--disk-size": "1GiB",
+    "--local-cache-size": "410MiB",
     "--traffic": "mixed",
     "--sessions": "100",
-    "--block-size": "2MiB",
+    "--block-size": "1MiB",
     "--max-blocks": "64",
     "--memory": "2GiB",
-    "--prefill": "1500",
+    "--prefill": "1200",
     "--warmup": "3s",
     "--duration": "30s",
     "--fault": "kill-primary",

@@ -24,8 +24,9 @@ many_nodes() {
     stress flood --nodes 400 --disk-size 16MiB --block-size 512 --blocks 32 --prefixes 2000 --clients 8 --rate 1000 \
         --duration 5s --timeout 2s --calls load-prefix,save-prefix
 }
-closed_loop() { flood --node-link 1Gbit --calls load-prefix,save-prefix --clients 1,16,256; }
-open_loop() { flood --node-link 1Gbit --calls load-prefix,save-prefix --clients 16 --offered 1,3,10; }
+closed_loop() { flood --link 4Gbit --calls load-prefix,save-prefix --clients 1,16,256; }
+open_loop() { flood --link 4Gbit --calls load-prefix,save-prefix --clients 16 --offered 1,3,10; }
+node_links() { flood --node-link 1Gbit --calls load-prefix,save-prefix --clients 64 --offered 0,3; }
 busy_loads() { flood --bandwidth 250MB --block-size 8MiB --prefixes 16 --clients 48 --calls load-prefix,get-many; }
 busy_saves() { flood --bandwidth 100MB --calls save-prefix --clients 64 --offered 0,1,10; }
 slow_node() { flood --slow-node 150MB --block-size 32MiB --prefixes 8 --clients 1 --duration 5s; }
@@ -38,6 +39,10 @@ node_down() {
         done
     done
 }
+frozen_primary() {
+    "$kvkeep" bench replay --deployed --dir "$dir" --traffic mixed --sessions 100 --block-size 1MiB --max-blocks 64 \
+        --memory 2GiB --prefill 1200 --warmup 3s --rate 60 --fault freeze-primary
+}
 held() { stress held --disk-size 512MiB; }
 shared_prefix() { stress shared-prefix --machines 1 --clients 8 --blocks 32 --prefixes 8 --local-cache-size 1GiB; }
 cold_miss() { stress cold-miss --block-size 64KiB --prefixes 100 --disk-size 64MiB; }
@@ -47,8 +52,9 @@ idle_clients() { stress idle-clients --nodes 1 --blocks 1 --clients 1000 --disk-
 bursts() { "$kvkeep" bench stress bursts --deployed --dir "$disk_dir" --nodes 1 --prefixes 32 --duration 24s; }
 exists() { stress exists --nodes 1 --disk-size 16MiB; }
 
-all=(tls_cost unlimited_link full_link loopback many_nodes closed_loop open_loop busy_loads busy_saves slow_node
-    quiet_tenant node_down held shared_prefix cold_miss forgotten_flows wrong_address idle_clients bursts exists)
+all=(tls_cost unlimited_link full_link loopback many_nodes closed_loop open_loop node_links busy_loads busy_saves
+    slow_node quiet_tenant node_down frozen_primary held shared_prefix cold_miss forgotten_flows wrong_address
+    idle_clients bursts exists)
 [ $# -gt 0 ] || set -- "${all[@]}"
 for name; do
     [[ " ${all[*]} " == *" $name "* ]] || { echo "no such measurement: $name. There are: ${all[*]}" >&2 && exit 2; }

@@ -120,12 +120,13 @@ class Servers:
         *,
         disks: bool = False,
         standby: bool = False,
+        lease: str = "10s",
     ) -> None:
         self._stack, self.log = stack, folder / "mooncake.log"
         masters = machines["masters"]
         self.address = f"{masters[0]['ip']}:{MASTER_PORT}"
-        # What was read within the lease can't be evicted, and the default of 10 s suits caches far larger than these.
-        flags = ["--default_kv_lease_ttl=1000", f"--enable_offload={disks}", f"--rpc_port={MASTER_PORT}"]
+        # What was read within the lease can't be evicted, and a read that outlasts it fails.
+        flags = [f"--default_kv_lease_ttl={lease}", f"--enable_offload={disks}", f"--rpc_port={MASTER_PORT}"]
         if standby:
             etcd = f"{masters[2]['ip']}:{ETCD_PORT}"
             urls = [f"--listen-client-urls=http://{etcd}", f"--advertise-client-urls=http://{etcd}"]
@@ -202,7 +203,8 @@ def main() -> None:
     machines, folder = setup["machines"], Path(setup["dir"])
     with ExitStack() as stack:
         memory = int(setup["node_size"] / HIGH_WATERMARK)
-        servers = Servers(stack, machines, folder, memory, standby=setup["fault"] is not None)
+        # The default lease would hold all of so small a cache. A load that takes a second is late anyway.
+        servers = Servers(stack, machines, folder, memory, lease="1s", standby=setup["fault"] is not None)
         sockets = [str(folder / f"{machine['ip']}.socket") for machine in machines["workers"]]
         workers = [
             spawn(stack, machine, servers.log, _serve_worker, machine, servers.address, path, setup)[1]

@@ -204,7 +204,9 @@ class Rig:
         if system != "kvkeep":
             disks = system == "mooncake-disk"
             memory = max(node_size // 8, 2 * args.batch * size) if disks else node_size
-            servers = peer.Servers(stack, cluster["machines"], self.folder, memory, disks=disks)
+            servers = peer.Servers(
+                stack, cluster["machines"], self.folder, memory, disks=disks, lease="2s" if disks else "10s"
+            )
             cluster["masters"], self.pids, log = servers.address, servers.pids, servers.log
         self.names = (hashlib.sha256(str(number).encode()).hexdigest() for number in itertools.count())
         self.pipes, self.pids["client"] = [], []

@@ -93,6 +93,8 @@ enum Bench {
     Recovery(kvkeep_recovery::Args),
     /// Measure the data path under overload, on many nodes, and with bad addresses
     Stress(kvkeep_bench_io::stress::Args),
+    /// Measure what plain TCP allows between machines
+    Tcp(kvkeep_bench_io::tcp::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -120,6 +122,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(bench) => match bench {
             Bench::Cluster(args) => kvkeep_bench_io::cluster::run(args),
             Bench::Stress(args) => kvkeep_bench_io::stress::run(args),
+            Bench::Tcp(args) => kvkeep_bench_io::tcp::run(args),
             Bench::Fleet(args) => kvkeep_fleet::run(args),
             Bench::Io(args) => kvkeep_bench_io::run(args),
             Bench::Policy(args) => kvkeep_policy_bench::run(args),

@@ -42,3 +42,25 @@ fn it_sustains_gets_at_each_rate_and_refuses_a_start_that_has_passed() -> Result
     assert_eq!(rig.dump()?.len(), 0);
     rig.finish()
 }
+
+#[test]
+fn bodies_cross_a_shaped_link_and_no_faster() {
+    if let Err(error) = kvkeep_cluster::Network::new(Default::default(), 0, 0) {
+        return eprintln!("skipped: {error:#}");
+    }
+    let deployed = ["bench", "io", "--json", "--link", "400Mbit", "--bodies", "random", "--disks-per-node", "2"];
+    let report = kvkeep([&deployed[..], &SMALL].concat()).json();
+    assert!(report["limits"]["tcp"].as_f64().unwrap() < 0.051, "{report}");
+    for row in report["rows"].as_array().unwrap() {
+        assert!(row["wrong_bytes"] == 0 && row["wire_bytes_per_byte"].as_f64() > Some(1.0), "{report}");
+    }
+}
+
+#[test]
+fn a_flood_that_the_nodes_can_serve_is_wholly_usable() {
+    for call in ["load-prefix", "get-many", "save-prefix"] {
+        let flags = "bench stress flood --json --rate 10 --duration 1s --timeout 60s --clients 2 --nodes 2 --prefixes 3 \
+                     --blocks 3 --block-size 300001 --disk-size 64MiB --bodies bfloat16 --calls";
+        assert_eq!(kvkeep(flags.split_whitespace().chain([call])).json()["of_asked"], 1.0);
+    }
+}

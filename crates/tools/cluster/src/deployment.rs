@@ -62,8 +62,11 @@ impl Deployment {
     }
 
     /// The client of this number, on its machine if the cluster is deployed.
-    pub fn worker(&self, config: Config, cluster: Option<&Cluster>, number: usize) -> Result<Worker> {
-        anyhow::ensure!(self.local_cache_size.is_none(), "this version has no local cache");
+    pub fn worker(&self, mut config: Config, cluster: Option<&Cluster>, number: usize) -> Result<Worker> {
+        if let Some((size, cluster)) = self.local_cache_size.zip(cluster) {
+            let folder = cluster.dir().join(format!("local-cache-{}", number % usize::from(self.machines)));
+            config.local_cache = Some(kvkeep::LocalCache::new(folder, size));
+        }
         Worker::new(config, cluster.and_then(|cluster| cluster.machine_of(number)))
     }
 

@@ -5,6 +5,7 @@ mod limits;
 mod report;
 pub mod stress;
 mod sustained;
+pub mod tcp;
 mod workload;
 
 use std::{
@@ -133,7 +134,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let bodies = Bodies::new(&args.deployment.bodies())?;
     let measure_limits = || {
-        let nodes = usize::from(args.nodes).min(limits::TCP_STREAMS as usize);
+        let nodes = usize::from(args.nodes).min(limits::TCP_STREAMS);
         let network = args.deployment.topology().map(|topology| Network::new(topology, 0, nodes)).transpose()?;
         Limits::measure(network.as_ref(), &dir, args.working_set)
     };

@@ -2,11 +2,10 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
-    net::{Ipv4Addr, TcpListener, TcpStream},
+    io,
     os::unix::fs::FileExt,
     path::Path,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -15,11 +14,11 @@ use kvkeep_protocol::limits::CHUNK_BYTES;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, OFlags};
 use serde::Serialize;
-use socket2::SockRef;
 
-use crate::in_parallel;
+use crate::{in_parallel, tcp};
 
-pub const TCP_STREAMS: u64 = 16;
+pub const TCP_STREAMS: usize = 16;
+const TCP_TIME: Duration = Duration::from_secs(2);
 const DISK_THREADS: u64 = 32;
 const MOST_DISK_BYTES: u64 = 4 << 30;
 
@@ -36,12 +35,11 @@ pub struct Limits {
 
 impl Limits {
     pub fn measure(network: Option<&Network>, dir: &Path, bytes: u64) -> anyhow::Result<Self> {
-        // At most two seconds' worth of a shaped link.
-        let (this, total) = ([std::process::id()], 2 * network.and_then(Network::speed).unwrap_or(bytes).min(bytes));
-        let tcp_one_stream = tcp(network, 1, total / 8)?;
+        let tcp_one_stream = tcp::probe(network, 1, TCP_TIME / 2)?;
+        let this = [std::process::id()];
         let before = cpu_seconds(&this)?;
-        let tcp = tcp(network, TCP_STREAMS, total)?;
-        let tcp_cpu_seconds_per_gb = (cpu_seconds(&this)? - before) / (total as f64 / 1e9);
+        let tcp = tcp::probe(network, TCP_STREAMS, TCP_TIME)?;
+        let tcp_cpu_seconds_per_gb = (cpu_seconds(&this)? - before) / (tcp * TCP_TIME.as_secs_f64());
         let (disk_read, disk_write) = disk(dir, bytes.min(MOST_DISK_BYTES))
             .with_context(|| format!("can't measure the disk at {}", dir.display()))?;
         Ok(Self { tcp_one_stream, tcp, tcp_cpu_seconds_per_gb, disk_read, disk_write })
@@ -53,26 +51,6 @@ fn rate(chunks: u64, work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Resul
     let began = Instant::now();
     work()?;
     Ok((chunks * CHUNK_BYTES as u64) as f64 / 1e9 / began.elapsed().as_secs_f64())
-}
-
-/// From the nodes to the workers.
-fn tcp(network: Option<&Network>, streams: u64, bytes: u64) -> anyhow::Result<f64> {
-    let mut ends = Vec::new();
-    for stream in 0..streams as usize {
-        let node = network.map(|network| &network.nodes[stream % network.nodes.len()]);
-        let _on_node = node.map(|node| node.visit()).transpose()?;
-        let listener = TcpListener::bind((node.map_or(Ipv4Addr::LOCALHOST, |node| node.ip), 0))?;
-        // No link here has any delay, so the limit is with a congestion control that does not pace.
-        SockRef::from(&listener).set_tcp_congestion(b"reno")?;
-        let _on_worker = network.map(|network| network.worker(stream).visit()).transpose()?;
-        ends.extend([TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0]);
-    }
-    let chunks = bytes.div_ceil(streams * CHUNK_BYTES as u64);
-    let pump = |number| {
-        let (mut end, mut buffer) = (&ends[number as usize], vec![1; CHUNK_BYTES]);
-        (0..chunks).try_for_each(|_| if number % 2 == 0 { end.read_exact(&mut buffer) } else { end.write_all(&buffer) })
-    };
-    rate(streams * chunks, || in_parallel(0..2 * streams, |number| Ok(pump(number)?)).map(drop))
 }
 
 fn disk(dir: &Path, bytes: u64) -> anyhow::Result<(f64, f64)> {

@@ -1,6 +1,6 @@
 //! Capacity: the most traffic at which the on-time share stays above 95%. Each speed is tried on a new cluster.
 
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -16,6 +16,8 @@ const STRIDE: f64 = 1.4;
 /// The search ends once the speeds that passed and failed are within this factor.
 const PRECISION: f64 = 1.1;
 const MOST_STEPS: usize = 12;
+/// If this many fail first, the load is not the cause.
+const MOST_STEPS_DOWN: usize = 5;
 
 #[derive(Serialize)]
 struct Step {
@@ -34,6 +36,7 @@ struct Sweep<'a> {
 
 pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
     let mut steps = Vec::new();
+    let mut progress: Box<dyn Write> = if args.json { Box::new(stderr()) } else { Box::new(stdout()) };
     let best = search(args.speed, |speed| {
         let report = replay(speed)?;
         report.check()?;
@@ -42,14 +45,12 @@ pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
             Some(_) => totals.requests as f64 / totals.seconds,
             None => args.rate * speed,
         };
-        if !args.json {
-            let (offered, on_time, p99) = (totals.offered_gb_per_s, totals.on_time_gb_per_s, totals.load_p99_ms);
-            writeln!(
-                stdout(),
-                "{requests_per_s:>8.1} requests/s {offered:>7.2} GB/s offered {on_time:>7.2} on time {:>7} of LRU's, p99 {p99:.0} ms",
-                percent(share)
-            )?;
-        }
+        let (offered, on_time, p99) = (totals.offered_gb_per_s, totals.on_time_gb_per_s, totals.load_p99_ms);
+        writeln!(
+            progress,
+            "{requests_per_s:>8.1} requests/s {offered:>7.2} GB/s offered {on_time:>7.2} on time {:>7} of LRU's, p99 {p99:.0} ms",
+            percent(share)
+        )?;
         steps.push(Step { requests_per_s, speed, report });
         Ok(share > Some(LEAST_SHARE))
     })?;
@@ -66,12 +67,13 @@ pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
 /// The highest speed that passed.
 fn search(mut speed: f64, mut passes: impl FnMut(f64) -> Result<bool>) -> Result<Option<f64>> {
     let (mut passed, mut failed) = (None, None);
-    for _ in 0..MOST_STEPS {
+    for step in 1..=MOST_STEPS {
         *(if passes(speed)? { &mut passed } else { &mut failed }) = Some(speed);
         speed = match (passed, failed) {
             (Some(passed), Some(failed)) if failed / passed <= PRECISION => break,
             (Some(passed), Some(failed)) => (passed * failed).sqrt(),
             (Some(_), None) => speed * STRIDE,
+            (None, _) if step == MOST_STEPS_DOWN => break,
             (None, _) => speed / STRIDE,
         };
     }
@@ -84,7 +86,7 @@ mod tests {
 
     #[test]
     fn the_search_ends_just_below_the_limit_from_either_side() {
-        for limit in [0.2, 1.0, 7.0] {
+        for limit in [0.3, 1.0, 7.0] {
             let found = search(1.0, |speed| Ok(speed <= limit)).unwrap().unwrap();
             assert!(found <= limit && limit < found * PRECISION, "{found} for {limit}");
         }
