@@ -1,0 +1,92 @@
+# For a Prometheus that watches one cluster. docs/operations.md says what to do about each failure.
+groups:
+  - name: kvkeep
+    rules:
+      - alert: KvkeepNoPrimary
+        expr: sum(kvkeep_cluster_primary) == 0 or absent(kvkeep_cluster_primary)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No master leads, so nothing can be saved. `kvkeep status` says whom the masters wait for."
+      - alert: KvkeepDiskAheadOfMasters
+        expr: kvkeep_namespace_ahead == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Disk {{ $labels.id }} has seen history that the masters have lost. See `kvkeep recover`."
+      - alert: KvkeepCorruptMetadata
+        expr: increase(kvkeep_cluster_copies_dropped_total{cause="corrupt"}[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A rebuild on {{ $labels.instance }} dropped records that overlapped or lay out of bounds."
+      - alert: KvkeepMasterDown
+        expr: sum(kvkeep_cluster_masters{role=~"unreachable|recovering"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A master is down or has not caught up."
+      - alert: KvkeepFrequentFailovers
+        expr: sum(increase(kvkeep_master_promotions_total[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary keeps changing. Look for a slow log disk, a starved CPU or a lossy network."
+      - alert: KvkeepSnapshotsFailing
+        expr: increase(kvkeep_consensus_snapshots_failed_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't write a snapshot, so its log keeps growing."
+      - alert: KvkeepDiskNotServing
+        expr: kvkeep_namespace_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.id }} on {{ $labels.host }} is quarantined, silent or dormant."
+      - alert: KvkeepProblem
+        expr: max by (kind) (kvkeep_cluster_problems{kind!~"master_(unreachable|recovering)|disk_(silent|dormant|quarantined)|history_lost"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary reports {{ $labels.kind }}. `kvkeep status` has the details."
+      - alert: KvkeepDiskErrors
+        expr: increase(kvkeep_node_disk_errors_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk on {{ $labels.instance }} failed a {{ $labels.on }}."
+      - alert: KvkeepChecksumFailures
+        expr: increase(kvkeep_node_checksum_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A chunk failed its checksum on a {{ $labels.on }} at {{ $labels.instance }}. No one was served it."
+      - alert: KvkeepSheddingLoad
+        expr: rate(kvkeep_node_refusals_total{reason="overloaded"}[5m]) > 1 or rate(kvkeep_master_shed_requests_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is turning requests away."
+      - alert: KvkeepConnectionLimit
+        expr: increase(kvkeep_master_refused_connections_total[5m]) > 0 or increase(kvkeep_net_rejected_total{reason="full"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at its limit of connections."
+      - alert: KvkeepPeersRejected
+        expr: rate(kvkeep_net_rejected_total{reason=~"credential|version|cluster"}[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing a peer with the wrong {{ $labels.reason }}."
+      - alert: KvkeepSlowLookups
+        expr: histogram_quantile(0.99, sum by (le) (rate(kvkeep_cluster_lookup_seconds_bucket[5m]))) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One lookup in a hundred waits over 20 ms for a quorum."
+      - alert: KvkeepCredentialExpiring
+        expr: kvkeep_net_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `kvkeep credentials renew`."
+      - alert: KvkeepCredentialUnreadable
+        expr: increase(kvkeep_net_credential_reload_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't load its new credential, and would not start again."

@@ -1,0 +1,77 @@
+{{- $master := .Values.master }}
+{{- $self := list . "master" }}
+{{- $records := mul (sub (include "kvkeep.mebibytes" $master.memory) 1024) 8192 }}
+{{- if le $records 0 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
+{{- $settings := dict "max-records" (min $records 2000000000) "log-format" "json" }}
+apiVersion: v1
+kind: Service
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+spec:
+  clusterIP: None
+  # No master is ready until it has reached the others by name.
+  publishNotReadyAddresses: true
+  ports: [{name: kvkeep, port: 7100}]
+  selector:
+    {{- include "kvkeep.selector" $self | nindent 4 }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      {{- include "kvkeep.selector" $self | nindent 6 }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+spec:
+  serviceName: {{ .Release.Name }}-master
+  replicas: {{ $master.replicas }}
+  # The cluster is created only once every master is up.
+  podManagementPolicy: Parallel
+  minReadySeconds: {{ $master.minReadySeconds }}
+  selector:
+    matchLabels:
+      {{- include "kvkeep.selector" $self | nindent 6 }}
+  template:
+    metadata:
+      labels:
+        {{- include "kvkeep.selector" $self | nindent 8 }}
+    spec:
+      {{- include "kvkeep.pod" (dict "root" . "values" $master) | nindent 6 }}
+      {{- if $master.spread }}
+      {{- include "kvkeep.apart" $self | nindent 6 }}
+      {{- end }}
+      containers:
+        - name: master
+          {{- include "kvkeep.container" . | nindent 10 }}
+          {{- include "kvkeep.server" $master | nindent 10 }}
+          args:
+            - master
+            - --dir=/data/master
+            - --listen={{ include "kvkeep.anyAddress" . }}:7100
+            - --advertise=$(POD_NAME).{{ include "kvkeep.masterSuffix" . }}
+            - --masters={{ include "kvkeep.masters" . }}
+            - --credentials=/credentials
+            {{- include "kvkeep.flags" (mergeOverwrite $settings $master.settings) | indent 12 }}
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          ports: [{name: kvkeep, containerPort: 7100}]
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        {{- include "kvkeep.credentials" $self | nindent 8 }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $master.storageClass }}
+        storageClassName: {{ . | quote }}
+        {{- end }}
+        resources: {requests: {storage: {{ $master.storage | quote }}}}

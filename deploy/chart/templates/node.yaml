@@ -1,0 +1,109 @@
+{{- $node := .Values.node }}
+{{- $self := list . "node" }}
+{{- $claims := not (empty $node.volumes.storageClass) }}
+{{- if eq $claims (not (empty $node.hostPaths)) }}{{ fail "Set one of node.hostPaths and node.volumes.storageClass." }}{{ end }}
+{{- $raw := and $claims (eq $node.volumes.mode "Block") }}
+{{- if not (or $raw $node.diskSize) }}{{ fail "Set node.diskSize, such as 3.5TB." }}{{ end }}
+{{- $disks := until (ternary (int $node.volumes.count) (len $node.hostPaths) $claims) }}
+{{- $spare := sub (include "kvkeep.mebibytes" $node.memory) (mul 1024 (add1 (len $disks))) }}
+{{- if le $spare 0 }}{{ fail (printf "node.memory must be over %dGi for %d disks." (add1 (len $disks)) (len $disks)) }}{{ end }}
+{{- $settings := dict "ram-cache" (printf "%dMiB" (div (mul $spare 3) 4)) "log-format" "json" }}
+{{- with $node.diskSize }}{{ $_ := set $settings "disk-size" . }}{{ end }}
+apiVersion: apps/v1
+kind: {{ ternary "StatefulSet" "DaemonSet" $claims }}
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+spec:
+  selector:
+    matchLabels:
+      {{- include "kvkeep.selector" $self | nindent 6 }}
+  template:
+    metadata:
+      labels:
+        {{- include "kvkeep.selector" $self | nindent 8 }}
+    spec:
+      {{- /* Group 6, disk, owns block devices. */}}
+      {{- include "kvkeep.pod" (dict "root" . "values" $node "groups" (ternary (list 6) list $raw)) | nindent 6 }}
+      {{- if $node.hostNetwork }}
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      {{- end }}
+      {{- if $claims }}
+      {{- include "kvkeep.apart" $self | nindent 6 }}
+      {{- else if $node.chownImage }}
+      initContainers:
+        - name: chown
+          image: {{ $node.chownImage | quote }}
+          command: [chown, "65532:65532"{{ range $disks }}, /disks/{{ . }}{{ end }}]
+          securityContext:
+            runAsNonRoot: false
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL], add: [CHOWN]}
+          volumeMounts:
+            {{- range $disks }}
+            - {name: disk-{{ . }}, mountPath: /disks/{{ . }}}
+            {{- end }}
+      {{- end }}
+      containers:
+        - name: node
+          {{- include "kvkeep.container" . | nindent 10 }}
+          {{- include "kvkeep.server" $node | nindent 10 }}
+          args:
+            - node
+            {{- range $disks }}
+            - --disk=/disks/{{ . }}{{ if not $raw }}/kv.disk{{ end }}
+            {{- end }}
+            - --host=$(MACHINE)
+            - --listen={{ include "kvkeep.anyAddress" . }}:7110
+            - --advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7110
+            - --masters={{ include "kvkeep.masters" . }}
+            - --credentials=/credentials
+            {{- include "kvkeep.flags" (mergeOverwrite $settings $node.settings) | indent 12 }}
+          env:
+            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          ports: [{name: kvkeep, containerPort: 7110}]
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+          {{- if $raw }}
+          volumeDevices:
+          {{- end }}
+            {{- range $disks }}
+            - {name: disk-{{ . }}, {{ ternary "devicePath" "mountPath" $raw }}: /disks/{{ . }}}
+            {{- end }}
+      volumes:
+        {{- include "kvkeep.credentials" $self | nindent 8 }}
+        {{- range $index, $path := $node.hostPaths }}
+        - {name: disk-{{ $index }}, hostPath: {path: {{ $path | quote }}, type: Directory}}
+        {{- end }}
+  {{- if $claims }}
+  serviceName: {{ .Release.Name }}-node
+  replicas: {{ $node.volumes.replicas }}
+  podManagementPolicy: Parallel
+  volumeClaimTemplates:
+    {{- range $disks }}
+    - metadata: {name: disk-{{ . }}}
+      spec:
+        accessModes: [ReadWriteOnce]
+        storageClassName: {{ $node.volumes.storageClass | quote }}
+        volumeMode: {{ $node.volumes.mode }}
+        resources: {requests: {storage: {{ $node.volumes.size | quote }}}}
+    {{- end }}
+  {{- else }}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: {{ $node.maxUnavailable }}}
+  {{- end }}
+{{- if $claims }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      {{- include "kvkeep.selector" $self | nindent 6 }}
+{{- end }}

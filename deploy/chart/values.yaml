@@ -1,0 +1,92 @@
+# docs/kubernetes.md explains these. The secrets RELEASE-master, -node, -operator and -monitor must exist.
+
+image:
+  # Required: where you pushed the image that scripts/package builds.
+  repository: ""
+  # By default, the chart's version.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# It is part of each master's name, so it can't change after the first install.
+clusterDomain: cluster.local
+# Whether pods' addresses are IPv6.
+ipv6: false
+
+master:
+  # 1, 3 or 5. After raising it, add each new one with `kvkeep masters add`.
+  replicas: 3
+  cpu: 4
+  # The request and the limit, in Mi or Gi. It sets --max-records: 128 bytes each, after 1Gi for the rest.
+  memory: 16Gi
+  # An SSD. Empty means the cluster's default class.
+  storageClass: ""
+  storage: 100Gi
+  # Never put two masters on one machine.
+  spread: true
+  # A restarted master has a new IP address. The next restart waits this long, for DNS caches to forget the old one.
+  minReadySeconds: 30
+  # More flags of `kvkeep master`, such as `election-timeout: 500ms`.
+  settings: {}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
+node:
+  # Either a folder on each drive, which must exist. Then a node runs on every machine that `nodeSelector` picks.
+  hostPaths: []
+  # Gives those folders to the node's user. Empty if they already belong to user 65532.
+  chownImage: docker.io/library/busybox:1.37
+  # Or local persistent volumes. Then `replicas` nodes run, each on its own machine with `count` volumes.
+  volumes:
+    storageClass: ""
+    replicas: 1
+    count: 1
+    # The least size to claim.
+    size: 1Ti
+    # Filesystem, or Block for a raw device.
+    mode: Filesystem
+  # Of each disk, such as 3.5TB. Raise it to grow them. A raw device needs none, and is then used whole.
+  diskSize: ""
+  cpu: 8
+  # The request and the limit, in Mi or Gi. After 1Gi, and 1Gi for each disk, three quarters of it is --ram-cache.
+  memory: 24Gi
+  # Use the machine's own network, and its port 7110.
+  hostNetwork: false
+  # How many nodes on host paths an upgrade restarts at once.
+  maxUnavailable: 1
+  # More flags of `kvkeep node`, such as `write-budget: 3`.
+  settings: {}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
+# A pod with the operator's credential, for commands and the status page.
+console:
+  enabled: true
+
+# A PodMonitor for each role and the alert rules, for the Prometheus Operator, and the dashboard, for Grafana's sidecar.
+monitoring:
+  enabled: false
+  # Those by which your Prometheus selects its objects.
+  labels: {}
+
+# An example of an engine that uses the cluster. It needs the secret RELEASE-tenant-TENANT.
+vllm:
+  enabled: false
+  # Built from deploy/vllm.Containerfile.
+  image: ""
+  model: HuggingFaceTB/SmolLM2-135M-Instruct
+  tenant: default
+  replicas: 1
+  gpus: 1
+  # For vLLM itself. The local cache is added to it, since its pages count against the pod that writes them.
+  memory: 32Gi
+  # Shared by all engines on a machine.
+  localCache:
+    hostPath: /dev/shm/kvkeep
+    size: 32Gi
+  # More arguments of `vllm serve`.
+  args: []
+  nodeSelector: {}
+  tolerations: []

@@ -1,0 +1,196 @@
+"""Stands in for every machine's kubelet, and for cluster DNS.
+
+A pod of kvkeep's image runs from that image's files, as its own user, at a new address. Its volumes, variables,
+arguments and probes come from the API server. A machine's own files are under a folder of its name.
+"""
+
+import base64
+import contextlib
+import datetime
+import json
+import os
+import re
+import shlex
+import subprocess
+import tarfile
+import threading
+import traceback
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from lab import new_host, publish_names, run
+
+IMAGE = "registry.example/kvkeep:"
+
+
+def unpack_image(archive, root):
+    """Returns the image's configuration."""
+    with tarfile.open(archive) as image:
+        (manifest,) = json.load(image.extractfile("manifest.json"))
+        for layer in manifest["Layers"]:
+            with tarfile.open(fileobj=image.extractfile(layer)) as files:
+                files.extractall(root, filter="tar")
+        return json.load(image.extractfile(manifest["Config"]))["config"]
+
+
+def write_secret(api, namespace, secret, folder, group):
+    folder.mkdir(exist_ok=True)
+    for name, text in api.call(f"/api/v1/namespaces/{namespace}/secrets/{secret['secretName']}")["data"].items():
+        file, new = folder / name, folder / ".new"
+        if not file.exists() or file.read_bytes() != base64.b64decode(text):
+            new.write_bytes(base64.b64decode(text))
+            os.chown(new, 0, group)
+            new.chmod(secret["defaultMode"])
+            new.replace(file)
+
+
+class Pod:
+    def __init__(self, api, image, pod):
+        self.api, self.spec, metadata = api, pod["spec"], pod["metadata"]
+        self.name, self.namespace, self.labels = metadata["name"], metadata["namespace"], metadata["labels"]
+        self.path = f"/api/v1/namespaces/{self.namespace}/pods/{self.name}"
+        (self.container,) = self.spec["containers"]
+        self.user = self.spec["securityContext"]
+        self.address, self.root = new_host(), Path(metadata["uid"]).absolute()
+        self.mounts, self.secrets, self.process, self.ready, self.exits, self.stopping = [], [], None, None, 0, False
+
+        run("cp", "--archive", "--link", "image", self.root)
+        self._mount("/etc/hosts", "/etc/hosts")
+        for use in self.container.get("volumeMounts", []) + self.container.get("volumeDevices", []):
+            self._attach(use, next(volume for volume in self.spec["volumes"] if volume["name"] == use["name"]))
+        for first in self.spec.get("initContainers", []):
+            run(*(f"{self.root}{word}" if word.startswith("/") else word for word in first["command"]))
+
+        fields = {"metadata.name": self.name, "spec.nodeName": self.spec["nodeName"], "status.podIP": self.address}
+        env = dict(variable.split("=", 1) for variable in image["Env"])
+        for variable in self.container.get("env", []):
+            env[variable["name"]] = variable.get("value") or fields[variable["valueFrom"]["fieldRef"]["fieldPath"]]
+        words = image["Entrypoint"] + self.container["args"]
+        self.command = [re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], word) for word in words]
+        groups = ",".join(map(str, [self.user["fsGroup"], *self.user.get("supplementalGroups", [])]))
+        self.enter = ["nsenter", f"--net=/run/netns/{self.address}", "env", "--ignore-environment"]
+        self.enter += [f"{name}={value}" for name, value in env.items()]
+        self.enter += ["/usr/sbin/chroot", "--userspec={runAsUser}:{runAsGroup}".format(**self.user)]
+        self.enter += [f"--groups={groups}", str(self.root)]
+        Path("exec-" + self.labels["app.kubernetes.io/component"]).write_text(shlex.join(self.enter) + ' "$@"')
+
+    def _mount(self, source, target):
+        inside = Path(f"{self.root}{target}")
+        inside.mkdir(parents=True) if Path(source).is_dir() else inside.touch()
+        run("mount", "--bind", source, inside)
+        self.mounts.append(inside)
+
+    def _attach(self, use, volume):
+        if "secret" in volume:
+            self.secrets.append((volume["secret"], Path(f"{self.root}{use['mountPath']}")))
+        elif "hostPath" in volume:
+            source = Path(self.spec["nodeName"] + volume["hostPath"]["path"])
+            assert source.is_dir()
+            self._mount(source, use["mountPath"])
+        else:
+            claim = volume["persistentVolumeClaim"]["claimName"]
+            claim = self.api.call(f"/api/v1/namespaces/{self.namespace}/persistentvolumeclaims/{claim}")
+            source = self.api.call(f"/api/v1/persistentvolumes/{claim['spec']['volumeName']}")["spec"]["local"]["path"]
+            if "devicePath" in use:
+                # As a runtime does, it makes a file of its own for the device, which root and the group `disk` may use.
+                own = Path(f"/run/{self.root.name}-{use['name']}")
+                os.mknod(own, 0o060000, os.stat(source).st_rdev)
+                os.chown(own, 0, 6)
+                own.chmod(0o660)
+                Path(f"{self.root}{use['devicePath']}").parent.mkdir(exist_ok=True)
+                self._mount(own, use["devicePath"])
+            else:
+                os.chown(source, -1, self.user["fsGroup"])
+                os.chmod(source, 0o2775)
+                self._mount(source, use["mountPath"])
+
+    def _passes(self, probe):
+        if probe not in self.container:
+            return self.process.poll() is None
+        wanted = self.container[probe]["httpGet"]
+        port = next(port["containerPort"] for port in self.container["ports"] if port["name"] == wanted["port"])
+        try:
+            with urllib.request.urlopen(f"http://{self.address}:{port}{wanted['path']}", timeout=2):
+                return True
+        except OSError:
+            return False
+
+    def keep_running(self):
+        for secret, folder in self.secrets:
+            write_secret(self.api, self.namespace, secret, folder, self.user["fsGroup"])
+        if self.process is None or self.process.poll() is not None:
+            self.exits += self.process is not None
+            with open(f"{self.name}.log", "a") as log:
+                self.process = subprocess.Popen(self.enter + self.command, stdout=log, stderr=log)
+        ready = all(map(self._passes, ["startupProbe", "livenessProbe", "readinessProbe"]))
+        if ready != self.ready:
+            now = datetime.datetime.now(datetime.UTC).isoformat()
+            conditions = [{"type": "Ready", "status": str(ready), "lastTransitionTime": now}]
+            status = {"phase": "Running", "podIP": self.address, "podIPs": [{"ip": self.address}]}
+            self.api.call(self.path + "/status", "PATCH", {"status": {**status, "conditions": conditions}})
+            self.ready = ready
+
+    def has_stopped(self):
+        if not self.stopping:
+            self.stopping = True
+            self.process.terminate()
+        return self.process.poll() is not None
+
+    def remove(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+        run("umount", "--lazy", *self.mounts)
+        run("ip", "netns", "delete", self.address)
+
+
+class Kubelet(contextlib.AbstractContextManager):
+    def __init__(self, api):
+        self.api, self.image = api, unpack_image("dist/kvkeep-image.tar", "image")
+        self.pods, self.started, self.errors, self.stop = {}, [], [], threading.Event()
+        self.thread = threading.Thread(target=self._run)
+        self.thread.start()
+
+    def running(self, component):
+        return [pod for pod in list(self.pods.values()) if pod.labels["app.kubernetes.io/component"] == component]
+
+    def _run(self):
+        while not self.stop.wait(0.1):
+            try:
+                self._sync()
+            except Exception as error:
+                # A pod may be deleted between a listing and its use.
+                if not (isinstance(error, urllib.error.HTTPError) and error.code in (404, 409)):
+                    self.errors.append(traceback.format_exc())
+                    return
+
+    def _sync(self):
+        for pod in self.api.call("/api/v1/pods")["items"]:
+            uid, spec = pod["metadata"]["uid"], pod["spec"]
+            if "deletionTimestamp" in pod["metadata"]:
+                if uid not in self.pods or self.pods[uid].has_stopped():
+                    if gone := self.pods.pop(uid, None):
+                        gone.remove()
+                    path = "/api/v1/namespaces/{namespace}/pods/{name}".format(**pod["metadata"])
+                    self.api.call(path, "DELETE", {"gracePeriodSeconds": 0, "preconditions": {"uid": uid}})
+            elif "nodeName" in spec and spec["containers"][0]["image"].startswith(IMAGE):
+                if uid not in self.pods:
+                    self.pods[uid] = Pod(self.api, self.image, pod)
+                    self.started.append(self.pods[uid])
+                self.pods[uid].keep_running()
+        publish_names(dict(self._names()))
+
+    def _names(self):
+        for group in self.api.call("/apis/discovery.k8s.io/v1/endpointslices")["items"]:
+            service = f"{group['metadata']['labels']['kubernetes.io/service-name']}.{group['metadata']['namespace']}"
+            for endpoint in group.get("endpoints") or []:
+                if "hostname" in endpoint and endpoint["conditions"]["ready"]:
+                    yield f"{endpoint['hostname']}.{service}.svc.cluster.local", endpoint["addresses"][0]
+
+    def __exit__(self, *exception):
+        self.stop.set()
+        self.thread.join()
+        for pod in self.pods.values():
+            pod.remove()
+        assert not self.errors, self.errors[0]

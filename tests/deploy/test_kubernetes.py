@@ -1,0 +1,218 @@
+"""docs/kubernetes.md, followed step by step."""
+
+import contextlib
+import dataclasses
+import itertools
+import json
+import random
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import yaml
+from control_plane import MACHINES, ControlPlane
+from kubelet import Kubelet, write_secret
+from lab import bash, guide, run, wait_for
+
+from kvkeep import Status
+from kvkeep.adapter.settings import Settings
+
+PAGE = "kubernetes.md"
+#: There is no kubelet for `kubectl exec` to reach.
+EXEC = 'kubectl() { if [[ $1 == exec ]]; then sh "exec-${2##*-}" "${@:4}"; else command kubectl "$@"; fi; }\n'
+
+
+def shrink(text):
+    return text.replace("3.5TB", "48MB").replace("3.8TB", "64MB")
+
+
+def follow(heading):
+    return bash(EXEC + shrink(guide(PAGE, heading)))
+
+
+def status():
+    return json.loads(run("sh", "exec-console", "kvkeep", "status", "--json", "--timeout=60s"))
+
+
+def wait_healthy(disks):
+    def healthy():
+        found = status()
+        return found if not found["problems"] and len(found["namespaces"]) == disks else None
+
+    return wait_for(healthy, "a healthy cluster")
+
+
+def get(kind):
+    return json.loads(run("kubectl", "get", kind, "--output=json"))
+
+
+def start_kubernetes(stack, checkout):
+    api = ControlPlane(stack)
+    for machine in MACHINES:
+        for folder in "mnt/nvme0/kvkeep", "mnt/nvme1/kvkeep", "ssd":
+            Path(machine, folder).mkdir(parents=True)
+    api.add_volumes("ssd", {machine: checkout / machine / "ssd" for machine in MACHINES}, default=True)
+    return api
+
+
+def write_values(heading):
+    # /etc/hosts has no cache to wait for.
+    Path("values.yaml").write_text(shrink(guide(PAGE, heading, "yaml")) + "master: {minReadySeconds: 1}\n")
+
+
+def connect_as_vllm(api):
+    """A client with the options and the volumes of the example's pod."""
+    spec = get("deployment/kvkeep-vllm")["spec"]["template"]["spec"]
+    (container,) = spec["containers"]
+    (config,) = (word.partition("=")[2] for word in container["args"] if word.startswith("--kv-transfer-config="))
+    settings = Settings.parse(json.loads(config)["kv_connector_extra_config"])
+    volumes = {volume["name"]: volume for volume in spec["volumes"]}
+    mounted = {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]}
+    write_secret(api, "kvkeep", mounted[settings.credentials]["secret"], Path("engine"), 0)
+    assert "hostPath" in mounted[settings.local_cache]
+    # A local cache would answer in place of the nodes.
+    return dataclasses.replace(settings, credentials="engine", local_cache=None, timeout=60).connect()
+
+
+def value(key):
+    return random.Random(key).randbytes(20_000)
+
+
+@contextlib.contextmanager
+def load(client, saved):
+    """Saves and reads without a pause. No read of a saved object may miss, or bring other bytes."""
+    stop = threading.Event()
+
+    def work():
+        for turn in itertools.count():
+            if stop.wait(0.02):
+                return
+            key = f"{id(stop)} {turn}"
+            if len(saved) < 2000 and client.put(key, value(key), timeout=2) is Status.SAVED:
+                saved.append(key)
+            key, buffer = random.choice(saved), bytearray(20_000)
+            got = client.get_into(key, buffer, timeout=2).status
+            assert got is Status.UNAVAILABLE or (got is Status.HIT and buffer == value(key))
+
+    with ThreadPoolExecutor() as threads:
+        worker = threads.submit(work)
+        try:
+            yield
+        finally:
+            stop.set()
+        worker.result()
+
+
+def scrape(api, kubelet):
+    """Every pod's metrics, fetched as the PodMonitors say."""
+    pages = []
+    for monitor in get("podmonitors")["items"]:
+        (endpoint,) = monitor["spec"]["podMetricsEndpoints"]
+        tls = endpoint["tlsConfig"]
+        write_secret(api, "kvkeep", {"secretName": tls["keySecret"]["name"], "defaultMode": 0o600}, Path("scraper"), 0)
+        files = {"--cacert": tls["ca"]["secret"], "--cert": tls["cert"]["secret"], "--key": tls["keySecret"]}
+        flags = [word for flag, file in files.items() for word in (flag, f"scraper/{file['key']}")]
+        for pod in list(kubelet.pods.values()):
+            if monitor["spec"]["selector"]["matchLabels"].items() <= pod.labels.items():
+                (port,) = (port["containerPort"] for port in pod.container["ports"] if port["name"] == endpoint["port"])
+                url = f"{endpoint['scheme']}://{tls['serverName']}/metrics"
+                pages.append(run("curl", "-fsS", *flags, "--connect-to", f"::{pod.address}:{port}", url))
+    return pages
+
+
+def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
+    api = start_kubernetes(stack, checkout)
+    kubelet = stack.enter_context(Kubelet(api))
+    api.add_prometheus_kinds()
+    follow("Make the secrets")
+    write_values("Install")
+    assert "primary" in follow("Install")
+    before = wait_healthy(disks=6)
+    assert sorted(disk["host"] for disk in before["namespaces"]) == sorted(MACHINES * 2)
+    assert len({pod.spec["nodeName"] for pod in kubelet.running("master")}) == 3
+    wait_for(lambda: get("pdb/kvkeep-master")["status"]["disruptionsAllowed"] == 1, "the disruption budget")
+    (console,) = kubelet.running("console")
+    assert "<title>kvkeep" in run(
+        *console.enter[:2], "curl", "-fsS", "--retry-connrefused", "--retry", "9", "127.0.0.1:7180"
+    )
+
+    follow("Attach the engine")
+    client, saved = stack.enter_context(connect_as_vllm(api)), [f"first {number}" for number in range(60)]
+    assert client.put_many(saved, [value(key) for key in saved]) == [Status.SAVED] * 60
+
+    pages = scrape(api, kubelet)
+    assert len(pages) == 6 and 'kvkeep_tenant_used_bytes{tenant="acme"}' in "".join(pages)
+    for page in pages:
+        run("promtool", "check", "metrics", input=page)
+    Path("rules.yml").write_text(yaml.dump(get("prometheusrule/kvkeep-alerts")["spec"]))
+    run("promtool", "check", "rules", "rules.yml")
+    assert json.loads(get("configmap/kvkeep-dashboard")["data"]["kvkeep.json"])["panels"]
+
+    old = kubelet.running("master") + kubelet.running("node")
+    with load(client, saved):
+        follow("Restart, upgrade and grow")
+        follow("Renew the credentials")
+        after = wait_healthy(disks=6)
+    assert not set(old) & set(kubelet.pods.values()) and after["epoch"] > before["epoch"]
+    assert {disk["id"] for disk in after["namespaces"]} == {disk["id"] for disk in before["namespaces"]}
+    assert all(disk["capacity"] > 60e6 for disk in after["namespaces"])
+    assert len(saved) > 60 and all(client.get(key) == value(key) for key in saved)
+
+    # A machine comes back with its ephemeral drives emptied.
+    victim = kubelet.running("node")[0]
+    for disk in Path(victim.spec["nodeName"]).glob("mnt/*/kvkeep/kv.disk"):
+        disk.unlink()
+    run("kubectl", "delete", "pod", victim.name)
+    lost = {disk["id"] for disk in after["namespaces"] if disk["host"] == victim.spec["nodeName"]}
+    wait_for(lambda: not lost & {disk["id"] for disk in status()["namespaces"]}, "the old disks to be forgotten")
+    wait_healthy(disks=6)
+    assert [pod.name for pod in kubelet.started if pod.exits and pod is not console] == []
+
+
+def test_raw_devices_in_a_restricted_namespace(stack, checkout):
+    api = start_kubernetes(stack, checkout)
+    devices = {}
+    for machine in MACHINES[:2]:
+        run("truncate", "--size=64MiB", f"{machine}/device")
+        devices[machine] = run("losetup", "--find", "--show", f"{machine}/device").strip()
+        stack.callback(run, "losetup", "--detach", devices[machine])
+    api.add_volumes("local-nvme", devices, mode="Block")
+    kubelet = stack.enter_context(Kubelet(api))
+    follow("Make the secrets")
+    run("kubectl", "label", "namespace", "kvkeep", "pod-security.kubernetes.io/enforce=restricted")
+    write_values("Persistent volumes and raw devices")
+    bash("helm install kvkeep deploy/chart --values values.yaml --wait")
+    assert [disk["capacity"] >> 20 for disk in wait_healthy(disks=2)["namespaces"]] == [62, 62]
+    assert all("--host=" + pod.spec["nodeName"] in pod.command for pod in kubelet.running("node"))
+
+
+def render(values):
+    least = "image.repository=example,node.hostPaths={/a,/b},node.diskSize=1TB,"
+    command = ["helm", "template", "kvkeep", "deploy/chart", "--set", least + values]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_memory_settings_fit_the_limits(checkout):
+    text = render("master.memory=2.5Gi,node.memory=4096Mi,node.settings.bandwidth=5000000000").stdout
+    assert f"--max-records={1536 * 2**20 // 128}" in text and "--ram-cache=768MiB" in text
+    assert "--bandwidth=5000000000" in text
+
+
+@pytest.mark.parametrize(
+    ("values", "named"),
+    [
+        ("image.repository=", "image.repository"),
+        ("node.diskSize=", "node.diskSize"),
+        ("node.volumes.storageClass=local", "one of node.hostPaths"),
+        ("node.memory=3Gi", "over 3Gi for 2 disks"),
+        ("master.memory=512Mi", "over 1Gi"),
+        ("master.memory=16GB", "memory"),
+        ("master.replicas=2", "replicas"),
+        ("node.disksize=1TB", "disksize"),
+    ],
+)
+def test_a_mistake_in_the_values_is_named(checkout, values, named):
+    rendered = render(values)
+    assert rendered.returncode != 0 and named in rendered.stderr

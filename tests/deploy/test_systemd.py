@@ -1,0 +1,104 @@
+"""docs/systemd.md, followed step by step, and what Prometheus then shows."""
+
+import configparser
+import json
+import shutil
+import sys
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+from lab import bash, guide, new_host, publish_names, run, spawn, wait_for
+
+from kvkeep import Client
+
+PAGE = "systemd.md"
+#: No systemd runs here, so `Machine.start_unit` does the rest.
+STAND_INS = 'sudo() { "$@"; }; systemctl() { [[ "$1 $2" == "enable --now" ]] && echo "$3" >enabled; }\n'
+
+
+class Machine:
+    """Its own network, and its own copy of each folder that the guide changes."""
+
+    def __init__(self, stack, name):
+        self.stack, self.name, self.address = stack, name, new_host()
+        Path(name).mkdir()
+        own = f"""
+            for folder in /etc /mnt /usr/local/bin /var/lib /var/log; do
+                layer=/run/{self.address}$folder
+                mkdir -p $layer/upper $layer/work
+                mount --types overlay --options lowerdir=$folder,upperdir=$layer/upper,workdir=$layer/work none $folder
+            done
+            mount --bind /run/hosts /etc/hosts
+            mount --bind /run/resolv.conf /etc/resolv.conf
+            touch {name}/up
+            exec sleep infinity"""
+        net = f"--net=/run/netns/{self.address}"
+        holder = spawn(stack, f"{name}.log", "nsenter", net, "unshare", "--mount", "bash", "-ec", own)
+        wait_for(Path(name, "up").exists, name)
+        self.enter = ["nsenter", f"--target={holder.pid}", "--net", "--mount", f"--wdns={Path(name).absolute()}"]
+
+    def bash(self, code):
+        return run(*self.enter, "bash", "-euo", "pipefail", "-c", STAND_INS + code)
+
+    def start_unit(self):
+        path = f"/etc/systemd/system/{Path(self.name, 'enabled').read_text().strip()}.service"
+        assert self.bash(f"systemd-analyze verify {path} 2>&1 | grep kvkeep || true") == ""
+        unit = configparser.ConfigParser()
+        unit.read_string(self.bash(f"cat {path}"))
+        service, user = unit["Service"], unit["Service"]["User"]
+        if "StateDirectory" in service:
+            self.bash(f"install -d -o {user} -m {service['StateDirectoryMode']} /var/lib/{service['StateDirectory']}")
+        as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--init-groups", "--no-new-privs"]
+        return spawn(self.stack, f"{self.name}.log", *self.enter, *as_user, *service["ExecStart"].split())
+
+
+def set_up(machine, role):
+    for file in "dist/kvkeep", f"deploy/kvkeep-{role}.service", f"credentials/{role}.pem":
+        shutil.copy(file, machine.name)
+    settings = Path(f"deploy/{role}.toml").read_text().replace("3.5TB", "32MB")
+    settings = settings.replace(f'advertise = "{role}1', f'advertise = "{machine.name}')
+    Path(machine.name, f"{role}.toml").write_text(settings)
+    machine.bash(guide(PAGE, "On every machine") + guide(PAGE, f"On each {role}"))
+    return machine.start_unit()
+
+
+def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
+    machines = {name: Machine(stack, name) for name in ["master1", "master2", "master3", "node1", "monitor"]}
+    publish_names({f"{name}.example": machine.address for name, machine in machines.items()})
+    monitor = machines.pop("monitor")
+    bash(guide(PAGE, "Make credentials"))
+    servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
+    wait_for(lambda: (text := bash(guide(PAGE, "Check it"))).count(" open ") == 2 and "problem" not in text, "health")
+    run(sys.executable, "-c", guide(PAGE, "Attach an engine", "python"))
+
+    monitor.bash("id prometheus || useradd --system prometheus; mkdir -p /etc/prometheus")
+    monitor.bash("cd ..\n" + guide(PAGE, "Monitor it") + "sed -i s/10s/1s/ /etc/prometheus/prometheus.yml")
+    flags = ["--config.file=/etc/prometheus/prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=:9090"]
+    spawn(stack, "prometheus.log", *monitor.enter, "prometheus", *flags)
+
+    def query(expression):
+        words = urllib.parse.urlencode({"query": expression.replace("$__rate_interval", "5m")})
+        with urllib.request.urlopen(f"http://{monitor.address}:9090/api/v1/query?{words}") as reply:
+            return [float(series["value"][1]) for series in json.load(reply)["data"]["result"]]
+
+    run("curl", "-fsS", "--retry", "9", "--retry-all-errors", f"{monitor.address}:9090/-/ready")
+    wait_for(lambda: query("up") == [1] * 4, "every target to be scraped")
+    masters, head = [f"master{number}.example:7100" for number in (1, 2, 3)], ["a", "b", "c", "d"]
+    with Client(masters, tenant="acme", credentials="credentials", timeout=60) as client:
+        client.save_prefix(head, [b"x"] * 4)
+        for prompt in range(50):
+            found = client.match_prefix(head + [f"{prompt} {block}" for block in range(36)])
+            assert client.load_prefix(head[:found], [bytearray(1) for _ in head]) == 4
+
+    panels = json.loads(Path("deploy/grafana-dashboard.json").read_text())["panels"]
+    queries = {panel["title"]: [target["expr"] for target in panel["targets"]] for panel in panels}
+    # Prometheus extrapolates each series a little differently, so it is not exactly a tenth.
+    wait_for(lambda: query("sum(kvkeep_cluster_lookups_total)") == [2001], "the lookups to be scraped")
+    wait_for(lambda: [round(rate, 2) for rate in query(*queries["Hit rate"])] == [0.1], "a hit rate of 10%")
+    assert query(*queries["Health"]) == [1] and query("ALERTS") == []
+    assert [title for title, each in queries.items() if not all(map(query, each))] == ["Problems"]
+
+    servers["node1"].kill()
+    wait_for(lambda: query(*queries["Health"]) == [0] and query(*queries["Problems"]) == [2], "the node to be missed")
+    wait_for(lambda: len(query('ALERTS{alertname="KvkeepDiskNotServing"}')) == 2, "an alert for each disk")
