@@ -4,7 +4,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from lab import GATEWAY, ROOT, run
+from lab import GATEWAY, ROOT, publish_names, run
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -15,6 +15,7 @@ def network():
         Path("/run", name).touch()
         if Path("/etc", name).exists():
             run("mount", "--bind", f"/run/{name}", f"/etc/{name}")
+    publish_names({})
     run(
         "ip",
         "-batch",

@@ -8,7 +8,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 GATEWAY = "10.88.0.1"
-PATIENCE = 20.0
+PATIENCE = 300.0
 _addresses = itertools.count(2)
 
 

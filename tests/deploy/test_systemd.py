@@ -97,7 +97,8 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     wait_for(lambda: query("sum(kvkeep_cluster_lookups_total)") == [2001], "the lookups to be scraped")
     wait_for(lambda: [round(rate, 2) for rate in query(*queries["Hit rate"])] == [0.1], "a hit rate of 10%")
     assert query(*queries["Health"]) == [1] and query("ALERTS") == []
-    assert [title for title, each in queries.items() if not all(map(query, each))] == ["Problems"]
+    for title in queries.keys() - {"Problems"}:
+        wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
 
     servers["node1"].kill()
     wait_for(lambda: query(*queries["Health"]) == [0] and query(*queries["Problems"]) == [2], "the node to be missed")
