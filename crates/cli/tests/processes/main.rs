@@ -15,6 +15,7 @@ mod lenders;
 mod master_disks;
 mod membership;
 mod node_disks;
+mod placement;
 mod replay;
 mod replicas;
 mod support;

@@ -13,6 +13,7 @@ use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot,
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ObjectId, Time,
+    admin::Problem,
     mount::{CopyId, NodeOrder},
     objects::Reserved,
     probe,
@@ -32,6 +33,15 @@ const CHECKS_PER_FLUSH: usize = 256;
 /// Past this, a key waits for the next audit.
 const MAX_UNCHECKED: usize = 1 << 20;
 const AUDIT_GAP: Duration = Duration::from_millis(500);
+/// How soon copies that could not be made are tried again, if no disk changes meanwhile.
+const RETRY_GAP: Duration = Duration::from_secs(5);
+
+/// A spell in which copies keep failing.
+struct Failure {
+    since: Time,
+    latest: Time,
+    why: String,
+}
 
 struct Copying {
     object: ObjectId,
@@ -51,6 +61,7 @@ pub(super) struct Copies {
     postponed: Vec<Name>,
     audit_due: bool,
     last_audit: Time,
+    failure: Option<Failure>,
 }
 
 impl Copies {
@@ -62,6 +73,7 @@ impl Copies {
             postponed: Vec::new(),
             audit_due: true,
             last_audit: now,
+            failure: None,
         }
     }
 
@@ -87,6 +99,8 @@ impl Copies {
             self.check(name);
         }
         self.unchecked.extend(self.postponed.drain(..));
+        self.failure.take_if(|failure| turn.now - failure.latest > 3 * RETRY_GAP);
+        self.audit_due |= self.failure.is_some() && turn.now - self.last_audit >= RETRY_GAP;
         self.heat.review(turn).into_iter().for_each(|name| self.unchecked.push_front(name));
     }
 
@@ -110,12 +124,26 @@ impl Copies {
                 break;
             }
             let Some(name) = self.unchecked.pop_front() else { break };
-            if !self.under_way.contains_key(&name)
-                && self.settle(turn, namespaces, evictions, placement, name) == Err(Reserved::Later)
-            {
-                self.postponed.push(name);
+            if self.under_way.contains_key(&name) {
+                continue;
+            }
+            match self.settle(turn, namespaces, evictions, placement, name) {
+                Ok(()) => {}
+                Err(Reserved::Later) => self.postponed.push(name),
+                Err(Reserved::Refused(why)) => self.failed(turn.now, why.to_string()),
+                Err(_) => self.failed(turn.now, "no disk can make room for the object".into()),
             }
         }
+    }
+
+    /// The next audit tries again.
+    fn failed(&mut self, now: Time, why: String) {
+        self.failure = Some(Failure { since: self.failure.take().map_or(now, |it| it.since), latest: now, why });
+    }
+
+    pub fn problem(&self) -> Option<Problem> {
+        let Failure { why, .. } = self.failure.as_ref().filter(|it| it.latest - it.since >= RETRY_GAP)?;
+        Some(Problem::new("copies_stuck", "cluster", format!("A drain, repair or hot copy can't be made: {why}.")))
     }
 
     /// Drops the key's surplus copies, and starts one that it lacks.
@@ -153,7 +181,8 @@ impl Copies {
             let quota = evictions.quota(catalog, tenant, bytes);
             let has_room = quota.is_none_or(|(_, has_room)| has_room);
             let home = has_room.then(|| placement.place_in_free_room(turn, namespaces, evictions, &need)).flatten();
-            (home.ok_or(Reserved::Declined)?, quota.map(|(number, _)| number))
+            let Some(home) = home else { return Ok(()) };
+            (home, quota.map(|(number, _)| number))
         } else {
             // A copy off a draining disk replaces the one there, so it needs no more of the quota.
             let is_move = draining_copy(turn, name).is_some();
@@ -214,6 +243,7 @@ impl Copies {
             turn.out.totals.copied += 1;
             self.unchecked.push_front(name);
         } else {
+            self.failed(turn.now, "the nodes fail to copy the object between them".into());
             self.audit_soon();
         }
     }

@@ -474,6 +474,7 @@ impl Primary {
     /// What is wrong now, as far as only the primary can tell.
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);
+        problems.extend(self.copies.problem());
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);
         self.purges.problems(self.last_round, catalog, &self.namespaces, problems);

@@ -332,6 +332,7 @@ fn make_room(
                     Cleared::NotYet => Err(Reserved::Later),
                     Cleared::No if is_being_written => continue,
                     Cleared::No => Err(Reserved::Declined),
+                    Cleared::TooMuchPinned => Err(Reserved::Refused(NoRoom::Pinned)),
                 };
             }
             if evictions.evict_all_of(turn, scope, wanted, effort) {

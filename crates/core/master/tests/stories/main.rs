@@ -3,6 +3,7 @@
 mod crowd;
 mod eviction;
 mod mounts;
+mod placement;
 mod puts;
 mod scale;
 mod stage;

@@ -13,8 +13,11 @@ use kvkeep_protocol::{
 use kvkeep_space::FreeMap;
 use rand::Rng;
 
-use super::Evictions;
-use crate::{retention::ranked, turn::Turn};
+use super::{Effort, Evictions, max_pinned_bytes};
+use crate::{
+    retention::{Retention, Scope, ranked},
+    turn::Turn,
+};
 
 /// The windows compared, for each that is needed.
 const CHOICES: u64 = 16;
@@ -26,6 +29,7 @@ pub(in crate::primary) enum Cleared {
     NotYet,
     /// Too few windows are clear of pins and of puts under way.
     No,
+    TooMuchPinned,
 }
 
 #[derive(Default)]
@@ -42,7 +46,12 @@ impl Evictions {
         }
         let logged = turn.catalog.namespace(home);
         self.next_scan = turn.now + REST_PER_RECORD * logged.usage.records as u32;
-        let data = logged.mounted.disk.geometry.data;
+        let (data, scope) = (logged.mounted.disk.geometry.data, Scope::Namespace(home));
+        let Retention { policy, queues, .. } = &mut *turn.retention;
+        policy.limit_pins(turn.now, queues.within(scope), max_pinned_bytes(turn.catalog, policy, scope, Effort::Usual));
+        if bytes + policy.pinned_bytes(queues.within(scope)) > data.length {
+            return Cleared::TooMuchPinned;
+        }
         let width = bytes.div_ceil(MAX_EXTENTS as u64).next_multiple_of(BLOCK_BYTES);
         let (needed, count) = (bytes.div_ceil(width), data.length / width);
         // Every so many of the disk's windows are candidates.

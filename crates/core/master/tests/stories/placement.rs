@@ -1,0 +1,217 @@
+//! Where chains go, what a put may evict, and disks that clients can't reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvkeep_protocol::{admin::*, objects::*, *};
+
+use crate::stage::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Disk `n` belongs to node `n / disks_each`.
+fn fleet(nodes: u128, disks_each: u128, disk_bytes: u64, configure: fn(&mut kvkeep_master::Config)) -> Stage {
+    let mut stage = Stage::new(0, configure);
+    for disk in 0..nodes * disks_each {
+        stage.add_disk(disk.into(), disk_bytes, 1 << 16);
+        stage.node(disk).mount.disk.address = format!("node-{}:1", disk / disks_each).as_str().into();
+        stage.restart_node(disk.into());
+    }
+    stage
+}
+
+/// Saves the blocks at these depths in one call, and gives their nodes. Blocks above `shared` are the chain's own.
+fn save(stage: &mut Stage, chain: u128, shared: u16, depths: std::ops::Range<u16>, size: u64) -> Vec<Address> {
+    let key = |depth: u16| if depth < shared { depth.into() } else { (chain + 1) << 16 | u128::from(depth) };
+    let mut block = |depth: u16| {
+        let mut block = stage.wanted(key(depth), size);
+        let parent = depth.checked_sub(1).map(|depth| key(depth).into());
+        block.objects[0].link = Some(Link { parent, depth, is_last: depth + 1 == depths.end });
+        block
+    };
+    let (mut waiting, mut nodes): (Vec<_>, _) = (depths.clone().map(&mut block).collect(), BTreeMap::new());
+    while let Some(first) = waiting.first() {
+        let request = Reserve { objects: waiting.iter().map(|block| block.objects[0]).collect(), ..first.clone() };
+        let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(request)) else { panic!() };
+        for (block, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
+            let Reserved::Granted(grants) = answer else {
+                assert_eq!(answer, Reserved::Later);
+                waiting.push(block);
+                continue;
+            };
+            assert_eq!(stage.commit(CLIENT, &block, &grants), Some(Committed::Saved));
+            nodes.insert(block.objects[0].link.unwrap().depth, grants[0].address.clone());
+        }
+    }
+    nodes.into_values().collect()
+}
+
+/// The least share of the blocks that stay usable as a prefix, whichever node is down.
+fn usable_at_worst(chains: &[Vec<Address>]) -> f64 {
+    let usable = |down| chains.iter().map(|chain| chain.iter().take_while(|&node| node != down).count()).sum::<usize>();
+    let nodes: BTreeSet<_> = chains.iter().flatten().collect();
+    nodes.into_iter().map(usable).min().unwrap() as f64 / chains.iter().map(Vec::len).sum::<usize>() as f64
+}
+
+fn grow_chains(stage: &mut Stage, turn: u16) -> Vec<Vec<Address>> {
+    let mut chains = vec![Vec::new(); 200];
+    for (number, chain) in chains.iter_mut().enumerate() {
+        for from in (0..32).step_by(turn.into()) {
+            chain.extend(save(stage, number as u128, 0, from..from + turn, 4 * MIB));
+        }
+    }
+    chains
+}
+
+#[test]
+fn a_chain_lies_in_runs_on_two_nodes_however_it_is_saved_and_however_full_the_disks() {
+    for (nodes, disks_each, disk_gib, turn) in [(4, 1, 64, 32), (8, 3, 64, 1), (8, 1, 1, 4), (4, 2, 1, 32)] {
+        let chains = grow_chains(&mut fleet(nodes, disks_each, disk_gib << 30, |_| {}), turn);
+        let in_two_runs = chains.iter().filter(|chain| chain.chunk_by(|a, b| a == b).count() == 2).count();
+        let usable = usable_at_worst(&chains);
+        assert!(in_two_runs >= 190 && usable >= 1.0 - 2.0 / nodes as f64, "{nodes} nodes: {in_two_runs} {usable}");
+    }
+}
+
+#[test]
+fn a_long_conversation_goes_back_and_forth_between_as_many_nodes_as_the_spread() {
+    let configures: [fn(&mut kvkeep_master::Config); 3] = [|it| it.spread = 1, |_| {}, |it| it.spread = 3];
+    for (spread, configure) in (1..).zip(configures) {
+        let mut stage = fleet(8, 2, 64 << 30, configure);
+        let nodes = (0..40).flat_map(|turn| save(&mut stage, 0, 0, turn * 3..turn * 3 + 3, 16 * MIB));
+        assert_eq!(nodes.collect::<BTreeSet<_>>().len(), spread);
+    }
+}
+
+#[test]
+fn conversations_under_one_system_prompt_spread_evenly() {
+    for length in [1, 6] {
+        let mut stage = fleet(4, 1, 64 << 30, |_| {});
+        save(&mut stage, 0, 2, 0..2, MIB);
+        (0..100).for_each(|chain| _ = save(&mut stage, chain, 2, 2..2 + length, MIB));
+        let objects: Vec<_> = (0..4).map(|disk| stage.namespace(disk).objects / u64::from(length)).collect();
+        assert!(objects.iter().all(|count| (22..=28).contains(count)), "{objects:?}");
+    }
+}
+
+#[test]
+fn full_disks_evict_nothing_while_one_that_is_new_avoided_or_still_opening_has_room() {
+    let mut stage = Stage::with_nodes(2);
+    (0..200).for_each(|key| _ = stage.put(key));
+    let evicted = stage.master.status().totals.evicted;
+    stage.add_disk(2.into(), 4 * BLOCKS * 4096, 1000);
+    (200..300).for_each(|key| _ = stage.put(key));
+    let avoiding = Reserve { avoid: vec![2.into()], ..stage.wanted(300, SMALL) };
+    assert_eq!(stage.save(CLIENT, &avoiding)[0].namespace, 2.into());
+
+    stage.hold_jobs = true;
+    stage.restart_node(2.into());
+    let waiting = stage.wanted(301, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Later);
+    stage.release_jobs();
+    stage.save(CLIENT, &waiting);
+    assert_eq!(stage.master.status().totals.evicted, evicted);
+}
+
+#[test]
+fn a_put_that_asks_again_and_again_evicts_once_on_one_disk() {
+    let mut stage = Stage::with_nodes(4);
+    (0..400).for_each(|key| _ = stage.put(key));
+    let objects = |stage: &Stage| [0, 1, 2, 3].map(|disk| stage.namespace(disk).objects);
+    let (before, large) = (objects(&stage), stage.wanted(1000, 20 * 4096 - 8));
+    stage.hold_log = true;
+    (0..10).for_each(|_| assert_eq!(stage.reserve(CLIENT, &large), Reserved::Later));
+    stage.hold_log = false;
+    stage.save(CLIENT, &large);
+    let lost: Vec<_> = before.into_iter().zip(objects(&stage)).map(|(a, b)| a - b).filter(|&lost| lost > 0).collect();
+    assert!(matches!(lost[..], [..=22]), "{lost:?}");
+}
+
+#[test]
+fn a_drain_keeps_a_tenant_within_its_quota_and_costs_it_nothing() {
+    let mut stage = Stage::with_nodes(2);
+    (0..40).for_each(|key| _ = stage.put(key));
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(40 * 4096) });
+    let drain = AdminRequest::Drain { namespace: 0.into(), on: true };
+    stage.master.receive(Time(stage.now), OPERATOR, control::ToMaster::Admin(RequestId(0), drain));
+    for _ in 0..200 {
+        stage.now += std::time::Duration::from_millis(4);
+        stage.master.tick(Time(stage.now), 1);
+        stage.turn();
+        assert!(stage.master.status().tenants[0].used <= 40 * 4096);
+    }
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..40)), (0, 40));
+}
+
+#[test]
+fn a_drain_with_nowhere_to_go_is_a_problem() {
+    let mut stage = Stage::with_nodes(2);
+    let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &twice);
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(20_000);
+    assert_eq!(problems(&stage), ["copies_stuck"]);
+    stage.add_node(2.into());
+    stage.pass_ms(20_000);
+    assert_eq!((problems(&stage).len(), stage.namespace(0).objects), (0, 0));
+}
+
+/// Or the one copy left would be copied back, at the cost of another object.
+#[test]
+fn a_dormant_copy_is_no_survivor_of_an_eviction() {
+    let mut stage = Stage::with_nodes(3);
+    let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+    let away = stage.save(CLIENT, &twice)[0].namespace;
+    stage.nodes.get_mut(&away).unwrap().beating = false;
+    stage.pass_ms(12_000);
+    for key in 1..400 {
+        stage.put(key);
+        let copies = stage.master.catalog().copies(kvkeep_catalog::Name { tenant: tenant(), key: 0.into() }).count();
+        assert!(matches!(copies, 0 | 3), "{copies} copies");
+    }
+    assert_eq!(stage.find(0), Found::Miss);
+}
+
+fn problems(stage: &Stage) -> Vec<String> {
+    stage.master.status().problems.into_iter().map(|problem| problem.kind).collect()
+}
+
+/// How many of 30 puts go to disk 0. Those commit only if the client `can_reach` it.
+fn puts_to_disk_0(stage: &mut Stage, client: ConnectionId, can_reach: bool) -> usize {
+    let went_there = |_: &_| {
+        let key = stage.fresh().into();
+        let put = stage.wanted(key, SMALL);
+        let Reserved::Granted(grants) = stage.reserve(client, &put) else { panic!() };
+        if can_reach || grants[0].namespace != 0.into() {
+            stage.commit(client, &put, &grants);
+        }
+        grants[0].namespace == 0.into()
+    };
+    (0..30).filter(went_there).count()
+}
+
+#[test]
+fn saves_avoid_a_disk_that_clients_cannot_reach_until_it_comes_back() {
+    let (mut stage, second, third) = (fleet(3, 1, 1 << 30, |_| {}), ConnectionId(5), ConnectionId(6));
+    [second, third].into_iter().for_each(|client| stage.master.connected(client, Principal::Tenant(tenant())));
+    stage.try_ask(CLIENT, Request::Unreachable(vec![0.into()]));
+    assert_eq!((puts_to_disk_0(&mut stage, CLIENT, false), problems(&stage)), (0, vec!["disk_unreachable".into()]));
+    // One client at a time finds out for itself.
+    assert!(puts_to_disk_0(&mut stage, second, false) > 0);
+    assert_eq!(puts_to_disk_0(&mut stage, third, false), 0);
+    stage.pass_ms(31_000);
+    assert!(puts_to_disk_0(&mut stage, CLIENT, true) >= 8 && problems(&stage).is_empty());
+}
+
+#[test]
+fn a_client_that_lies_about_a_disk_does_not_close_it_to_others() {
+    let (mut stage, other_tenant) = (fleet(3, 1, 1 << 30, |_| {}), ConnectionId(5));
+    stage.master.connected(other_tenant, Principal::Tenant(TenantId::of("other")));
+    for (liar, accomplice) in (100..110).zip(200..).map(|(a, b)| (ConnectionId(a), ConnectionId(b))) {
+        [liar, accomplice].into_iter().for_each(|client| stage.master.connected(client, Principal::Tenant(tenant())));
+        stage.try_ask(liar, Request::Unreachable(vec![0.into()]));
+        assert!(puts_to_disk_0(&mut stage, CLIENT, true) >= 8);
+        puts_to_disk_0(&mut stage, accomplice, false);
+        assert!(puts_to_disk_0(&mut stage, other_tenant, true) >= 8 && puts_to_disk_0(&mut stage, CLIENT, true) >= 8);
+        stage.pass_ms(3000);
+    }
+}
