@@ -93,12 +93,11 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Resul
     let left_on = |id: &NamespaceId| {
         let disk =
             status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
-        if disk.objects + disk.writing > 0 {
+        if !disk.is_empty() {
             ensure!(disk.draining, "the drain of {id} was cancelled");
             ensure!(is_online(disk), "{id} is dormant, and will drain when its node returns");
             ensure!(has_target, "no other disk can take the objects of {id}: add one, or use --cancel");
         }
-        // A put that was granted before the drain began may still be saved there.
         Ok(disk.objects + disk.writing)
     };
     chosen.iter().map(left_on).sum()

@@ -265,7 +265,8 @@ impl Catalog {
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
         probe::reached("catalog: forgot every disk after lost history");
         self.history.begin(Mark { epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)), position, reign: 0 });
-        for number in self.namespaces().map(|(number, _)| number).collect::<Vec<_>>() {
+        let all = self.namespaces().filter(|_| !probe::broken(Guard::RecoveryForgets));
+        for number in all.map(|(number, _)| number).collect::<Vec<_>>() {
             self.condemn(number, changes);
         }
     }

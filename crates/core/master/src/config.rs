@@ -10,6 +10,8 @@ pub struct Config {
     pub consensus: kvkeep_consensus::Config,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
     pub max_records: u64,
+    /// Copies in one page of a report. Releases go out a quarter of that at a time.
+    pub report_page: u32,
     /// How long a namespace may go unheard before it is dormant.
     pub lease: Duration,
     /// How long a namespace may be dormant before it is forgotten.
@@ -27,6 +29,7 @@ impl Config {
         Self {
             consensus,
             max_records: 200_000_000,
+            report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,
             retention: limits::RETENTION,
             spread: 2,

@@ -164,7 +164,11 @@ impl Applied {
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
         let is_overdue = || self.catalog.record(slots[0]).terms().expired(self.unix_s);
-        if matches!(found, Found::Hit(_)) && is_overdue() { Found::Later } else { found }
+        match found {
+            Found::Hit(_) if is_overdue() && probe::broken(Guard::LoggedClock) => Found::Miss,
+            Found::Hit(_) if is_overdue() => Found::Later,
+            found => found,
+        }
     }
 }
 

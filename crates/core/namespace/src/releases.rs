@@ -8,8 +8,6 @@ use kvkeep_protocol::{
     mount::{CopyId, NodeOrder},
 };
 
-/// 96 KiB.
-const WINDOW: usize = 4096;
 /// The ping that ends a window.
 pub(crate) const WINDOW_PING: u64 = 0;
 
@@ -40,13 +38,13 @@ impl Releases {
         self.sent_in_window = 0;
     }
 
-    pub fn send(&mut self, mut order: impl FnMut(NodeOrder)) {
-        let count = self.queued.len().min(WINDOW - self.sent_in_window);
+    pub fn send(&mut self, window: usize, mut order: impl FnMut(NodeOrder)) {
+        let count = self.queued.len().min(window - self.sent_in_window);
         if count > 0 {
             order(NodeOrder::Release(self.queued.split_off(self.queued.len() - count)));
-            self.queued.shrink_to(WINDOW.max(2 * self.queued.len()));
+            self.queued.shrink_to(window.max(2 * self.queued.len()));
             self.sent_in_window += count;
-            if self.sent_in_window == WINDOW {
+            if self.sent_in_window == window {
                 order(NodeOrder::Ping(WINDOW_PING));
             }
         }

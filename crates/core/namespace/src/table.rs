@@ -182,10 +182,11 @@ impl Namespaces {
         }
     }
 
-    pub fn send_releases(&mut self, mut order: impl FnMut(ConnectionId, NamespaceId, NodeOrder)) {
+    /// A node is sent at most `window` copies before it has to answer.
+    pub fn send_releases(&mut self, window: usize, mut order: impl FnMut(ConnectionId, NamespaceId, NodeOrder)) {
         for number in self.releases_due.drain(..) {
             if let Some(Namespace { link: Some(link), id, releases, .. }) = &mut self.all[number.0 as usize] {
-                releases.send(|message| order(*link, *id, message));
+                releases.send(window, |message| order(*link, *id, message));
             }
         }
     }

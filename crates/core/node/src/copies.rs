@@ -8,7 +8,6 @@ use std::{
 
 use kvkeep_protocol::{
     Extent, ExtentGeneration, NamespaceId,
-    limits::REPORT_PAGE,
     mount::{CopyId, Reported},
     probe,
 };
@@ -109,9 +108,9 @@ impl Copies {
         })
     }
 
-    pub fn report_page(&self, from: u64) -> Vec<Reported> {
+    pub fn report_page(&self, from: u64, most: usize) -> Vec<Reported> {
         let reported = |entry: &Entry| Reported { offset: entry.extents[0].offset, copy: copy_id(entry) };
-        self.durable_from(from).take(REPORT_PAGE).map(reported).collect()
+        self.durable_from(from).take(most).map(reported).collect()
     }
 
     /// Adds a copy that overlaps none, unless the index is full.

@@ -157,7 +157,9 @@ impl Node {
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
-            NodeOrder::SendReport { mount, first } => self.report(mount, first),
+            NodeOrder::SendReport { mount, first, page } => {
+                self.report(mount, first, (page as usize).clamp(1, REPORT_PAGE))
+            }
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
                 let ready = self.fence_is_durable();
@@ -236,11 +238,11 @@ impl Node {
         }
     }
 
-    fn report(&mut self, mount: MountGeneration, first: bool) {
+    fn report(&mut self, mount: MountGeneration, first: bool, page: usize) {
         let from = if first { Some(0) } else { self.session.reporting };
         if let Some(from) = from.filter(|_| self.fence.as_ref().is_some_and(|fence| fence.mount == mount)) {
-            let copies = self.copies.report_page(from);
-            self.session.reporting = copies.get(REPORT_PAGE - 1).map(|final_copy| final_copy.offset + 1);
+            let copies = self.copies.report_page(from, page);
+            self.session.reporting = copies.get(page - 1).map(|final_copy| final_copy.offset + 1);
             self.send(NodeMessage::Report { mount, copies, last: self.session.reporting.is_none() });
         }
     }

@@ -132,6 +132,11 @@ pub struct NamespaceStatus {
 }
 
 impl NamespaceStatus {
+    /// A put that was granted before a drain began may still be saved on the disk.
+    pub fn is_empty(&self) -> bool {
+        self.objects + self.writing == 0
+    }
+
     /// A disk of which nothing is known but its description.
     pub fn unmounted(id: NamespaceId, disk: &Disk) -> Self {
         Self {

@@ -26,7 +26,7 @@ pub enum NodeMessage {
         epoch: Epoch,
         mount: MountGeneration,
     },
-    /// One page, of at most `REPORT_PAGE`, of the durable copies on the disk in offset order.
+    /// One page of the durable copies on the disk in offset order.
     Report {
         mount: MountGeneration,
         copies: Vec<Reported>,
@@ -66,6 +66,8 @@ pub enum NodeOrder {
     SendReport {
         mount: MountGeneration,
         first: bool,
+        /// The most copies in the page.
+        page: u32,
     },
     /// Serve, if this is the fence that the node holds.
     Open {

@@ -35,6 +35,12 @@ pub enum Guard {
     NodeVerifies,
     /// Broken: a client copies chunks without checking them.
     ClientVerifies,
+    /// Broken: each master expires objects by its own wall clock.
+    LoggedClock,
+    /// Broken: a forced recovery keeps the records.
+    RecoveryForgets,
+    /// Broken: a mount takes over from an instance that still answers.
+    HolderAnswers,
 }
 
 #[cfg(not(feature = "probes"))]

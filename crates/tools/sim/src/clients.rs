@@ -99,7 +99,7 @@ impl World {
         let (sizes, prefix) = (keys.iter().map(|&key| self.size_of(key)).collect(), self.rng.random());
         match (self.rng.random_range(0..20), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
-                let copies = if self.rng.random_ratio(1, 4) { 2 } else { 1 };
+                let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
                 let ttl = self.rng.random_ratio(1, 20).then_some(Duration::from_secs(1));
                 Call::Put {
                     keys,
@@ -127,12 +127,7 @@ impl World {
         let mut values = Vec::new();
         match &call {
             Call::Put { sizes, options, .. } => {
-                values.extend(
-                    names
-                        .iter()
-                        .zip(sizes)
-                        .map(|(&name, &size)| Value::new(name, size, options.ttl.is_some(), &mut self.rng)),
-                );
+                values.extend(names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, &mut self.rng)));
             }
             Call::Remove { .. } => names.iter().for_each(|&name| self.oracle.removing(name)),
             _ => {}

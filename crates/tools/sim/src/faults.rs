@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_node::Disk;
-use kvkeep_protocol::{ConnectionId, Principal, RequestId, admin::AdminRequest, control::ToMaster, probe};
+use kvkeep_protocol::probe;
 use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
@@ -15,9 +15,6 @@ use crate::{
     nodes::FaultyDisk,
     world::{HostId, World},
 };
-
-/// An operator's connection. Its answers are dropped.
-pub const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
 
 macro_rules! faults {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -60,8 +57,10 @@ faults! {
     OldMaster,
     RottenMaster,
     FullMaster,
-    /// Hand over, drain, forget or set a quota.
+    /// Hand over, drain, forget, purge or set a quota.
     Operate,
+    /// A standby and a node miss some changes. Then the other masters are lost, and an operator goes on without them.
+    LoseHistory,
 }
 
 impl World {
@@ -79,6 +78,9 @@ impl World {
         }
         if let Some(&fault) = self.plan.faults.choose(&mut self.rng) {
             tracing::info!(?fault);
+            if fault != Fault::ClonedDisk {
+                self.oracle.upset(self.plan.lease);
+            }
             if self.inflict(fault).is_some() {
                 probe::reached(fault.label());
             }
@@ -124,8 +126,9 @@ impl World {
             Fault::Blackout => everyone.for_each(|host| _ = self.bounce(host, true)),
             Fault::Freeze => {
                 tracing::info!(host, "frozen");
-                self.hosts[host].frozen = self.hosts[host].up;
-                self.for_a_while(move |world| world.hosts[host].frozen = false);
+                let (hosts, up) = (self.same_process(host), self.hosts[host].up);
+                self.hosts[hosts.clone()].iter_mut().for_each(|host| host.frozen = up);
+                self.for_a_while(move |world| world.hosts[hosts].iter_mut().for_each(|host| host.frozen = false));
             }
             Fault::Isolate => self.sever(
                 everyone.filter(|&other| other != host).flat_map(|other| [(host, other), (other, host)]).collect(),
@@ -158,6 +161,7 @@ impl World {
                 self.hosts[host].wall_skew_s = self.rng.random_range(-1_000_000..1_000_000);
             }
             Fault::Operate => self.operate()?,
+            Fault::LoseHistory => self.lose_history()?,
             Fault::EmptyMaster | Fault::OldMaster | Fault::RottenMaster | Fault::FullMaster => {
                 self.spoil_master(fault)?
             }
@@ -215,6 +219,12 @@ impl World {
         Some(())
     }
 
+    /// Until the cluster is created and each master has joined it, their disks are all still empty or old.
+    pub fn masters_are_sound(&self) -> bool {
+        let founded = self.oracle.catalog.epoch().0 > 0 && self.master_hosts().all(|host| self.masters[&host].joined);
+        founded && self.plan.masters > 1 && self.bad_master.is_none() && self.hosts.iter().all(|host| !host.lost)
+    }
+
     fn spoil_master(&mut self, fault: Fault) -> Option<()> {
         let host = self.rng.random_range(self.master_hosts());
         let folder = self.masters[&host].folder.clone();
@@ -224,9 +234,7 @@ impl World {
             return Some(());
         }
         let backup = self.masters.get_mut(&host)?.backup.replace(folder.files());
-        // Until the cluster is created and each master has joined it, their disks are all still empty or old.
-        let founded = self.oracle.catalog.epoch().0 > 0 && self.master_hosts().all(|host| self.masters[&host].joined);
-        (founded && self.plan.masters > 1 && self.bad_master.is_none()).then_some(())?;
+        self.masters_are_sound().then_some(())?;
         let mut files = match fault {
             Fault::EmptyMaster => Default::default(),
             Fault::OldMaster => backup?,
@@ -241,30 +249,6 @@ impl World {
         self.bounce(host, false)?;
         self.masters.get_mut(&host)?.folder = MemoryFolder::with_files(files);
         self.bad_master = Some(host);
-        Some(())
-    }
-
-    fn operate(&mut self) -> Option<()> {
-        let namespace = self.oracle.catalog.namespaces().choose(&mut self.rng)?.1.mounted.id;
-        let request = match self.rng.random_range(0..5) {
-            0 => AdminRequest::HandOver(None),
-            1 => AdminRequest::Forget(namespace),
-            2 => AdminRequest::SetQuota {
-                tenant: 0.into(),
-                bytes: self.rng.random::<bool>().then_some(self.plan.disk_bytes / 2),
-            },
-            _ => AdminRequest::Drain { namespace, on: self.rng.random() },
-        };
-        self.ask_primary(request)
-    }
-
-    pub fn ask_primary(&mut self, request: AdminRequest) -> Option<()> {
-        tracing::info!(?request);
-        let (host, _) = self.primary().filter(|&(host, _)| !self.hosts[host].frozen)?;
-        self.drive_master(host, |master, now| {
-            master.connected(OPERATOR, Principal::Operator);
-            master.receive(now, OPERATOR, ToMaster::Admin(RequestId(0), request));
-        });
         Some(())
     }
 }

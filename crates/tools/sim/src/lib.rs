@@ -9,6 +9,7 @@ mod faults;
 mod links;
 mod masters;
 mod nodes;
+mod operator;
 mod oracle;
 mod plan;
 mod recovery;

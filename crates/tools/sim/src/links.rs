@@ -1,4 +1,5 @@
 //! Connections from clients and nodes to masters. Like TCP, each keeps its order, and loses only a tail, when it closes.
+//! Each has a finite speed, and closes if its sender gets too far ahead of its receiver.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,12 +9,15 @@ use std::{
 use kvkeep_protocol::{
     ConnectionId,
     control::{FromMaster, ToMaster},
+    probe,
 };
 use rand::seq::IteratorRandom;
 
 use crate::world::{HostId, Process, World};
 
 const REDIAL: Duration = Duration::from_millis(100);
+/// Messages. A link that is cut or frozen for a few seconds reaches it.
+const MAX_QUEUED: usize = 200;
 
 #[derive(Debug)]
 enum Segment<M> {
@@ -27,6 +31,8 @@ struct Link {
     master: Process,
     up: VecDeque<Segment<ToMaster>>,
     down: VecDeque<Segment<FromMaster>>,
+    /// When each direction, up and then down, will have sent all that it holds.
+    busy_until: [Duration; 2],
     closed: bool,
 }
 
@@ -43,10 +49,11 @@ impl World {
             return self.step(host, delay, move |world| world.dial(host, master));
         }
         let id = ConnectionId(self.links.all.len() as u64);
-        let (up, down) = Default::default();
-        self.links
-            .all
-            .insert(id, Link { dialler: self.process(host), master: self.process(master), up, down, closed: false });
+        let (up, down, busy_until) = Default::default();
+        self.links.all.insert(
+            id,
+            Link { dialler: self.process(host), master: self.process(master), up, down, busy_until, closed: false },
+        );
         let principal = self.principal(host);
         self.drive_master(master, |master, _| master.connected(id, principal));
     }
@@ -56,15 +63,29 @@ impl World {
     }
 
     pub fn send_up(&mut self, id: ConnectionId, message: ToMaster) {
-        if !self.link(id).closed {
-            self.push_up(id, Segment::Message(message), Duration::ZERO);
+        if let Some(wait) = self.queue(id, 0, &message) {
+            self.push_up(id, Segment::Message(message), wait);
         }
     }
 
     pub fn send_down(&mut self, id: ConnectionId, message: FromMaster) {
-        if !self.link(id).closed {
-            self.push_down(id, Segment::Message(message), Duration::ZERO);
+        if let Some(wait) = self.queue(id, 1, &message) {
+            self.push_down(id, Segment::Message(message), wait);
         }
+    }
+
+    /// How long the message takes to leave, unless the link is closed.
+    fn queue(&mut self, id: ConnectionId, direction: usize, message: &impl borsh::BorshSerialize) -> Option<Duration> {
+        let (now, speed, link) = (self.now, self.plan.link_speed, self.link(id));
+        if !link.closed && [link.up.len(), link.down.len()][direction] >= MAX_QUEUED {
+            probe::reached("sim: a link's queue overflowed");
+            self.close(id, Duration::ZERO);
+            return None;
+        }
+        let bytes = borsh::object_length(message).expect("it can be encoded") as u64;
+        let busy_until = &mut link.busy_until[direction];
+        *busy_until = now.max(*busy_until) + Duration::from_nanos(bytes * 1_000_000_000 / speed);
+        (!link.closed).then_some(*busy_until - now)
     }
 
     /// Each event delivers whatever is at the head, so events may overtake each other and messages can't.
@@ -97,13 +118,17 @@ impl World {
                     world.drive_client(host, |client, now| client.received(now, id, message))
                 }
                 (Segment::Message(message), false) => {
-                    world.drive_node(host, |node, now| node.on_master(now, id, message))
+                    for disk in world.same_process(host) {
+                        world.drive_node(disk, |node, now| node.on_master(now, id, message.clone()));
+                    }
                 }
                 (Segment::End, is_client) => {
                     if is_client {
                         world.drive_client(host, |client, now| client.closed(now, id));
                     } else {
-                        world.drive_node(host, |node, now| node.on_closed(now, id));
+                        world
+                            .same_process(host)
+                            .for_each(|disk| world.drive_node(disk, |node, now| node.on_closed(now, id)));
                     }
                     world.step(host, Duration::ZERO, move |world| world.dial(host, from));
                 }

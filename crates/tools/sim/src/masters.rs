@@ -21,7 +21,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
-    faults::OPERATOR,
+    operator::OPERATOR,
     world::{HostId, World, address, host_at},
 };
 
@@ -52,6 +52,7 @@ impl World {
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
+            report_page: self.plan.report_page,
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
         };
@@ -123,6 +124,9 @@ impl World {
         }
         let mut watch = |index, entry: &[u8]| self.oracle.applied(index, entry);
         let effects: Vec<_> = master.flush_watching(now, &mut watch).expect("every entry can be read").collect();
+        if master.announced().leads.is_some() {
+            self.oracle.find_history_again(master);
+        }
         effects.into_iter().for_each(|effect| self.carry_out(host, effect));
     }
 

@@ -17,6 +17,9 @@ use crate::{
     world::{HostId, World, address},
 };
 
+/// Twice what every key of both tenants and every put under way can take.
+const ROOMY_BYTES: u64 = 8 << 20;
+
 /// A disk that can be told to put its next write in the wrong place, and say that all went well.
 #[derive(Default)]
 pub struct FaultyDisk {
@@ -87,12 +90,13 @@ impl World {
         let (instance, address) = (self.rng.random::<u128>().into(), address(host));
         let config = Config {
             instance,
-            host: address.to_string(),
+            host: self.same_process(host).start.to_string(),
             address,
-            path: "disk".into(),
+            path: format!("disk {host}"),
             write_budget: None,
             only_tenant,
         };
+        let size = if self.plan.roomy && host == self.node_hosts().start { ROOMY_BYTES } else { self.plan.disk_bytes };
         let state = self.nodes.entry(host).or_default();
         state.disk.memory.set_failing(false);
         state.disk.misdirect_to.set(None);
@@ -100,8 +104,7 @@ impl World {
             // The file is new, or so damaged that an operator deletes it.
             probe::reached("sim: formatted a disk");
             state.disk = Rc::default();
-            kvkeep_node::format(&*state.disk, self.plan.disk_bytes, self.rng.random::<u128>().into())
-                .expect("the disk works");
+            kvkeep_node::format(&*state.disk, size, self.rng.random::<u128>().into()).expect("the disk works");
             Node::open(&*state.disk, config).expect("it was just formatted")
         });
         state.node = Some(node);
@@ -161,6 +164,9 @@ impl World {
                     }
                     if let ToMaster::Node(_, NodeMessage::Fenced { epoch, mount }) = message {
                         self.nodes.entry(host).or_default().fenced = (epoch, mount);
+                    }
+                    if let ToMaster::Node(namespace, NodeMessage::Erased(below)) = message {
+                        self.oracle.erased(namespace, below, &self.disk(host).memory.image());
                     }
                     self.send_up(connection, message);
                 }

@@ -3,6 +3,8 @@
 //! An entry takes effect when any master first applies it. From those entries the oracle keeps its own account of what
 //! each key held when, and of what lies where on each disk. Every answer must fit some moment of its call.
 
+mod upkeep;
+
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
@@ -36,6 +38,8 @@ pub enum Promise {
     /// Service returns once the faults stop.
     Recovery,
     NoCrash,
+    /// A purge leaves none of the tenant's bytes on a disk, and a time to live ends.
+    Erased,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -59,15 +63,14 @@ pub struct Moment(u64);
 pub struct Value {
     name: Name,
     pub bytes: Rc<Vec<u8>>,
-    expires: bool,
     stored: Cell<bool>,
 }
 
 impl Value {
-    pub fn new(name: Name, size: u64, expires: bool, rng: &mut impl RngCore) -> Rc<Self> {
+    pub fn new(name: Name, size: u64, rng: &mut impl RngCore) -> Rc<Self> {
         let mut bytes = vec![0; size as usize];
         rng.fill_bytes(&mut bytes);
-        Rc::new(Self { name, bytes: Rc::new(bytes), expires, stored: Cell::new(false) })
+        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false) })
     }
 }
 
@@ -104,6 +107,7 @@ pub struct Oracle {
     homes: BTreeMap<Slot, NamespaceId>,
     ever_removed: BTreeSet<Name>,
     last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
+    upkeep: upkeep::Upkeep,
 }
 
 impl Oracle {
@@ -122,6 +126,7 @@ impl Oracle {
             homes: BTreeMap::new(),
             ever_removed: BTreeSet::new(),
             last_grants: BTreeMap::new(),
+            upkeep: Default::default(),
         }
     }
 
@@ -209,6 +214,9 @@ impl Oracle {
 
     /// A master has applied this entry.
     pub fn applied(&mut self, index: u64, entry: &[u8]) {
+        if !self.follows(index) {
+            return;
+        }
         let digest = XxHash3_64::oneshot(entry);
         if self.log.last_key_value().is_some_and(|(&last, _)| index <= last) {
             return self.require(self.log.get(&index) == Some(&digest), Promise::OneHistory, || {
@@ -219,8 +227,10 @@ impl Oracle {
         for command in Command::decode_entry(entry).expect("a master has read it") {
             tracing::debug!(index, ?command);
             let mut changes = Vec::new();
+            self.before(&command);
             self.catalog.apply(index, &command, &mut changes);
             changes.into_iter().for_each(|change| self.observe(&command, change));
+            self.after(&command);
         }
     }
 
@@ -255,6 +265,7 @@ impl Oracle {
         let (name, copy) = (self.catalog.name_of(slot), self.catalog.record(slot).copy_id());
         let namespace = self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id;
         self.homes.insert(slot, namespace);
+        self.check_not_drained(namespace);
         for extent in self.catalog.extents(slot).collect::<Vec<_>>() {
             let other = self.record_over(namespace, extent);
             self.require(other.is_none(), Promise::NoOverlap, || format!("{copy:?} overlaps {other:?}"));
@@ -278,19 +289,25 @@ impl Oracle {
     }
 
     fn removed(&mut self, gone: &Gone, replaced: bool) {
-        let (namespace, copy, now) = (self.homes[&gone.slot], gone.record.copy_id(), self.moment());
+        // It has no home here if it outlived the loss of history.
+        let Some(namespace) = self.homes.remove(&gone.slot) else { return };
+        let (copy, now) = (gone.record.copy_id(), self.moment());
         let value = self.values[&copy.object].clone();
         let disk = self.disks.entry(namespace).or_default();
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();
         copies.insert((namespace, copy), false);
         let last = copies.values().all(|&kept| !kept);
-        if last && let Some(tenure) = self.tenures.entry(value.name).or_default().last_mut() {
+        let tenure = self.tenures.entry(value.name).or_default().last_mut();
+        let live = tenure.filter(|tenure| tenure.object == copy.object && tenure.until.is_none());
+        let was_dead = live.is_none();
+        if let Some(tenure) = live.filter(|_| last) {
             tenure.until = Some(now);
         }
         let justified = match gone.cause {
-            Cause::Evicted | Cause::Forgotten => true,
-            Cause::Removed => replaced || value.expires || self.ever_removed.contains(&value.name),
+            Cause::Evicted => was_dead || !last || !self.has_room_to_spare(gone.record.tenant),
+            Cause::Forgotten => true,
+            Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
             Cause::Lost(_) => self.may_be_gone((namespace, copy)),
             Cause::Surplus | Cause::SurplusV1 => !last,
             Cause::Corrupt => false,
@@ -310,10 +327,10 @@ impl Oracle {
             .take_while(move |tenure| tenure.until.is_none_or(|until| until > began))
     }
 
-    /// The object that the key held for the whole of a call, if there is one and it has no time to live.
+    /// The object that the key held for the whole of a call, if there is one.
     fn throughout(&self, name: Name, began: Moment) -> Option<ObjectId> {
         let tenure = self.since(name, began).next().filter(|tenure| tenure.from < began && tenure.until.is_none())?;
-        Some(tenure.object).filter(|object| !self.values[object].expires)
+        Some(tenure.object)
     }
 
     pub fn check_hit(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
@@ -334,7 +351,7 @@ impl Oracle {
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
         let mut places = location.copies.iter().map(|at| (at.namespace, CopyId { generation: at.generation, object }));
-        let missed = !self.values[&object].expires
+        let missed = self.tenures[&name].last().is_some_and(|tenure| tenure.object == object && tenure.until.is_none())
             && places.all(|place| self.copies[&object][&place] && !self.may_be_gone(place));
         self.require(!missed, Promise::NoLoss, || format!("a good location of {name:?} missed"));
     }
@@ -352,9 +369,10 @@ impl Oracle {
     pub fn readable(&mut self, open: &BTreeSet<NamespaceId>) -> Vec<Name> {
         let now = self.moment();
         let sound = |object| {
-            self.copies[&object]
-                .iter()
-                .any(|(&place, &kept)| kept && open.contains(&place.0) && !self.may_be_gone(place))
+            !self.expires(object)
+                && self.copies[&object]
+                    .iter()
+                    .any(|(&place, &kept)| kept && open.contains(&place.0) && !self.may_be_gone(place))
         };
         self.tenures.keys().copied().filter(|&name| self.throughout(name, now).is_some_and(sound)).collect()
     }

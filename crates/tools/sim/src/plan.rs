@@ -11,13 +11,17 @@ use crate::Fault;
 pub struct Plan {
     pub seed: u64,
     pub masters: usize,
+    /// Disks, which may share a node.
     pub nodes: usize,
+    pub disks_per_node: usize,
     /// Clients take turns at two tenants.
     pub clients: usize,
     /// Whether the last node is the first client's lent disk.
     pub lender: bool,
     /// A few objects' worth, so that every range is reused constantly.
     pub disk_bytes: u64,
+    /// The first disk is then large enough for every key, and each put asks for one copy. Nothing need be evicted.
+    pub roomy: bool,
     pub max_object_bytes: u64,
     pub keys: usize,
     pub lease: Duration,
@@ -25,6 +29,12 @@ pub struct Plan {
     pub call_gap: Duration,
     /// The mean one-way delay of the network.
     pub delay: Duration,
+    /// Bytes a second on each link to a master, each way.
+    pub link_speed: u64,
+    /// How far apart the masters' wall clocks start.
+    pub wall_skew_s: i32,
+    /// Copies in a page of a report.
+    pub report_page: u32,
     /// The mean time that a disk takes.
     pub disk_delay: Duration,
     /// The chance that any one step of a transfer is held for up to seconds.
@@ -45,7 +55,7 @@ impl Plan {
         // One run in eight has objects of several chunks.
         let large = rng.random_ratio(1, 8);
         let share = any(rng, &[0.15, 0.3, 0.6, 1.0]);
-        Self {
+        let plan = Self {
             seed,
             masters: any(rng, &[1, 3, 3, 3, 3, 3, 5]),
             nodes: rng.random_range(1..=4),
@@ -63,6 +73,12 @@ impl Plan {
             faults: Fault::ALL.iter().copied().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: ms(any(rng, &[250, 700, 1500])),
             faults_for: ms(12_000),
-        }
+            disks_per_node: any(rng, &[1, 1, 2, 4]),
+            roomy: rng.random_ratio(1, 8),
+            link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
+            wall_skew_s: any(rng, &[0, 2, 60]),
+            report_page: any(rng, &[2, 8, 16_384]),
+        };
+        Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
     }
 }

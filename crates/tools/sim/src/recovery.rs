@@ -41,7 +41,10 @@ impl World {
         for &namespace in &open {
             self.ask_primary(AdminRequest::Drain { namespace, on: false });
         }
-        self.run_for(Duration::from_millis(500));
+
+        // Long enough for a time to live, and for the puts that a purge waits for.
+        self.run_for(AFTERMATH);
+        self.oracle.check_upkeep_finished(&open);
 
         let wanted = self.oracle.readable(&open);
         let mut missed = self.misses(wanted)?;

@@ -17,7 +17,8 @@ use crate::{
     Plan, clients::ClientHost, links::Links, masters::MasterHost, nodes::NodeHost, oracle::Oracle, transfers::Transfers,
 };
 
-/// Masters come first, then nodes, then a spare host for a cloned disk, then clients.
+/// Masters come first, then disks, then a spare host for a cloned disk, then clients. The disks of one node start, stop
+/// and freeze together, and share the first one's links.
 pub type HostId = usize;
 
 /// One run of the process on a host.
@@ -32,6 +33,8 @@ pub struct Host {
     boot: u32,
     pub up: bool,
     pub frozen: bool,
+    /// It stays down until an operator has recovered the cluster without it.
+    pub lost: bool,
     /// How far its monotonic clock has jumped ahead.
     pub skew: Duration,
     pub wall_skew_s: i32,
@@ -114,7 +117,21 @@ impl World {
         self.spare_host() + 1..self.hosts.len()
     }
 
+    /// The hosts that one process stands for.
+    pub fn same_process(&self, host: HostId) -> Range<HostId> {
+        let shared = self.plan.masters..self.lent_host().unwrap_or(self.spare_host());
+        if !shared.contains(&host) {
+            return host..host + 1;
+        }
+        let first = host - (host - shared.start) % self.plan.disks_per_node;
+        first..shared.end.min(first + self.plan.disks_per_node)
+    }
+
     pub fn boot(&mut self) {
+        for host in self.master_hosts() {
+            self.hosts[host].wall_skew_s = self.rng.random_range(0..=self.plan.wall_skew_s);
+        }
+        self.later(Duration::ZERO, World::watch_drains);
         self.start_all();
         self.later(Duration::from_millis(500), World::strike);
     }
@@ -125,39 +142,43 @@ impl World {
 
     /// Does nothing if the host is up.
     pub fn start(&mut self, host: HostId) {
-        if self.hosts[host].up {
+        if self.hosts[host].up || self.hosts[host].lost {
             return;
         }
         tracing::info!(host, now = ?self.now, "start");
-        let state = &mut self.hosts[host];
-        (state.boot, state.up, state.frozen) = (state.boot + 1, true, false);
+        let hosts = self.same_process(host);
+        for state in &mut self.hosts[hosts.clone()] {
+            (state.boot, state.up, state.frozen) = (state.boot + 1, true, false);
+        }
         if self.master_hosts().contains(&host) {
             return self.start_master(host);
         }
         if self.client_hosts().contains(&host) {
             self.start_client(host)
         } else {
-            self.start_node(host)
+            hosts.clone().for_each(|host| self.start_node(host))
         }
-        self.master_hosts().for_each(|master| self.dial(host, master));
+        self.master_hosts().for_each(|master| self.dial(hosts.start, master));
     }
 
     /// After a power cut, unsynced writes are at risk and peers find out only when they time out.
     pub fn kill(&mut self, host: HostId, power_cut: bool) {
-        if !std::mem::take(&mut self.hosts[host].up) {
+        if !self.hosts[host].up {
             return;
         }
         tracing::info!(host, power_cut, now = ?self.now, "kill");
-        self.hosts[host].frozen = false;
         let noticed = if power_cut { self.up_to(Duration::from_millis(1500)) } else { Duration::ZERO };
-        self.close_links_of(host, noticed);
-        self.break_transfers_of(host, noticed);
-        if self.master_hosts().contains(&host) {
-            self.stop_master(host, power_cut);
-        } else if self.client_hosts().contains(&host) {
-            self.clients.remove(&host);
-        } else {
-            self.stop_node(host, power_cut);
+        for host in self.same_process(host) {
+            (self.hosts[host].up, self.hosts[host].frozen) = (false, false);
+            self.close_links_of(host, noticed);
+            self.break_transfers_of(host, noticed);
+            if self.master_hosts().contains(&host) {
+                self.stop_master(host, power_cut);
+            } else if self.client_hosts().contains(&host) {
+                self.clients.remove(&host);
+            } else {
+                self.stop_node(host, power_cut);
+            }
         }
         self.release_waiting();
     }

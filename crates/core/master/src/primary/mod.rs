@@ -374,7 +374,9 @@ impl Primary {
                 turn.out.propose(&used);
             }
         }
-        self.namespaces.send_releases(|link, namespace, order| turn.out.order(link, namespace, order));
+        self.namespaces.send_releases(turn.config.report_page.div_ceil(4) as usize, |link, namespace, order| {
+            turn.out.order(link, namespace, order)
+        });
     }
 
     pub fn observe(&mut self, turn: &mut Turn, change: &Change) {

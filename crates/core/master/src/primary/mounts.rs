@@ -13,7 +13,7 @@ use kvkeep_protocol::{
     admin::Problem,
     data::GrantKey,
     mount::{Mark, Mount, MountRefusal, NodeOrder},
-    probe,
+    probe::{self, Guard},
 };
 use rand::Rng;
 
@@ -101,7 +101,8 @@ impl Mounts {
             // A new primary has no link to the holder yet. It is dead all the same if another has its port or its file.
             let is_in_its_place = old.disk.address == mount.disk.address
                 || (&old.disk.host, &old.path) == (&mount.disk.host, &mount.path);
-            if !holder.silent && holder.link.map_or(!is_in_its_place, |link| link != connection) {
+            let may_answer = !holder.silent && holder.link.map_or(!is_in_its_place, |link| link != connection);
+            if may_answer && !probe::broken(Guard::HolderAnswers) {
                 if let Some(link) = holder.link.filter(|&link| contender.pinged_on != Some(link)) {
                     turn.out.order(link, namespace, NodeOrder::Ping(contender.ping));
                     contender.pinged_on = Some(link);

@@ -92,7 +92,7 @@ impl Openings {
                 *stage = Stage::Receiving(link, Report::default());
                 links.push(link);
                 let &Mounted { id, mount, .. } = &turn.catalog.namespace(*number).mounted;
-                turn.out.order(link, id, NodeOrder::SendReport { mount, first: true });
+                turn.out.order(link, id, NodeOrder::SendReport { mount, first: true, page: turn.config.report_page });
             }
         }
     }
@@ -116,7 +116,7 @@ impl Openings {
             let job = turn.out.run(Work::Merge(turn.catalog.freeze(number), mem::take(report)));
             self.set(number, Stage::Merging(job));
         } else {
-            turn.out.order(from, id, NodeOrder::SendReport { mount, first: false });
+            turn.out.order(from, id, NodeOrder::SendReport { mount, first: false, page: turn.config.report_page });
         }
     }
 

@@ -149,7 +149,7 @@ impl Rig {
         self.sent();
         let mut report = Vec::new();
         loop {
-            self.order(NodeOrder::SendReport { mount: self.mount, first: report.is_empty() });
+            self.order(NodeOrder::SendReport { mount: self.mount, first: report.is_empty(), page: 1000 });
             let [NodeMessage::Report { copies, last, .. }] = &self.sent()[..] else { panic!("expected one page") };
             report.extend(copies.iter().map(|reported| reported.copy));
             if *last {

@@ -1,0 +1,172 @@
+//! The oracle's account of times to live, purges, drains, takeovers, needless eviction and lost history.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kvkeep_catalog::{Catalog, Command, Name, TenantNumber, run_in_turn};
+use kvkeep_master::Master;
+use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
+
+use super::{Moment, Oracle, Promise};
+
+/// The longest fault, and then an election and the remounts after it.
+const UPSET_LASTS: Duration = Duration::from_secs(5);
+/// Free space that no burst of puts under way can use up.
+const ROOM_TO_SPARE: u64 = 4 << 20;
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// Until then a fault may explain a takeover or an eviction.
+    upset_until: Duration,
+    had_quota: bool,
+    /// The start of each value that each purge must erase.
+    purged: BTreeMap<ExtentGeneration, BTreeSet<u64>>,
+    /// An operator has been told that these are empty.
+    drained: BTreeSet<NamespaceId>,
+    history: History,
+}
+
+#[derive(Default, PartialEq)]
+enum History {
+    #[default]
+    Whole,
+    /// The log may now fork, so it is not followed until a primary leads again.
+    Lost,
+    /// Entries after this index are followed.
+    FoundAt(u64),
+}
+
+impl Oracle {
+    pub fn upset(&mut self, lease: Duration) {
+        self.upkeep.upset_until = self.now + UPSET_LASTS + lease;
+    }
+
+    fn is_calm(&self) -> bool {
+        self.now > self.upkeep.upset_until
+    }
+
+    pub(super) fn has_room_to_spare(&self, tenant: TenantNumber) -> bool {
+        let may_be_over_quota = self.upkeep.had_quota && self.catalog.tenant(tenant).id == 0.into();
+        let mut in_service =
+            self.catalog.namespaces().map(|(_, it)| it).filter(|it| it.mounted.is_confirmed() && !it.mounted.draining);
+        self.is_calm()
+            && !may_be_over_quota
+            && in_service.any(|it| it.mounted.disk.geometry.data.length - it.usage.bytes > ROOM_TO_SPARE)
+    }
+
+    pub(super) fn before(&mut self, command: &Command) {
+        let &Command::Mount { namespace, instance, replaces, ref disk, .. } = command else { return };
+        let old = self.catalog.namespace_number(namespace).map(|number| &self.catalog.namespace(number).mounted);
+        // The last clone is killed before the next starts at its address, and may have been the holder.
+        let takes_over = old.is_some_and(|old| {
+            old.yields_to(instance, replaces) && old.disk.address != disk.address && old.is_confirmed()
+        });
+        self.require(!takes_over || !self.is_calm(), Promise::NoLoss, || {
+            format!("a copy took {namespace} from its holder")
+        });
+    }
+
+    pub(super) fn after(&mut self, command: &Command) {
+        match *command {
+            Command::Clock(unix_s) => self.end_tenures(|oracle, name| {
+                oracle.catalog.holder(name).is_some_and(|record| record.terms().expired(unix_s))
+            }),
+            Command::Purge { tenant, below } => {
+                self.end_tenures(|_, name| name.tenant == tenant);
+                let stored = self.values.values().filter(|value| value.name.tenant == tenant && value.stored.get());
+                let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
+                self.upkeep.purged.insert(below, starts.collect());
+            }
+            Command::SetQuota { .. } => self.upkeep.had_quota = true,
+            Command::Drain { namespace, on: false } | Command::Forget { namespace, .. } => {
+                self.upkeep.drained.remove(&namespace);
+            }
+            _ => {}
+        }
+    }
+
+    fn end_tenures(&mut self, ends: impl Fn(&Self, Name) -> bool) {
+        let now = self.moment();
+        for name in self.tenures.keys().copied().filter(|&name| ends(self, name)).collect::<Vec<_>>() {
+            self.tenures.entry(name).or_default().iter_mut().for_each(|tenure| _ = tenure.until.get_or_insert(now));
+        }
+    }
+
+    pub(super) fn expires(&self, object: ObjectId) -> bool {
+        self.catalog.holder(self.values[&object].name).is_some_and(|record| record.terms().expires_unix_s != 0)
+    }
+
+    /// A node says that it has erased this disk. One that was restored or miswritten may hold anything.
+    pub fn erased(&mut self, namespace: NamespaceId, below: ExtentGeneration, image: &[u8]) {
+        let is_sound = self.disks.get(&namespace).is_none_or(|disk| disk.damaged == Moment::default() && !disk.cloned);
+        let Some(starts) = self.upkeep.purged.get(&below).filter(|_| is_sound) else { return };
+        // A body begins within a header's length of a block.
+        let mut heads = image.chunks(4096).flat_map(|block| block[..block.len().min(128)].array_windows());
+        let is_clean = !heads.any(|word| starts.contains(&u64::from_le_bytes(*word)));
+        self.require(is_clean, Promise::Erased, || format!("{namespace} still holds purged bytes"));
+    }
+
+    /// Call when the faults are long over.
+    pub fn check_upkeep_finished(&mut self, open: &BTreeSet<NamespaceId>) {
+        let (now, catalog) = (self.moment(), &self.catalog);
+        let mut mounts = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| open.contains(&it.id));
+        let unerased = mounts.find(|mounted| mounted.erased_below < catalog.last_purge(mounted)).map(|it| it.id);
+        let unexpired = self.tenures.keys().filter_map(|&name| self.throughout(name, now)).find(|&it| self.expires(it));
+        self.require(unerased.is_none() && unexpired.is_none(), Promise::Erased, || {
+            format!("{unerased:?} was never erased, or {unexpired:?} never expired")
+        });
+    }
+
+    pub fn drained(&mut self, namespace: NamespaceId) {
+        self.upkeep.drained.insert(namespace);
+    }
+
+    pub(super) fn check_not_drained(&mut self, namespace: NamespaceId) {
+        let holds = !self.upkeep.drained.contains(&namespace);
+        self.require(holds, Promise::NoLoss, || format!("a copy was saved on {namespace} after it was called empty"));
+    }
+
+    pub fn has_lost_history(&self) -> bool {
+        self.upkeep.history != History::Whole
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.upkeep.history == History::Lost
+    }
+
+    pub(super) fn follows(&self, index: u64) -> bool {
+        match self.upkeep.history {
+            History::Whole => true,
+            History::Lost => false,
+            History::FoundAt(found) => index > found,
+        }
+    }
+
+    /// From now on every earlier object may miss, and none may hit.
+    pub fn lose_history(&mut self) {
+        self.end_tenures(|_, _| true);
+        self.copies.values_mut().flatten().for_each(|(_, kept)| *kept = false);
+        self.disks.values_mut().for_each(|disk| (disk.extents, disk.reports) = Default::default());
+        self.homes.clear();
+        self.log.clear();
+        self.upkeep =
+            Upkeep { history: History::Lost, upset_until: Duration::MAX, had_quota: true, ..Upkeep::default() };
+    }
+
+    /// Takes the state of the first primary after the loss.
+    pub fn find_history_again(&mut self, primary: &Master) {
+        if self.is_blind() {
+            let mut image = Vec::new();
+            primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
+            self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn, |_, _, _| {}).expect("it was just written");
+            self.upkeep.history = History::FoundAt(self.catalog.mark().position);
+            // The survivor may have held saves that only now commit.
+            let held = |(object, value): &(&ObjectId, &std::rc::Rc<super::Value>)| {
+                self.catalog.holder(value.name).is_some_and(|it| it.object == **object)
+            };
+            self.values.iter().filter(held).for_each(|(_, value)| value.stored.set(true));
+        }
+    }
+}
