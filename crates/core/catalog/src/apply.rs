@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Catalog, Cause, Command, Doomed, Few, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, Record, Save,
-    Slot, Standing, Tenant, TenantNumber, Usage,
+    Slot, Standing, Tenant, TenantNumber, Usage, history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -264,7 +264,11 @@ impl Catalog {
 
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
         probe::reached("catalog: forgot every disk after lost history");
-        self.history.begin(Mark { epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)), position, reign: 0 });
+        self.history.begin(Mark {
+            epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)),
+            position,
+            reign: RECOVERY,
+        });
         let all = self.namespaces().filter(|_| !probe::broken(Guard::RecoveryForgets));
         for number in all.map(|(number, _)| number).collect::<Vec<_>>() {
             self.condemn(number, changes);

@@ -6,6 +6,9 @@ use kvkeep_protocol::{Epoch, mount::Mark};
 /// A disk that slept through more failovers than this is taken on trust.
 const REMEMBERED_EPOCHS: usize = 1024;
 
+/// Stands for the reign in an epoch that a recovery began.
+pub(crate) const RECOVERY: u64 = 0;
+
 /// Each epoch and its reign, oldest first, with the position of the last command before it. The position of its own
 /// first command would not do: the log's own entries may stand where a lost command stood.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -23,7 +26,11 @@ impl History {
         self.0.push(start);
     }
 
+    /// Nothing that came before a recovery matters, since it forgot every record.
     pub fn contains(&self, mark: Mark) -> bool {
+        if self.0.iter().rev().take_while(|start| start.epoch > mark.epoch).any(|start| start.reign == RECOVERY) {
+            return true;
+        }
         match self.0.binary_search_by_key(&mark.epoch, |start| start.epoch) {
             Ok(at) => {
                 self.0[at].reign == mark.reign && self.0.get(at + 1).is_none_or(|next| mark.position <= next.position)

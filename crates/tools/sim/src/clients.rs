@@ -126,7 +126,7 @@ impl World {
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
         let mut values = Vec::new();
         match &call {
-            Call::Put { sizes, options, .. } => {
+            Call::Put { sizes, .. } => {
                 values.extend(names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, &mut self.rng)));
             }
             Call::Remove { .. } => names.iter().for_each(|&name| self.oracle.removing(name)),

@@ -233,6 +233,8 @@ impl World {
             folder.fail_after(Some(self.rng.random_range(0..20)));
             return Some(());
         }
+        // A copy made while a survivor was the only voter is a sole master's old disk, which the rule does not cover.
+        (!self.oracle.has_lost_history() || self.masters_are_sound()).then_some(())?;
         let backup = self.masters.get_mut(&host)?.backup.replace(folder.files());
         self.masters_are_sound().then_some(())?;
         let mut files = match fault {

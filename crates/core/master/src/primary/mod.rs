@@ -170,6 +170,9 @@ impl Primary {
         if held.any() && !confirmed {
             return self.confirm_first(turn, Read::Reserve(asked));
         }
+        if request.ttl_s > 0 {
+            self.sweeps.log_clock(turn);
+        }
         let own_disk = match turn.now < self.handover.no_grants_until {
             true => Err(Reserved::Later),
             false => self.own_disk(turn.catalog, request),

@@ -3,7 +3,7 @@
 //! One namespace is scanned at a time, on another thread. What it finds enters the log a few thousand records at a time,
 //! each batch once the last has been applied, so no master is kept from its requests.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command, Doomed, Name};
 use kvkeep_protocol::{NamespaceId, Time};
@@ -35,8 +35,8 @@ pub(super) struct Sweeps {
     backlog: VecDeque<Command>,
     in_log: Barriers<()>,
     next_expiry: Time,
-    /// The second of the last look at times to live.
-    clock_unix_s: u32,
+    reviewed_unix_s: u32,
+    logged_unix_s: u32,
 }
 
 impl Sweeps {
@@ -87,14 +87,21 @@ impl Sweeps {
         self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(drop));
     }
 
+    /// Call before giving an object a time to live, so that the next primary counts it from the same clock.
+    pub fn log_clock(&mut self, turn: &mut Turn) {
+        if mem::replace(&mut self.logged_unix_s, turn.unix_s) != turn.unix_s {
+            turn.out.propose(&Command::Clock(turn.unix_s));
+        }
+    }
+
     /// While any object has a time to live, logs each second, and now and then sweeps the expired away.
     pub fn review_expiry(&mut self, turn: &mut Turn) {
-        if std::mem::replace(&mut self.clock_unix_s, turn.unix_s) == turn.unix_s {
+        if mem::replace(&mut self.reviewed_unix_s, turn.unix_s) == turn.unix_s {
             return;
         }
         let mut expiring = turn.catalog.namespaces().filter(|(_, it)| it.usage.expiring > 0).peekable();
         if expiring.peek().is_some() {
-            turn.out.propose(&Command::Clock(turn.unix_s));
+            self.log_clock(turn);
         }
         if turn.now >= self.next_expiry && self.is_idle() {
             self.next_expiry = turn.now + EXPIRY_GAP;

@@ -73,6 +73,10 @@ impl Oracle {
             Command::Clock(unix_s) => self.end_tenures(|oracle, name| {
                 oracle.catalog.holder(name).is_some_and(|record| record.terms().expired(unix_s))
             }),
+            // The clock jumped between its grant and its commit.
+            Command::Save(ref save) if save.terms.expired(self.catalog.clock_unix_s()) => {
+                self.after(&Command::Clock(self.catalog.clock_unix_s()));
+            }
             Command::Purge { tenant, below } => {
                 self.end_tenures(|_, name| name.tenant == tenant);
                 let stored = self.values.values().filter(|value| value.name.tenant == tenant && value.stored.get());
@@ -111,8 +115,8 @@ impl Oracle {
     /// Call when the faults are long over.
     pub fn check_upkeep_finished(&mut self, open: &BTreeSet<NamespaceId>) {
         let (now, catalog) = (self.moment(), &self.catalog);
-        let mut mounts = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| open.contains(&it.id));
-        let unerased = mounts.find(|mounted| mounted.erased_below < catalog.last_purge(mounted)).map(|it| it.id);
+        let mounts = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| open.contains(&it.id));
+        let unerased = { mounts }.find(|mounted| mounted.erased_below < catalog.last_purge(mounted)).map(|it| it.id);
         let unexpired = self.tenures.keys().filter_map(|&name| self.throughout(name, now)).find(|&it| self.expires(it));
         self.require(unerased.is_none() && unexpired.is_none(), Promise::Erased, || {
             format!("{unerased:?} was never erased, or {unexpired:?} never expired")
