@@ -30,9 +30,13 @@ from its caller but the salt, and a misfit is a miss rather than an error wherev
 
 A write through `tensor.data` moves no counter. Sampling 16 values of each tensor missed partial edits, and SHA-256 at each
 call is too slow, so the weights are summed on their device. For SmolLM2-135M in float32 on two threads of a busy machine,
-the quick look takes 4.9 ms and the sum 48 ms. The sum therefore runs after the call, and before it only on a hit. First
-token for 1,939 tokens, median of five: 4.57 s without kvkeep, 4.43 s on a miss and 0.33 s on a hit. The first two differ
+the quick look takes 4.9 ms and the sum 61 ms. The sum therefore runs after the call, and before it only on a hit. First
+token for 1,939 tokens, median of five: 4.46 s without kvkeep, 4.51 s on a miss and 0.32 s on a hit. The first two differ
 by less than the noise.
+
+Plain sums of short runs missed a swap of neighbouring rows, and a negated column, whose sign bits cancel in pairs. A random
+factor for each word still missed the column. Folding the top bits in as well caught both, but took 191 ms. Summing a grid
+both ways catches both with no temporary copy.
 
 A wrong guess: that `DynamicCache.reset` empties a cache. In 5.17 it writes zeros and keeps the length, and 13 tests that
 passed on 5.19 and 5.27 failed there.
@@ -58,3 +62,4 @@ embedding, and Triton's interpreter the rest.
 - SGLang joins a request's `extra_key` and LoRA id without a separator, and serves old weights' state after an update
   without a flush.
 - LMCache's vLLM connector leaves the LoRA adapter, prompt embeddings and the weights out of its keys, in its own memory too.
+  No plug-in behind it can see them, so `kvkeep.lmcache.vllm` puts them in the salt.

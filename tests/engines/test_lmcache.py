@@ -4,16 +4,20 @@ import contextlib
 import importlib.metadata
 import json
 import os
+import re
 import select
 import signal
 import socket
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import PATIENT, Cluster, Vllm, assert_same, document, end, free_port, wait_for
+import vllm_models as models
+from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, tokens, wait_for
 
+from kvkeep.adapter.errors import INTERNAL_ERROR
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.lmcache import Connector
 
@@ -54,38 +58,82 @@ def test_basic_check(options, tmp_path):
     assert "FAIL" not in output
 
 
-def test_vllm_hits_through_the_lmcache_server(cluster, options, tmp_path):
-    port = free_port()
+@pytest.fixture(scope="module")
+def lmcache_server(cluster):
+    """Its port, and the address of its metrics. It keeps nothing in its own memory."""
+    port, http, options = free_port(), free_port(), {"masters": cluster.masters, **PATIENT}
     command = [LMCACHE, "server", "--host", "127.0.0.1", "--port", str(port), "--l1-size-gb", "1"]
-    command += ["--http-host", "127.0.0.1", "--http-port", str(free_port())]
+    command += ["--http-host", "127.0.0.1", "--http-port", str(http)]
     command += ["--eviction-policy", "LRU", "--supported-transfer-mode", "auto"]
     command += ["--l2-store-policy", "skip_l1", *adapter(options)]
-    connector = {
-        "kv_connector": "LMCacheMPConnector",
-        "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
-        "kv_role": "kv_both",
-        "kv_connector_extra_config": {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port},
-    }
-    flags = ["--dtype", "float32", "--no-enable-prefix-caching"]
-    flags += ["--kv-transfer-config", json.dumps(connector)]
 
     def listening():
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    with (tmp_path / "lmcache.log").open("w") as log:
-        lmcache = subprocess.Popen(command, env=QUIET, stdout=log, stderr=log, start_new_session=True)
+    with (path := cluster.folder / "lmcache.log").open("w") as log:
+        process = subprocess.Popen(command, env=QUIET, stdout=log, stderr=log, start_new_session=True)
     try:
         wait_for(listening, "LMCache", 300)
-        with Vllm(tmp_path / "vllm.log", {}, *flags) as server:
-            prompt, before = document(0, shelves=70), len(cluster.objects())
-            expected, cold = server.ask(prompt)
-            cluster.wait_for_objects(before + 3)
-            answer, warm = server.ask(prompt)
+        yield port, f"http://127.0.0.1:{http}/metrics"
     finally:
-        end(lmcache)
-    assert (cold, warm) == (0, 768)
+        end(process)
+    assert "kvkeep: reached the masters" in path.read_text()
+    assert INTERNAL_ERROR not in path.read_text()
+
+
+def vllm(folder, port, module, name):
+    connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
+    connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    flags = ["--dtype", "bfloat16", "--skip-tokenizer-init", "--no-enable-prefix-caching", "--enable-lora"]
+    flags += ["--kv-transfer-config", json.dumps(connector)]
+    env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
+    return Vllm(folder / "vllm.log", {}, *flags, model=models.llama(folder / "model"), env=env)
+
+
+def miss_then_hit(cluster, server, prompt, **fields):
+    before = len(cluster.objects())
+    expected, cold = server.ask(prompt, **fields)
+    assert cold == 0
+    cluster.wait_for_objects(before + 2)
+    answer, warm = server.ask(prompt, **fields)
+    assert warm == 512
     assert_same(answer, expected)
+
+
+def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_path):
+    port, metrics = lmcache_server
+    with vllm(tmp_path, port, "lmcache.integration.vllm.lmcache_mp_connector", "LMCacheMPConnector") as server:
+        miss_then_hit(cluster, server, tokens(0, 600))
+    with urllib.request.urlopen(metrics) as reply:
+        assert re.search(r"^lmcache_kvkeep_loaded_objects_total\S* [1-9]", reply.read().decode(), re.M)
+
+
+def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):
+    prompt = tokens(1, 600)
+    with vllm(tmp_path, lmcache_server[0], "kvkeep.lmcache.vllm", "LMCacheConnector") as server:
+
+        def load(name, folder, seed):
+            path = models.adapter(tmp_path / folder, seed)
+            server.post("/v1/load_lora_adapter", lora_name=name, lora_path=str(path))
+
+        miss_then_hit(cluster, server, prompt)
+        miss_then_hit(cluster, server, prompt, cache_salt="another user")
+        load("tuned", "here", seed=0)
+        miss_then_hit(cluster, server, prompt, model="tuned")
+        load("renamed", "there", seed=0)
+        assert server.ask(prompt, model="renamed")[1] == 512
+        load("other", "elsewhere", seed=1)
+        miss_then_hit(cluster, server, prompt, model="other")
+        # The workers still hold the adapter that these files replace, so its state must not pass for theirs.
+        models.adapter(tmp_path / "elsewhere", seed=2)
+        miss_then_hit(cluster, server, prompt, model="other")
+        load("newer", "apart", seed=2)
+        miss_then_hit(cluster, server, prompt, model="newer")
+        assert "shares nothing" not in server.log()
+        models.llama(tmp_path / "model", seed=1)
+        server.post("/collective_rpc", method="reload_weights")
+        miss_then_hit(cluster, server, prompt)
 
 
 def test_lmcache_finds_the_keys_that_outlive_a_node(tmp_path):

@@ -78,7 +78,9 @@ def test_weights_changed_in_place_miss(options):
         assert run(model, cache)[0] == 0
         weight.data[70, 70] += 1
         assert run(model, cache)[0] == 0
-        weight.data[[20, 90]] = weight.data[[90, 20]]
+        weight.data[[20, 21]] = weight.data[[21, 20]]
+        assert run(model, cache)[0] == 0
+        weight.data[:, 3].neg_()
         assert run(model, cache)[0] == 0
         model.model.layers[0].self_attn.scaling *= 2
         assert run(model, cache)[0] == 0

@@ -11,7 +11,8 @@ import torch
 
 _THREADS = 16
 _PIECE_BYTES = 32 << 20
-_ROW_BYTES = 16 << 10
+#: Prime, so that the runs don't line up with a tensor's rows.
+_RUN_WORDS = 1021
 
 
 def digest_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
@@ -27,20 +28,22 @@ def digest_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
 
 def checksum_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
     """Shows whether any value has changed, at the speed of the device's memory. It is too weak to name weights by."""
-    sums = [_sum_rows(piece) for _, tensor in tensors for piece in _pieces(tensor.detach())]
+    sums = [_sum_runs(piece) for _, tensor in tensors for piece in _pieces(tensor.detach())]
     checksum = hashlib.sha256()
     for device in dict.fromkeys(row.device for row in sums):
         checksum.update(torch.cat([row for row in sums if row.device == device]).cpu().numpy().data)
     return checksum.hexdigest()
 
 
-def _sum_rows(piece: torch.Tensor) -> torch.Tensor:
-    """A sum for every 16 KiB, so that moving values about shows too."""
+def _sum_runs(piece: torch.Tensor) -> torch.Tensor:
+    """Lays the words out in a grid and sums both ways, so that swaps and changes of sign don't cancel."""
     raw = _bytes_of(piece)
-    whole = len(raw) // _ROW_BYTES * _ROW_BYTES if raw.storage_offset() % 4 == 0 else 0
-    rest = raw[whole:].to(torch.int64)
-    rest = (rest * torch.arange(1, len(rest) + 1, device=rest.device)).sum(0, keepdim=True)
-    return torch.cat([raw[:whole].view(torch.int32).view(-1, _ROW_BYTES // 4).sum(1), rest]) if whole else rest
+    raw = raw.clone() if raw.storage_offset() % 8 else raw
+    whole = len(raw) - len(raw) % (8 * _RUN_WORDS)
+    if not whole:
+        return raw
+    grid = raw[:whole].view(torch.int64).view(-1, _RUN_WORDS)
+    return torch.cat([grid.sum(0).view(torch.uint8), grid.sum(1).view(torch.uint8), raw[whole:]])
 
 
 def _pieces(tensor: torch.Tensor) -> Iterator[torch.Tensor]:

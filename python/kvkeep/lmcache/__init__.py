@@ -93,9 +93,8 @@ class Connector:
             # LMCache ignores every key of a lookup that failed, so one key that is out of reach is only a miss.
             answered = _answered(results)
             counters.add(queried_objects=len(keys), hit_objects=sum(found), failed_lookups=not answered)
-            if not answered and self._store.available:
-                # The store's own lookup tells whether the masters are away, and if so begins an outage.
-                self._store.start_match([self._keyspace.key(keys[0])])
+            if not answered:
+                self._store.check_masters()
             return answered, found
 
         def submit(ours: list[bytes]) -> int:
@@ -164,7 +163,7 @@ def _export_counters() -> None:
 @functools.cache
 def _series() -> dict[str, Any]:
     """LMCache serves whatever OpenTelemetry's global provider is given."""
-    from opentelemetry import metrics  # type: ignore[import-not-found, unused-ignore]
+    from opentelemetry import metrics
 
     meter = metrics.get_meter("kvkeep")
     return {name: meter.create_counter(f"lmcache.kvkeep_{name}", description=text) for name, text in SERIES.items()}

@@ -18,6 +18,7 @@ from sglang.srt.mem_cache import hicache_storage as hicache
 from ..adapter.counters import SERIES, counters
 from ..adapter.errors import never_raises
 from ..adapter.identity import Unsupported, require_version
+from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 
@@ -25,7 +26,7 @@ from ..adapter.store import Store
 require_version("SGLang", sglang.__version__, "1.0.1", "1.0")
 
 from .pools import Pool  # noqa: E402
-from .server import NamedModel, Server, calling_scheduler  # noqa: E402
+from .server import NamedModel, Server  # noqa: E402
 
 __all__ = ["KvkeepStorage"]
 
@@ -49,7 +50,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         options["interface_v1"] = 1
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
-        scheduler = calling_scheduler()
+        scheduler = find_caller("Scheduler")
         self._model = Server(scheduler, settings.model_id) if scheduler else NamedModel(settings.model_id)
         self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
         try:
@@ -138,9 +139,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             hicache.PoolHitPolicy.TRAILING_PAGES: max(1, len(transfer.keys or ())),
         }[transfer.hit_policy]
         keys, lengths, run = self._pools[transfer.name].keys(keyspace, names), [], 0
-        for length, present in enumerate(
-            self._store.client.exists(keys, timeout=self._store.settings.lookup_timeout), 1
-        ):
+        for length, present in enumerate(self._store.exists(keys), 1):
             run = run + 1 if present else 0
             if run >= min(needed, length):
                 lengths.append(length)
@@ -178,6 +177,6 @@ def _leading(count: int, keys: list[str] | None) -> list[bool]:
 @functools.cache
 def _series() -> dict[str, Any]:
     # Imported late, as SGLang does: the library reads its settings on import.
-    from prometheus_client import Counter  # type: ignore[import-not-found, unused-ignore]
+    from prometheus_client import Counter
 
     return {name: Counter(f"sglang:kvkeep_{name}_total", meaning) for name, meaning in SERIES.items()}

@@ -7,11 +7,8 @@ happens from then on. The wrappers run on the scheduler's thread, and `for_loads
 
 from __future__ import annotations
 
-import functools
 import secrets
-import sys
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
@@ -24,6 +21,7 @@ from sglang.srt.runtime_context import get_exec, get_mm, get_model, get_spec
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported, config_facts
+from ..adapter.intercept import intercept
 from ..adapter.tensors import digest_tensors
 
 #: The messages that are known to leave the weights alone. After any other, the weights are hashed again.
@@ -44,13 +42,6 @@ _MODEL_ARGUMENTS = (
     *("dtype", "quantization", "kv_cache_dtype", "model_impl"),
     *("training_free_loop", "modelopt_quant", "rl_quant_profile"),
 )
-
-
-def calling_scheduler() -> Any:
-    """The scheduler on whose behalf the caller runs, or None outside a server."""
-    module = sys.modules.get("sglang.srt.managers.scheduler")
-    callers = (frame.f_locals.get("self") for frame, _ in traceback.walk_stack(None))
-    return next((caller for caller in callers if module and isinstance(caller, module.Scheduler)), None)
 
 
 class NamedModel:
@@ -128,9 +119,7 @@ class Server:
         self._wrappers.close()
 
     def _wrap(self, owner: Any, method: str, wrapper: Callable[..., Any]) -> None:
-        original = getattr(owner, method)
-        setattr(owner, method, functools.partial(wrapper, original))
-        self._wrappers.callback(setattr, owner, method, original)
+        self._wrappers.callback(intercept(owner, method, wrapper))
 
     def _on_message(self, handle: Callable[[Any], Any], message: Any) -> Any:
         self._running = True

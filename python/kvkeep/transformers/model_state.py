@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import functools
 import threading
-from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -13,14 +12,12 @@ from torch.nn.modules import module as torch_module
 
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace, Unsupported, config_facts
-from ..adapter.tensors import digest_tensors
+from ..adapter.tensors import checksum_tensors, digest_tensors
 
 #: What PEFT changes on a layer to switch adapters without touching a tensor.
 _ADAPTER_SWITCHES = {"_active_adapter", "_disable_adapters", "merged_adapters", "scaling"}
 #: Their hooks and wrappers record outputs or move tensors, and change no value.
 _TRUSTED_PACKAGES = ("transformers.", "accelerate.", "torch.")
-#: Prime, so that the runs don't line up with a tensor's rows.
-_RUN_WORDS = 1021
 
 
 class ModelState:
@@ -29,7 +26,7 @@ class ModelState:
         self._base = base
         self._lock = threading.Lock()
         self._marks: object = None
-        self._checksum = 0
+        self._checksum = ""
         self._weights = ""
         self._settings: object = None
         self._keyspace = base
@@ -53,7 +50,7 @@ class ModelState:
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
         with self._lock:
             if thorough or marks != self._marks:
-                checksum = _checksum(tensors.values())
+                checksum = checksum_tensors(tensors.items())
                 if (marks, checksum) != (self._marks, self._checksum):
                     self._weights = digest_tensors(tensors.items())
                     self._marks, self._checksum = marks, checksum
@@ -122,19 +119,3 @@ def _is_trusted(code: Any) -> bool:
     if isinstance(owner := getattr(code, "__self__", None), torch.nn.Module) and code.__func__ is type(owner).forward:
         return True
     return str(getattr(code, "__globals__", {}).get("__name__")).startswith(_TRUSTED_PACKAGES)
-
-
-def _checksum(tensors: Iterable[torch.Tensor]) -> int:
-    """Sums every byte on its own device, at the speed of memory. Each short run has a weight, so order counts too."""
-    sums: dict[torch.device, list[torch.Tensor]] = {}
-    for tensor in tensors:
-        raw = tensor.detach().contiguous().view(-1).view(torch.uint8)
-        raw = raw.clone() if raw.storage_offset() % 8 else raw
-        whole = len(raw) - len(raw) % (8 * _RUN_WORDS)
-        runs = raw[:whole].view(torch.int64).view(-1, _RUN_WORDS).sum(1)
-        sums.setdefault(raw.device, []).extend((runs, raw[whole:]))
-    total = 0
-    for parts in sums.values():
-        words = torch.cat(parts)
-        total += int((words * torch.arange(1, 2 * len(words), 2, device=words.device) ** 3).sum())
-    return total

@@ -15,8 +15,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 
 from ..adapter.counters import counters
 from ..adapter.errors import log
+from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
-from .engine import find_caller
 from .identity import require_supported
 from .messages import Plan, Report
 from .metrics import Metrics, Stats

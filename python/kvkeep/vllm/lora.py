@@ -11,8 +11,8 @@ from typing import Any
 from vllm.lora.utils import get_adapter_absolute_path
 
 from ..adapter.errors import log
+from ..adapter.intercept import intercept
 from ..adapter.weights import UnknownWeights, digest_files
-from .engine import intercept
 
 
 class WorkerAdapters:

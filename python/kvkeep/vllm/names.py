@@ -33,7 +33,7 @@ class Names:
     """One request's names, which grow with its tokens."""
 
     def __init__(self, config: Any, request: Any, chunk_tokens: int, adapter: str | None) -> None:
-        self.media = [_describe(config, item) for item in request.mm_features]
+        self.media = [describe_medium(config, item) for item in request.mm_features]
         self._request = request
         self._chunk_tokens = chunk_tokens
         #: The state of an EAGLE or MTP layer depends on this many later tokens too.
@@ -67,7 +67,7 @@ class Names:
         return name.digest()
 
 
-def _describe(config: Any, item: Any) -> Medium:
+def describe_medium(config: Any, item: Any) -> Medium:
     settings, place = config.model_config.multimodal_config, item.mm_position
     digest = None
     # With the shared-memory cache, an item's data is only its address there.

@@ -22,7 +22,7 @@ _MAX_LABELS = 1 << 19
 _AMBIGUOUS = object()
 
 
-class _Labels:
+class Labels:
     def __init__(self) -> None:
         self._meanings: OrderedDict[Hashable, object] = OrderedDict()
 
@@ -52,8 +52,8 @@ class _Labels:
 
 class Provenance:
     def __init__(self) -> None:
-        self._prefix_cache = _Labels()
-        self._media = _Labels()
+        self._prefix_cache = Labels()
+        self._media = Labels()
         self._has_warned = False
 
     def admit(self, tracked: Tracked, hash_tokens: int, groups: list[Group]) -> None:

@@ -17,9 +17,10 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 
 from ..adapter.counters import counters
 from ..adapter.errors import log, never_raises
+from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
-from .engine import find_caller, intercept, wants_every_token
+from .engine import wants_every_token
 from .groups import describe_groups
 from .holds import Holds
 from .lookup import Found, Lookup, Lookups

@@ -17,12 +17,12 @@ from typing import Any
 import torch
 
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.intercept import intercept
 from ..adapter.tensors import checksum_tensors, digest_tensors
-from .engine import intercept
 from .identity import checkpoint, model_keyspace
 from .messages import Inspection
 
-_HARMLESS_CALLS = {
+HARMLESS_CALLS = {
     *("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch", "check_health", "list_loras"),
     *("synchronize_device", "reset_mm_cache", "reset_encoder_cache", "set_kv_cache_reclaimable", "flush_aux_output"),
 }
@@ -124,7 +124,7 @@ class ServerWeights:
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
         if method == "reset_encoder_cache":
             self._on_encoder_reset()
-        if isinstance(method, str) and method in _HARMLESS_CALLS:
+        if isinstance(method, str) and method in HARMLESS_CALLS:
             return call(method, *args, **kwargs)
         self._suspect, self._reloaded_at = True, None
         began = time.time()

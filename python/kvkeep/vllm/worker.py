@@ -16,11 +16,12 @@ import torch
 from ..adapter.counters import counters
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.intercept import find_caller
 from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
-from .engine import find_caller, layer_specs
+from .engine import layer_specs
 from .groups import CHUNK_TOKENS
 from .identity import shard_keyspace
 from .lora import WorkerAdapters

@@ -1,0 +1,93 @@
+"""LMCache's connector for vLLM, with all that its keys leave out put into each request's salt.
+
+LMCache knows state by the model's name, the tokens and the salt, in its own memory as well as in kvkeep. A request
+whose state can't be named gets a salt that no other server has.
+"""
+
+from __future__ import annotations
+
+import secrets
+from collections.abc import Callable, Hashable
+from typing import Any
+
+from ..adapter.errors import log, never_raises
+from ..adapter.intercept import find_caller, intercept
+from ..adapter.tensors import digest_tensors
+from ..vllm.identity import checkpoint, model_keyspace
+from ..vllm.lora import ServerAdapters
+from ..vllm.names import describe_medium
+from ..vllm.provenance import Labels
+from ..vllm.weights import HARMLESS_CALLS
+from . import supported_version
+
+# Before the imports that another release may lack.
+supported_version()
+
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector  # noqa: E402
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole  # noqa: E402
+
+__all__ = ["LMCacheConnector"]
+
+_HARMLESS_CALLS = {
+    *HARMLESS_CALLS,
+    *("add_lora", "remove_lora", "pin_lora", "get_supported_tasks", "get_kv_connector_handshake_metadata"),
+}
+
+
+class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+    def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any = None) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        if role != KVConnectorRole.SCHEDULER:
+            return
+        model_id = vllm_config.kv_transfer_config.kv_connector_extra_config.get("kvkeep.model_id")
+        weights = checkpoint(vllm_config, vllm_config.model_config, model_id)
+        self._keyspace = model_keyspace(vllm_config, weights, model_id)
+        self._private = self._keyspace.private()
+        #: vLLM's own caches know an adapter or an image by a label, and go on serving its first meaning.
+        self._labels = Labels()
+        intercept(find_caller("EngineCore").model_executor, "collective_rpc", self._call_workers)
+
+    def _get_or_create_request_tracker(self, request: Any) -> Any:
+        known = self.request_trackers.get(request.request_id)
+        tracker = super()._get_or_create_request_tracker(request)
+        if tracker is not known:
+            tracker.cache_salt = self._salt(request) or secrets.token_hex(16)
+        return tracker
+
+    @never_raises(None)
+    def _salt(self, request: Any) -> str | None:
+        media = [describe_medium(self._vllm_config, item) for item in request.mm_features]
+        meanings: dict[Hashable, str | None] = {medium.identifier: medium.digest for medium in media}
+        adapter = self._note_adapter(request.lora_request, meanings) if request.lora_request else None
+        for medium in media:
+            self._labels.use(medium.identifier, medium.digest)
+        if None in meanings.values():
+            return None
+        embeddings = request.prompt_embeds
+        keyspace = self._private if any(map(self._labels.is_ambiguous, meanings)) else self._keyspace
+        facts = keyspace.narrow(
+            salt=request.cache_salt or None,
+            adapter=adapter,
+            media=[(medium.start, medium.end, medium.digest) for medium in media],
+            embeddings=embeddings is not None and (digest_tensors([("", embeddings)]), request.prompt_is_token_ids),
+        )
+        return facts.digest.hex()
+
+    def _note_adapter(self, lora: Any, meanings: dict[Hashable, str | None]) -> str | None:
+        digest = ServerAdapters().expected_digest(lora)
+        for label in lora.lora_int_id, (lora.lora_name, lora.lora_path):
+            self._labels.use(label, digest)
+            meanings[label] = digest
+        return digest
+
+    def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
+        if method == "add_lora":
+            # The workers read its files now, which may have changed by its first request.
+            given = dict(zip(("timeout", "args"), args, strict=False)) | kwargs
+            self._note_adapter(given["args"][0], {})
+        elif method not in _HARMLESS_CALLS:
+            log.warning("kvkeep: %s may change the weights, so this server shares nothing until it restarts", method)
+            self._keyspace = self._private = self._keyspace.private()
+            for tracker in self.request_trackers.values():
+                tracker.max_offload_tokens = 0
+        return call(method, *args, **kwargs)
