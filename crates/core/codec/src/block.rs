@@ -46,13 +46,13 @@ const BITS: &[u8; 16] = &TABLES[2];
 #[repr(C, align(64))]
 pub struct Scratch {
     ranks: [u8; BLOCK_BYTES + LANES],
-    levels: [u8; LEVELS * MOST_GROUPS * MASK_BYTES + MASK_BYTES],
+    levels: [u8; LEVELS * MOST_GROUPS * MASK_BYTES],
     pub upcoming: Upcoming,
 }
 
 impl Scratch {
     pub fn new() -> Self {
-        Self { ranks: [0; _], levels: [0; _], upcoming: Upcoming::new(&[]) }
+        Self { ranks: [0; _], levels: [0; _], upcoming: Upcoming::new(&[0]) }
     }
 }
 
@@ -109,21 +109,18 @@ fn array_mut<const N: usize>(bytes: &mut [u8], at: usize) -> &mut [u8; N] {
     (&mut bytes[at..at + N]).try_into().expect("the range has N bytes")
 }
 
-/// A mask of the first `count` lanes, of which there is at least one.
-#[inline(always)]
-fn first_lanes(count: usize) -> u64 {
-    u64::MAX >> LANES.saturating_sub(count)
-}
-
 /// The length of a block's body. It allows each level but the first to end with 7 unused bits.
 #[inline(always)]
-pub fn measure<V: Vector>(float: Float, block: &[u8]) -> usize {
+pub fn measure<V: Vector>(float: Float, block: &[u8], mut upcoming: Upcoming) -> usize {
     let (whole, records) = whole_groups(float, block.len());
     let mut bits = 7 * (LEVELS - 1);
     // A lane can add up the bits of 16 values without overflow.
     for run in block[..whole].chunks(16 * float.width() * LANES) {
         let mut lanes = V::splat(0);
         for group in run.chunks_exact(float.width() * LANES) {
+            for _ in 0..float.width() {
+                upcoming.step::<V>();
+            }
             let exponents = float.exponents(float.split::<V>(group.as_chunks().0).top);
             lanes = lanes.add(lookup(BITS, exponents.sub(V::splat(base(exponents)))));
         }
@@ -161,11 +158,12 @@ pub fn encode<V: Vector>(float: Float, block: &[u8], mut body: &mut [u8], scratc
 
     let (mut count, mut levels_len) = (whole / float.width(), 0);
     for level in 1..=LEVELS as u8 {
+        *array_mut(&mut scratch.ranks, count) = [0; LANES];
         let mut kept = 0;
         for at in (0..count).step_by(LANES) {
             upcoming.step::<V>();
             let ranks = V::load(array(&scratch.ranks, at));
-            let mask = ranks.at_least(2 * level) & first_lanes(count - at);
+            let mask = ranks.at_least(2 * level);
             *array_mut(&mut scratch.levels, levels_len + at / 8) = mask.to_le_bytes();
             ranks.compress(mask, array_mut(&mut scratch.ranks, kept));
             kept += mask.count_ones() as usize;
@@ -189,32 +187,31 @@ pub fn decode<V: Vector>(float: Float, mut body: &[u8], block: &mut [u8], scratc
     let records = body.split_off(..records)?.chunks_exact(record_bytes(float));
     let tail = body.split_off(..block.len() - whole)?;
 
-    // The copy can be read in whole masks up to its end. Each level's set bits give the length of the next.
-    let copied = body.len().min(scratch.levels.len());
-    scratch.levels[..copied].copy_from_slice(&body[..copied]);
-    let mut levels = [(0, 0); LEVELS];
-    let (mut count, mut levels_len) = (whole / float.width(), 0);
+    // Each level's set bits give the length of the next. Here each starts a mask of its own, and ends in zeros.
+    let mut room = scratch.levels.as_chunks_mut::<MASK_BYTES>().0;
+    let mut levels = [(&[][..], 0); LEVELS];
+    let mut count = whole / float.width();
     for level in &mut levels {
-        *level = (levels_len, count);
-        let mut kept = 0;
-        for at in (0..count).step_by(LANES) {
-            kept += level_mask(&scratch.levels, *level, at).count_ones() as usize;
+        let (bits, masks) = (body.split_off(..count.div_ceil(8))?, room.split_off_mut(..count.div_ceil(LANES))?);
+        masks.as_flattened_mut()[..bits.len()].copy_from_slice(bits);
+        if let Some(last) = masks.last_mut() {
+            *last = (u64::from_le_bytes(*last) & u64::MAX >> (count.wrapping_neg() % LANES)).to_le_bytes();
         }
-        levels_len += count.div_ceil(8);
-        count = kept;
+        count = masks.iter().map(|mask| u64::from_le_bytes(*mask).count_ones() as usize).sum();
+        *level = (masks, count);
     }
-    scratch.ranks[..count].copy_from_slice(body.get(levels_len..levels_len + count)?);
+    scratch.ranks[..count].copy_from_slice(body.get(..count)?);
 
     // From the last level to the first, and from back to front, so that the ranks spread out in place.
-    for (level, &(start, len)) in levels.iter().enumerate().rev() {
+    for (level, (masks, mut packed)) in levels.into_iter().enumerate().rev() {
         let stopped = V::splat(2 * level as u8);
-        for at in (0..len.div_ceil(LANES)).rev().map(|vector| vector * LANES) {
+        for (vector, mask) in masks.iter().enumerate().rev() {
             upcoming.step::<V>();
-            let mask = level_mask(&scratch.levels, (start, len), at);
-            count -= mask.count_ones() as usize;
-            V::expand(array(&scratch.ranks, count), mask).max(stopped).store(array_mut(&mut scratch.ranks, at));
+            let mask = u64::from_le_bytes(*mask);
+            packed -= mask.count_ones() as usize;
+            let ranks = V::expand(array(&scratch.ranks, packed), mask).max(stopped);
+            ranks.store(array_mut(&mut scratch.ranks, vector * LANES));
         }
-        count = len;
     }
 
     block[whole..].copy_from_slice(tail);
@@ -235,10 +232,4 @@ pub fn decode<V: Vector>(float: Float, mut body: &[u8], block: &mut [u8], scratc
         float.join(Fields { top, lower }, group.as_chunks_mut().0);
     }
     Some(())
-}
-
-/// The bits from `at` on of the level that begins at byte `start` and has `len` bits.
-#[inline(always)]
-fn level_mask(levels: &[u8], (start, len): (usize, usize), at: usize) -> u64 {
-    u64::from_le_bytes(*array(levels, start + at / 8)) & first_lanes(len - at)
 }

@@ -131,11 +131,12 @@ impl Codec {
         let mut input = Gather::new(slices);
         let mut encoded_len = size_of_val(&VERSION);
         for (planned, len) in plan.blocks.iter_mut().zip(pieces(chunk_len, BLOCK_BYTES)) {
+            let upcoming = Upcoming::new(input.after(len));
             let block = input.take(len);
             let (kind, body_len) = if block == &ZEROS[..len] {
                 (Kind::Zeros, 0)
             } else {
-                let coded_len = self.measure_block(float, block);
+                let coded_len = self.measure_block(float, block, upcoming);
                 if coded_len < len { (Kind::Coded(float), coded_len) } else { (Kind::Plain, len) }
             };
             *planned = (kind, body_len as u16);
@@ -152,7 +153,7 @@ impl Codec {
         for stride in pieces(chunk_len, SAMPLE_STRIDE) {
             let sample = input.take(stride.min(SAMPLE_BYTES));
             for (saved, float) in saved.iter_mut().zip(Float::ALL) {
-                *saved += sample.len().saturating_sub(self.measure_block(float, sample));
+                *saved += sample.len().saturating_sub(self.measure_block(float, sample, Upcoming::new(sample)));
             }
             input.skip(stride.saturating_sub(SAMPLE_BYTES));
         }

@@ -2,10 +2,11 @@
 
 use std::slice::{Iter, IterMut};
 
+/// Past the end it gives a byte of its own, as a hint at an unmapped address costs a walk of the page tables.
 fn after<'a>(mut current: &'a [u8], mut later: &'a [impl AsRef<[u8]>], mut len: usize) -> &'a [u8] {
     while len >= current.len() {
         len -= current.len();
-        let Some(next) = later.split_off_first() else { return &[] };
+        let Some(next) = later.split_off_first() else { return &[0] };
         current = next.as_ref();
     }
     &current[len..]

@@ -7,7 +7,7 @@
 
 use std::sync::LazyLock;
 
-use crate::block::Scratch;
+use crate::block::{Scratch, Upcoming};
 use crate::float::Float;
 
 pub const LANES: usize = 64;
@@ -53,7 +53,7 @@ type Transform = unsafe fn(Float, &[u8], &mut [u8], &mut Scratch) -> Option<()>;
 /// The codec as compiled for one instruction set. All give the same bytes.
 pub struct Codec {
     name: &'static str,
-    measure: unsafe fn(Float, &[u8]) -> usize,
+    measure: unsafe fn(Float, &[u8], Upcoming) -> usize,
     encode: Transform,
     decode: Transform,
 }
@@ -62,12 +62,12 @@ pub struct Codec {
 macro_rules! compile {
     ($name:literal, $vector:ty $(, $feature:tt)*) => {
         pub static CODEC: super::Codec = {
-            use crate::block::{self, Scratch};
+            use crate::block::{self, Scratch, Upcoming};
             use crate::float::Float;
 
             $(#[target_feature(enable = $feature)])*
-            fn measure(float: Float, block: &[u8]) -> usize {
-                specialise!(block::measure::<$vector>, float, block)
+            fn measure(float: Float, block: &[u8], upcoming: Upcoming) -> usize {
+                specialise!(block::measure::<$vector>, float, block, upcoming)
             }
             $(#[target_feature(enable = $feature)])*
             fn encode(float: Float, block: &[u8], body: &mut [u8], scratch: &mut Scratch) -> Option<()> {
@@ -146,9 +146,9 @@ impl Codec {
         self.name
     }
 
-    pub(crate) fn measure_block(&self, float: Float, block: &[u8]) -> usize {
+    pub(crate) fn measure_block(&self, float: Float, block: &[u8], upcoming: Upcoming) -> usize {
         // SAFETY: the CPU has this codec's features, or `supported` would not have given it out.
-        unsafe { (self.measure)(float, block) }
+        unsafe { (self.measure)(float, block, upcoming) }
     }
 
     pub(crate) fn encode_block(

@@ -13,6 +13,19 @@ compile!("AVX2", Avx2, "avx2", "bmi2", "popcnt");
 #[derive(Clone, Copy)]
 struct Avx2(__m256i, __m256i);
 
+/// The shuffle that spreads 16 lanes is the sum of an entry for each of their mask's two bytes.
+static EXPAND_PAIRS: [[[u8; 16]; 256]; 2] = {
+    let [mut first, mut second] = [[[0; 16]; 256]; 2];
+    let mut entry = 0;
+    while entry < 256 * 8 {
+        let (mask, lane) = (entry / 8, entry % 8);
+        (first[mask][lane], first[mask][8 + lane]) = (EXPAND[mask][lane], mask.count_ones() as u8);
+        second[mask][8 + lane] = EXPAND[mask][lane];
+        entry += 1;
+    }
+    [first, second]
+};
+
 /// Evaluates an expression for each of a vector's two registers.
 macro_rules! each {
     ($vector:expr, |$register:ident| $result:expr) => {{
@@ -46,15 +59,32 @@ fn interleave(even: __m256i, odd: __m256i) -> Avx2 {
     }
 }
 
-/// Shuffles each 8 bytes of a register within themselves, by the table's entries for four of [`eighths`].
+/// Packs each 8 bytes of a register within themselves, by four of [`eighths`].
 #[inline(always)]
-fn shuffle(bytes: __m256i, table: &[[u8; 8]; 256], eighths: &[(usize, usize)]) -> __m256i {
-    let entry = |i: usize| i64::from_le_bytes(table[eighths[i].0]);
+fn pack(bytes: __m256i, eighths: &[(usize, usize)]) -> __m256i {
+    let entry = |i: usize| i64::from_le_bytes(COMPRESS[eighths[i].0]);
     unsafe {
         let upper = 0x0808_0808_0808_0808;
         let sources = _mm256_setr_epi64x(entry(0), entry(1), entry(2), entry(3));
         _mm256_shuffle_epi8(bytes, _mm256_or_si256(sources, _mm256_setr_epi64x(0, upper, 0, upper)))
     }
+}
+
+/// Spreads the bytes from `start` on over 32 lanes.
+#[inline(always)]
+fn expand_half(packed: &[u8; LANES], start: u32, mask: u32) -> __m256i {
+    let [a, b, c, d] = mask.to_le_bytes().map(usize::from);
+    let (start, [first, second]) = (start as usize, &EXPAND_PAIRS);
+    let middle = start + (mask as u16).count_ones() as usize;
+    unsafe {
+        let sources = _mm256_add_epi8(load_halves(&first[a], &first[c]), load_halves(&second[b], &second[d]));
+        _mm256_shuffle_epi8(load_halves(&packed[start..], &packed[middle..]), sources)
+    }
+}
+
+#[inline(always)]
+fn load_halves(low: &[u8], high: &[u8]) -> __m256i {
+    unsafe { _mm256_loadu2_m128i(high[..16].as_ptr().cast(), low[..16].as_ptr().cast()) }
 }
 
 impl Vector for Avx2 {
@@ -163,7 +193,7 @@ impl Vector for Avx2 {
     fn compress(self, mask: u64, out: &mut [u8; LANES]) {
         let eighths = eighths(mask);
         let mut packed = [0; LANES];
-        Self(shuffle(self.0, &COMPRESS, &eighths[..4]), shuffle(self.1, &COMPRESS, &eighths[4..])).store(&mut packed);
+        Self(pack(self.0, &eighths[..4]), pack(self.1, &eighths[4..])).store(&mut packed);
         for (bytes, (_, before)) in packed.as_chunks::<8>().0.iter().zip(eighths) {
             out[before..before + 8].copy_from_slice(bytes);
         }
@@ -171,12 +201,6 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn expand(packed: &[u8; LANES], mask: u64) -> Self {
-        let eighths = eighths(mask);
-        let mut spread = [0; LANES];
-        for (bytes, (_, before)) in spread.as_chunks_mut::<8>().0.iter_mut().zip(eighths) {
-            bytes.copy_from_slice(&packed[before..before + 8]);
-        }
-        let spread = Self::load(&spread);
-        Self(shuffle(spread.0, &EXPAND, &eighths[..4]), shuffle(spread.1, &EXPAND, &eighths[4..]))
+        Self(expand_half(packed, 0, mask as u32), expand_half(packed, (mask as u32).count_ones(), (mask >> 32) as u32))
     }
 }
