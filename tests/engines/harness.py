@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import shlex
 import signal
 import socket
 import subprocess
@@ -19,6 +20,10 @@ from kvkeep.adapter.errors import INTERNAL_ERROR
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 #: Deadlines that a loaded machine meets, for tests that count hits.
 PATIENT = {"timeout": 20, "lookup_timeout": 10}
+#: If it is set, even to nothing, vLLM runs on the GPU, with these further flags.
+_GPU_FLAGS = os.environ.get("KVKEEP_VLLM_GPU_FLAGS")
+#: The newest vLLM has no CPU build. Its model runner's Triton kernels are interpreted instead.
+_CPU_ENVIRONMENT = {"VLLM_TARGET_DEVICE": "cpu", "CUDA_VISIBLE_DEVICES": "", "TRITON_INTERPRET": "1"}
 
 
 def wait_for(condition, what, seconds=120):
@@ -106,14 +111,18 @@ def connector(options, role="kv_both"):
 
 
 class Vllm:
-    """An OpenAI-compatible server on the CPU. It starts in the background, and has no connector without `options`."""
+    """An OpenAI-compatible server. It starts in the background, and has no connector without `options`."""
 
     def __init__(self, log, options, *flags, model=MODEL, threads=2, role="kv_both", env=None):
         self._log = Path(log)
         self._url = f"http://127.0.0.1:{(port := free_port())}"
         command = [sys.executable, "-m", "vllm.entrypoints.openai.api_server", "--model", str(model)]
         command += ["--host", "127.0.0.1", "--port", str(port), "--served-model-name", "model"]
-        command += ["--enforce-eager", "--max-model-len", "4096"]
+        command += ["--max-model-len", "4096"]
+        if _GPU_FLAGS is None:
+            command += ["--enforce-eager"]
+        else:
+            command += ["--gpu-memory-utilization", "0.05", "--kv-cache-memory-bytes", "1G", *shlex.split(_GPU_FLAGS)]
         if options:
             command += ["--kv-transfer-config", json.dumps(connector(options, role))]
         command += flags
@@ -129,10 +138,7 @@ class Vllm:
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "OMP_NUM_THREADS": str(threads),
             "VLLM_SERVER_DEV_MODE": "1",
-            # The newest vLLM has no CPU build. Its model runner's Triton kernels are interpreted instead.
-            "VLLM_TARGET_DEVICE": "cpu",
-            "CUDA_VISIBLE_DEVICES": "",
-            "TRITON_INTERPRET": "1",
+            **(_CPU_ENVIRONMENT if _GPU_FLAGS is None else {"TRITON_F32_DEFAULT": "ieee"}),
             **(env or {}),
         }
         with self._log.open("w") as output:

@@ -125,6 +125,16 @@ def test_a_slow_link_loses_to_recomputing_until_it_recovers(connect, cluster):
     wait_for(lambda: store.load_deadline(KEYS, 1000, tokens=1000), "the link to be measured again")
 
 
+def test_one_late_load_is_enough_to_stop_loading():
+    costs = Costs(Settings.parse({"masters": "127.0.0.1:1"}))
+    costs.computed(1000, 1.0)
+    for _ in range(100):
+        costs.loaded(50e6, 0.01)
+    assert costs.load_timeout(1000, 50e6)
+    costs.loaded(2e6, 1.0)
+    assert costs.load_timeout(1000, 50e6) is None
+
+
 def test_a_request_waits_for_a_lookup_as_long_as_that_pays():
     costs = Costs(Settings.parse({"masters": "127.0.0.1:1"}))
     costs.computed(1000, 0.4)

@@ -54,7 +54,8 @@ def test_sliding_window(tmp_path, options):
 
 def test_mamba_hybrid(tmp_path, options):
     model = models.qwen3_next(tmp_path / "model")
-    with two_servers(tmp_path, options, model, "--skip-tokenizer-init", "--dtype", "bfloat16") as (first, second):
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--worker-extension-cls", "vllm_kernels.Extension")
+    with two_servers(tmp_path, options, model, *flags) as (first, second):
         block = int(re.search(r"attention block size to (\d+) tokens", first.log())[1])
         assert_shares(first, second, (len(PROMPT) - 1) // block * block)
 

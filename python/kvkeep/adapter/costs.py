@@ -19,9 +19,10 @@ class _Ratio:
         self._lock = threading.Lock()
         self._sums = (0.0, 0.0)
 
-    def add(self, numerator: float, denominator: float) -> None:
+    def add(self, numerator: float, denominator: float, age: float = 1) -> None:
+        """`age` is how many measurements' worth older the earlier ones become."""
         with self._lock:
-            self._sums = (self._sums[0] * _DECAY + numerator, self._sums[1] * _DECAY + denominator)
+            self._sums = (self._sums[0] * _DECAY**age + numerator, self._sums[1] * _DECAY**age + denominator)
 
     def get(self) -> float | None:
         numerator, denominator = self._sums
@@ -44,7 +45,8 @@ class Costs:
 
     def loaded(self, size: float, seconds: float) -> None:
         # A load that brought nothing shows only that a byte takes at least this long.
-        self._seconds_per_byte.add(seconds, max(size, 1))
+        # One long load must outweigh all the quick ones before it, or a link that has slowed would cost many more.
+        self._seconds_per_byte.add(seconds, max(size, 1), age=1 + seconds / GRACE_S)
 
     def looked_up(self, asked: int, found: int, seconds: float) -> None:
         self._hit_share.add(found, asked)

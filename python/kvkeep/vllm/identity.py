@@ -14,6 +14,9 @@ from ..adapter.identity import Keyspace, Unsupported, config_facts
 from ..adapter.weights import served_weights
 from .engine import layer_specs
 
+#: The methods of speculative decoding that keep no KV cache of their own, and so change no key.
+_STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
+
 
 def require_supported(config: Any, cache: Any) -> None:
     parallel = config.parallel_config
@@ -81,9 +84,9 @@ def model_keyspace(config: Any, weights: object, model_id: str | None) -> Keyspa
 
 
 def _draft_facts(config: Any, model_id: str | None) -> object:
-    """A draft model's layers share the KV cache. Drafting from n-grams has none, and changes no key."""
+    """A draft model's layers share the KV cache."""
     speculation = config.speculative_config
-    if speculation is None or not (speculation.use_eagle() or speculation.uses_draft_model()):
+    if speculation is None or speculation.method in _STATELESS_DRAFTERS:
         return None
     draft = speculation.draft_model_config
     # MTP layers are part of the model's own checkpoint.
