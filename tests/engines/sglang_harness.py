@@ -32,7 +32,7 @@ class Sglang:
         command += f"--host 127.0.0.1 --port {port} --served-model-name model".split()
         command += [] if tokenizer else ["--skip-tokenizer-init"]
         command += ["--device", "cpu", "--attention-backend", "torch_native", "--sampling-backend", "pytorch"]
-        command += ["--grammar-backend", "none", "--disable-overlap-schedule", "--dtype", "float32", "--enable-metrics"]
+        command += ["--grammar-backend", "none", "--dtype", "float32", "--enable-metrics"]
         command += f"--max-total-tokens 8192 --max-running-requests 8 --page-size {PAGE}".split()
         command += ["--admin-api-key", "test", "--enable-hierarchical-cache", "--hicache-io-backend", "direct"]
         command += ["--hicache-mem-layout", "page_first_direct", "--hicache-storage-prefetch-policy", "wait_complete"]

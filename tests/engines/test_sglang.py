@@ -193,3 +193,11 @@ def test_another_release_is_refused_by_name():
         "SGLang 1.1.0 is not supported"
         in subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
     )
+
+
+def test_the_messages_that_count_as_harmless_exist():
+    from sglang.srt.managers import io_struct
+
+    from kvkeep.sglang.server import _HARMLESS
+
+    assert set(vars(io_struct)) >= _HARMLESS

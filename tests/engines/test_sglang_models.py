@@ -34,7 +34,7 @@ def test_a_hybrid_with_recurrent_states(options, tmp_path):
     kinds = ["conv", "full_attention"] * 2
     config = transformers.Lfm2Config(**SHAPE, num_key_value_heads=2, layer_types=kinds, block_auto_adjust_ff_dim=False)
     model, prompt = save_model(tmp_path / "model", config), tokens(0, 40)
-    flags = ["--max-mamba-cache-size", "64", "--page-size", "1"]
+    flags = ["--max-mamba-cache-size", "64", "--page-size", "1", "--disable-overlap-schedule"]
     with running(*(Sglang(tmp_path / f"{n}.log", model, options, *flags) for n in "ab")) as (
         a,
         b,

@@ -13,6 +13,7 @@ import transformers
 from harness import tiny_model, tokens
 from transformers import DynamicCache, MistralConfig, MistralForCausalLM
 
+from kvkeep import Client, InvalidBufferError
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.transformers import PrefixCache, PrefixMismatch
 
@@ -323,6 +324,25 @@ def test_a_copy_of_a_guarded_model_runs_its_own_weights(dead_options):
     twin = copy.deepcopy(model)
     twin.load_state_dict(tiny_model(1).state_dict())
     assert_same_output(twin.generate(IDS, **GREEDY), tiny_model(1).generate(IDS, **GREEDY))
+
+
+def test_the_client_refuses_a_tensor_whose_memory_is_not_its_values(options):
+    values = torch.randn(1, dtype=torch.complex64)
+    with Client(options["masters"], options["tenant"], 60) as client:
+        for view, remedy in (values.conj(), "resolve_conj"), (values.conj().imag, "resolve_neg"):
+            for call in client.put, client.get_into:
+                with pytest.raises(InvalidBufferError, match=remedy):
+                    call(remedy, view)
+            resolved = getattr(view, remedy)()
+            client.put(remedy, resolved)
+            client.get_into(remedy, fresh := torch.zeros_like(resolved))
+            assert torch.equal(fresh, view)
+
+
+def test_another_release_is_refused_by_name():
+    code = "import transformers; transformers.__version__ = '5.28.0'; import kvkeep.transformers"
+    refusal = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
+    assert "transformers 5.28.0 is not supported" in refusal
 
 
 def test_a_dead_cluster_is_a_miss(options, dead_options):

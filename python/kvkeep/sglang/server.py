@@ -33,7 +33,8 @@ _HARMLESS = {
     *("LoadLoRAAdapterReqInput", "LoadLoRAAdapterFromTensorsReqInput", "UnloadLoRAAdapterReqInput"),
     *("InitWeightsUpdateGroupReqInput", "DestroyWeightsUpdateGroupReqInput", "UpdateWeightVersionReqInput"),
     *("InitWeightsSendGroupForRemoteInstanceReqInput", "SendWeightsToRemoteInstanceReqInput"),
-    *("GetWeightsByNameReqInput", "GetInternalStateReq", "SetInternalStateReq", "LayoutReq", "ExpertDistributionReq"),
+    *("GetWeightsByNameReqInput", "GetInternalStateReq", "SetInternalStateReq", "GetHiCacheL3LayoutReq"),
+    *("ExpertDistributionReq", "UpdateCacheLinkerReqInput"),
     *("ProfileReq", "FreezeGCReq", "SlowDownReqInput", "ConfigureLoggingReq", "PdRoleSwitchReqInput", "ShutdownReq"),
     *("AddExternalCorpusReqInput", "RemoveExternalCorpusReqInput", "ListExternalCorporaReqInput"),
 }
