@@ -164,6 +164,9 @@ class Servers:
 
 
 def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, setup: dict[str, Any]) -> None:
+    # On a shaped link, its default of four connections to each node makes two or three times as many bytes late.
+    os.environ.setdefault("MC_TCP_LANES_PER_PEER", "1")
+    os.environ.setdefault("MC_STORE_LOCAL_HOT_ADMISSION_THRESHOLD", "1")
     if setup["local_cache_size"]:
         os.environ["MC_STORE_LOCAL_HOT_CACHE_SIZE"] = str(setup["local_cache_size"])
         os.environ["MC_STORE_LOCAL_HOT_BLOCK_SIZE"] = str(setup["largest_block"])

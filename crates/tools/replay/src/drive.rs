@@ -39,9 +39,9 @@ impl<'a> Replay<'a> {
         Self { args, stores, pool, bodies, run: rand::random(), saving_bytes, failed, start: Instant::now() }
     }
 
-    /// Serves the requests back to back, with one in flight for each client.
+    /// Serves the requests back to back, with so few in flight that a run beside this one is not disturbed.
     pub fn prefill(&self, requests: &[Request], label: &str) -> anyhow::Result<Vec<Outcome>> {
-        let (outcomes, ()) = self.play(requests, self.stores.len(), label, || Ok(()))?;
+        let (outcomes, ()) = self.play(requests, 2, label, || Ok(()))?;
         // As if all of it had been over by the time that the replay starts.
         let never = Duration::ZERO;
         let past =
