@@ -62,8 +62,8 @@ def write_values(heading):
     Path("values.yaml").write_text(shrink(guide(PAGE, heading, "yaml")) + "master: {minReadySeconds: 1}\n")
 
 
-def connect_as_vllm(api):
-    """A client with the options and the volumes of the example's pod."""
+def vllm_settings(api):
+    """The adapter's settings in the example's pod, with folders here in place of its volumes."""
     spec = get("deployment/kvkeep-vllm")["spec"]["template"]["spec"]
     (container,) = spec["containers"]
     (config,) = (word.partition("=")[2] for word in container["args"] if word.startswith("--kv-transfer-config="))
@@ -72,8 +72,7 @@ def connect_as_vllm(api):
     mounted = {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]}
     write_secret(api, "kvkeep", mounted[settings.credentials]["secret"], Path("engine"), 0)
     assert "hostPath" in mounted[settings.local_cache]
-    # A local cache would answer in place of the nodes.
-    return dataclasses.replace(settings, credentials="engine", local_cache=None, timeout=60).connect()
+    return dataclasses.replace(settings, credentials="engine", local_cache="near", local_cache_size="64MiB", timeout=60)
 
 
 def value(key):
@@ -139,8 +138,11 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
     )
 
     follow("Attach the engine")
-    client, saved = stack.enter_context(connect_as_vllm(api)), [f"first {number}" for number in range(60)]
-    assert client.put_many(saved, [value(key) for key in saved]) == [Status.SAVED] * 60
+    settings, saved = vllm_settings(api), [f"first {number}" for number in range(60)]
+    with settings.connect() as engine:
+        assert engine.put_many(saved, [value(key) for key in saved]) == [Status.SAVED] * 60
+    # The local cache would answer in place of the nodes.
+    client = stack.enter_context(dataclasses.replace(settings, local_cache=None).connect())
 
     pages = scrape(api, kubelet)
     assert len(pages) == 6 and 'kvkeep_tenant_used_bytes{tenant="acme"}' in "".join(pages)

@@ -11,7 +11,7 @@ import threading
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from rig import KIB, PATIENCE, value, wait_for
+from rig import KIB, PATIENCE, dead_address, value, wait_for
 
 from kvkeep._local_cluster import KVKEEP
 
@@ -203,20 +203,47 @@ def test_redraws_keep_a_selection_and_announce_nothing(start, stack, page):
     expect(page.get_by_label("Traffic").locator("h2")).to_have_text([re.compile("last 10 s$")] * 4)
 
 
-@pytest.mark.parametrize("kind", ["slow", "unreachable"])
-def test_a_problem_that_names_a_disk_is_its_badge(start, page, kind):
-    def add_problem(route):
-        view = route.fetch().json()
-        disk = view["status"]["namespaces"][0]["id"]
-        view["status"]["problems"].append({"kind": f"disk_{kind}", "subject": disk, "message": "<b>Why</b>"})
-        route.fulfill(json=view)
+def keep_calling(stack, threads, call):
+    stop = threading.Event()
 
-    page.route("**/status.json", add_problem)
-    page.goto(f"http://{start(nodes=2).addresses[0]}/")
-    expect(page.locator("#namespaces .badge")).to_have_text([kind, "open"])
-    expect(page.locator("#headline")).to_have_text(f"Degraded: 1 of 2 disks is {kind}")
-    expect(page.locator("#problems")).to_have_text("<b>Why</b>")
-    page.unroute_all(behavior="ignoreErrors")
+    def work():
+        while not stop.wait(0.005):
+            call(random.randrange(16))
+
+    for _ in range(threads):
+        worker = threading.Thread(target=work)
+        worker.start()
+        stack.callback(worker.join)
+    stack.callback(stop.set)
+
+
+def restart(cluster, node, *flags):
+    node.kill()
+    wait_for(lambda: any(disk["silent"] for disk in cluster.status()["namespaces"]), "the node to be missed")
+    node.start(*flags)
+    wait_for(lambda: not cluster.status()["problems"], "the node to return")
+
+
+def test_a_slow_disk_gets_a_badge(start, stack, page):
+    cluster = start(nodes=2)
+    client, slow = cluster.client(), cluster.nodes[0]
+    client.put_many([f"{number}" for number in range(16)], [value(number, 512 * KIB) for number in range(16)])
+    restart(cluster, slow, "--bandwidth=2MB")
+    keep_calling(stack, 4, lambda number: client.get(f"{number}"))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#namespaces tr", has_text=slow.address).locator(".badge")).to_have_text(["slow"])
+    expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is slow")
+
+
+def test_an_unreachable_disk_gets_a_badge(start, stack, page):
+    cluster, nowhere = start(nodes=2), stack.enter_context(dead_address())
+    restart(cluster, cluster.nodes[0], "--advertise", nowhere)
+    client = cluster.client()
+    keep_calling(stack, 1, lambda _: client.put(random.randbytes(8), b"x"))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#namespaces tr", has_text=nowhere).locator(".badge")).to_have_text(["unreachable"])
+    expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is unreachable")
+    expect(page.locator("#namespace-counts")).to_have_text("1 of 2 serving")
 
 
 def test_a_long_host_label_stays_whole_and_stays_text(start, page):

@@ -17,6 +17,7 @@ mod primary;
 mod requests;
 mod retention;
 mod secrets;
+mod slow_disks;
 mod snapshot;
 mod status;
 mod tenant_names;
@@ -63,6 +64,7 @@ pub struct Master {
     ahead: Ahead,
     changes: Vec<Change>,
     problem_log: status::ProblemLog,
+    slow_disks: slow_disks::SlowDisks,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
     forced_at_start: u32,
@@ -92,6 +94,7 @@ impl Master {
             ahead: Ahead::default(),
             changes: Vec::new(),
             problem_log: Default::default(),
+            slow_disks: Default::default(),
             tenant_names: Default::default(),
             seed,
             clock: Default::default(),
@@ -161,6 +164,7 @@ impl Master {
         self.consensus.tick(now);
         self.as_primary(now, |primary, turn| primary.tick(turn));
         self.advance_snapshot(snapshot::LOTS_PER_TICK);
+        self.slow_disks.tick(now);
         self.log_new_problems(now);
     }
 

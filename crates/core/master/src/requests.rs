@@ -53,6 +53,9 @@ impl Master {
             let reply = self.lookups.try_answer(tenant, &lookup, Duration::ZERO);
             self.out.reply(caller, reply.expect("only this thread writes"));
         } else {
+            if let Request::Slow(reads) = &request {
+                self.slow_disks.report(&self.lookups.read().catalog, tenant, reads);
+            }
             let answered = !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_));
             if self.as_primary(now, |primary, turn| primary.request(turn, caller, tenant, request)).is_none()
                 && answered

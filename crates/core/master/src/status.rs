@@ -29,6 +29,7 @@ impl Master {
         let mut problems = self.consensus.status().problems;
         if let Office::Primary(primary) = &self.office {
             primary.problems(catalog, &mut problems);
+            problems.extend(self.slow_disks.problems(catalog));
         }
         problems
     }

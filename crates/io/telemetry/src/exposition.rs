@@ -20,7 +20,6 @@ const HELP: &[(&str, &str)] = &[
     ("master_rebuild_seconds", "How long a disk took from quarantine to open."),
     ("master_refused_connections_total", "Connections turned away at the limit."),
     ("master_shed_requests_total", "Requests turned away under load."),
-    ("master_strained_disks", "Disks that readers find much slower than the rest."),
     ("net_credential_expiry_timestamp_seconds", "When this process's certificate expires."),
     ("net_credential_reload_failures_total", "Replaced credentials that could not be loaded."),
     ("net_rejected_total", "Handshakes refused, by reason."),
