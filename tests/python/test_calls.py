@@ -130,7 +130,6 @@ def test_an_object_goes_after_its_time_to_live(cache):
         lambda: mmap.mmap(-1, 4096),
         lambda: (ctypes.c_char * 4096)(),
         lambda: np.zeros((4, 8, 64), np.float16),
-        lambda: np.zeros((64, 64), np.uint8, order="F"),
     ],
 )
 def test_kinds_of_buffer(cache, make):

@@ -1,32 +1,184 @@
-//! The `kvkeep` executable. The command itself is in the library.
+//! The `kvkeep` command.
 
-use std::{env, process::ExitCode};
+mod allocator;
+mod check;
+mod credentials;
+mod disks;
+mod exit;
+mod layout;
+mod masters;
+mod objects;
+mod operator;
+mod output;
+mod settings;
+mod status;
+mod tenants;
+mod up;
+mod watch;
 
-/// A master frees on one thread what it allocated on another, for every request, which the system's allocator does
-/// slowly. This one also asks for huge pages, which spare a large index most of its address-translation misses.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use std::{env, ffi::OsString, process::ExitCode};
 
-#[allow(unsafe_code)]
-fn let_a_master_steer_the_allocator() {
-    /// `mi_option_purge_delay`, which the bindings leave out.
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    // If it were told never to purge, a forced purge would do nothing either.
-    const DAY_MS: std::ffi::c_long = 86_400_000;
-    let allocator = kvkeep_master_server::Allocator {
-        // SAFETY: it stores one word, which other threads only read as a hint.
-        keep_free_memory: || unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, DAY_MS) },
-        // SAFETY: any thread may call it at any time.
-        purge: || unsafe { libmimalloc_sys::mi_collect(true) },
-    };
-    allocator.register();
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+/// A distributed disk-backed cache for LLM attention state
+#[derive(Parser)]
+#[command(name = "kvkeep", bin_name = "kvkeep", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    log: kvkeep_telemetry::LogArgs,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a cluster, replay chat traffic, kill the primary halfway and check every byte
+    Demo(kvkeep_replay::DemoArgs),
+    /// Run a cluster on this machine, until Ctrl-C
+    Up(up::Args),
+    /// Run a master
+    Master(kvkeep_master_server::Args),
+    /// Run a storage node
+    Node(kvkeep_node_server::Args),
+    /// Store a file under a key
+    Put(objects::PutArgs),
+    /// Write a key's object to a file
+    Get(objects::GetArgs),
+    /// Remove a key
+    Remove(objects::KeyArgs),
+    /// Show the masters and the disks. Fails if there is no primary
+    Status(status::Args),
+    /// List every stored extent as of one log position, a JSON line each
+    Dump(operator::OperatorArgs),
+    /// Audit a running cluster's records, or a disk file that is not in use
+    Check(check::Args),
+    /// Move a disk's objects to other disks, and wait until it is empty
+    Drain(disks::DrainArgs),
+    /// Drop a disk and its records for good
+    Forget(disks::ForgetArgs),
+    /// Make another master the primary
+    Handover(masters::HandoverArgs),
+    /// Add or remove a master
+    #[command(subcommand)]
+    Masters(masters::Change),
+    /// Go on when the masters wait for one that will not return, or have lost history
+    Recover(masters::RecoverArgs),
+    /// Show or set how much a tenant may store
+    Quota(tenants::QuotaArgs),
+    /// Remove all of a tenant's objects
+    Purge(tenants::PurgeArgs),
+    /// Make, renew and rotate the credentials that a cluster needs off loopback
+    Credentials(credentials::Args),
+    /// Serve a cluster's status page on this machine
+    Watch(watch::Args),
+    /// Measure a cluster, or one part of kvkeep
+    #[command(subcommand)]
+    Bench(Bench),
+    /// Put a cluster through load and faults, and check that it kept its promises
+    Chaos(kvkeep_chaos::Args),
+}
+
+#[derive(Subcommand)]
+enum Bench {
+    /// Start machines and a cluster for another program's benchmark, until standard input ends
+    Cluster(kvkeep_bench_io::cluster::Args),
+    /// Put three masters through the load and faults of a whole fleet
+    Fleet(kvkeep_fleet::Args),
+    /// Time puts and gets of large objects, beside what raw TCP and the raw disk allow
+    Io(kvkeep_bench_io::Args),
+    /// Replay traffic through the allocator and eviction policy, and print hit rate against capacity
+    Policy(kvkeep_policy_bench::Args),
+    /// Replay a trace or generated prompts, open-loop, through a fault
+    Replay(Box<kvkeep_replay::Args>),
+    /// Time each kind of recovery
+    Recovery(kvkeep_recovery::Args),
+    /// Measure the data path under overload, on many nodes, and with bad addresses
+    Stress(kvkeep_bench_io::stress::Args),
+    /// Measure what plain TCP allows between machines
+    Tcp(kvkeep_bench_io::tcp::Args),
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(args) => kvkeep_replay::demo(args),
+        Command::Up(args) => up::run(args),
+        Command::Master(args) => kvkeep_master_server::run(args),
+        Command::Node(args) => kvkeep_node_server::run(args),
+        Command::Put(args) => objects::put(args),
+        Command::Get(args) => objects::get(args),
+        Command::Remove(args) => objects::remove(args),
+        Command::Status(args) => status::run(args),
+        Command::Dump(args) => status::dump(args),
+        Command::Check(args) => check::run(args),
+        Command::Drain(args) => disks::drain(args),
+        Command::Forget(args) => disks::forget(args),
+        Command::Handover(args) => masters::handover(args),
+        Command::Masters(change) => masters::change(change),
+        Command::Recover(args) => masters::recover(args),
+        Command::Quota(args) => tenants::quota(args),
+        Command::Purge(args) => tenants::purge(args),
+        Command::Credentials(args) => credentials::run(args),
+        Command::Watch(args) => watch::run(args),
+        Command::Chaos(args) => kvkeep_chaos::run(args),
+        Command::Bench(bench) => match bench {
+            Bench::Cluster(args) => kvkeep_bench_io::cluster::run(args),
+            Bench::Stress(args) => kvkeep_bench_io::stress::run(args),
+            Bench::Tcp(args) => kvkeep_bench_io::tcp::run(args),
+            Bench::Fleet(args) => kvkeep_fleet::run(args),
+            Bench::Io(args) => kvkeep_bench_io::run(args),
+            Bench::Policy(args) => kvkeep_policy_bench::run(args),
+            Bench::Replay(args) => kvkeep_replay::run(*args),
+            Bench::Recovery(args) => kvkeep_recovery::run(args),
+        },
+    }
 }
 
 fn main() -> ExitCode {
-    let_a_master_steer_the_allocator();
-    let mut argv: Vec<_> = env::args_os().collect();
-    if let (Some(program), Ok(path)) = (argv.first_mut(), env::current_exe()) {
-        *program = path.into();
+    allocator::let_a_master_steer();
+    kvkeep_cluster::tie_to_parent();
+    let argv: Vec<OsString> = env::args_os().collect();
+    // Commands that start a local cluster run this program for each of its processes.
+    if let Some(program) = env::current_exe().ok().or(argv.first().map(Into::into)) {
+        kvkeep_cluster::set_program(&program);
     }
-    ExitCode::from(kvkeep_cli::main(argv))
+    let cli = match parse(argv) {
+        Ok(cli) => cli,
+        Err(error) => {
+            let _ = error.print();
+            return ExitCode::from(error.exit_code() as u8);
+        }
+    };
+    meet_resource_limits();
+    let _counters = kvkeep_telemetry::CounterLog::start();
+    let Err(error) = run(cli.command) else { return ExitCode::SUCCESS };
+    let code = exit::code(&error);
+    if code != 0 {
+        output::note(format_args!("error: {error:#}"));
+    }
+    ExitCode::from(code)
+}
+
+/// Also starts the logs and, for a server, the metrics.
+fn parse(mut argv: Vec<OsString>) -> Result<Cli, clap::Error> {
+    let command = settings::extend(Cli::command());
+    let bad_setting = |error| clap::Error::raw(clap::error::ErrorKind::InvalidValue, format!("{error:#}\n"));
+    argv.extend(settings::from_file(&command, &argv).map_err(bad_setting)?);
+    let matches = command.try_get_matches_from(argv)?;
+    let cli = Cli::from_arg_matches(&matches)?;
+    let serves = matches.subcommand_name().is_some_and(|name| settings::SERVERS.contains(&name));
+    cli.log.init(if serves { "info" } else { "warn" });
+    if serves {
+        kvkeep_telemetry::record_metrics();
+    }
+    Ok(cli)
+}
+
+fn meet_resource_limits() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    // A write past a file size limit should fail like any other, not kill the process.
+    let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default());
+    // The usual soft limit of 1,024 descriptors is too few for a cluster's connections.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -163,7 +163,7 @@ fn with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable() -> Result<(
     }
     rig.nodes[0].kill();
     rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|disk| disk.silent))?;
-    let load = |keys: &Vec<String>| rig.client.load_prefix(keys, &mut vec![vec![0; 8 * KIB]; 32]);
+    let load = |keys: &Vec<String>| rig.client.load_prefix(keys, vec![vec![0; 8 * KIB]; 32]);
     let usable = chains.iter().map(load).sum::<Result<usize, _>>()?;
     assert!((40 * 32 / 2..40 * 32).contains(&usable), "{usable} blocks of {}", 40 * 32);
     rig.revive()?;
