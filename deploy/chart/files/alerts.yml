@@ -78,7 +78,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "One lookup in a hundred waits over 20 ms for a quorum."
+          summary: "One lookup in a hundred waits over 20 ms at the primary."
       - alert: KvkeepCredentialExpiring
         expr: kvkeep_net_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -61,7 +61,7 @@ function drawTile(id, measure, format, top = 0) {
 export function drawTraffic(view) {
   record(view);
   const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
-  const ms = (value) => value.toFixed(value < 10 ? 2 : 0);
+  const ms = (value) => value.toFixed(value < 0.1 ? 3 : value < 10 ? 2 : 0);
   drawTile("hit-rate", ratio("hits", "lookups"), percent, 1);
   drawTile("lookups", ratio("lookups", "seconds"), count);
   drawTile("puts", ratio("puts", "seconds"), count);
