@@ -20,6 +20,10 @@ use crate::{
     timing::{Backoff, earliest},
 };
 
+/// The most keys of lookups, and of other requests, that a master may owe answers for. At 100 bytes a key, that is well
+/// under what a link may queue, so a call of any size is paced by the master.
+const MAX_SENT_KEYS: usize = 1 << 16;
+
 #[derive(Default)]
 pub(crate) struct Masters {
     finder: PrimaryFinder,
@@ -29,6 +33,9 @@ pub(crate) struct Masters {
     asks: BTreeMap<RequestId, Ask>,
     /// From the id of each sending that may still be answered to its ask.
     sendings: BTreeMap<RequestId, RequestId>,
+    sent_keys: usize,
+    /// An ask is waiting for room.
+    is_blocked: bool,
     last_id: u64,
     wake_at: Option<Time>,
 }
@@ -81,6 +88,7 @@ impl Masters {
                 if let Some(sending) = ask.sending.take() {
                     probe::reached("client: resent to a new primary");
                     self.sendings.remove(&sending);
+                    self.sent_keys -= ask.request.batch_len();
                     ask.resent = true;
                 }
             }
@@ -92,6 +100,7 @@ impl Masters {
     pub fn ask(&mut self, now: Time, call: CallId, request: Request, out: &mut Vec<Effect>) -> RequestId {
         let id = next_id(&mut self.last_id);
         if let Request::Lookup(lookup) = request {
+            self.last_id += 1;
             self.lookups.begin(id, call, lookup);
         } else {
             self.asks.insert(id, Ask { call, request, sending: None, resent: false, backoff: Backoff::default() });
@@ -102,7 +111,10 @@ impl Masters {
 
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
-        self.lookups.flush(now, &self.finder, &mut self.last_id, out);
+        self.lookups.flush(now, &self.finder, out);
+        if self.is_blocked && self.sent_keys < MAX_SENT_KEYS / 2 {
+            self.drive_all(now, out);
+        }
     }
 
     /// Sent once at most: reservations also end with their connection, their epoch and their deadline.
@@ -118,7 +130,11 @@ impl Masters {
 
     pub fn forget(&mut self, id: RequestId) {
         match self.asks.remove(&id) {
-            Some(ask) => _ = ask.sending.and_then(|sending| self.sendings.remove(&sending)),
+            Some(Ask { sending: Some(sending), request, .. }) => {
+                self.sendings.remove(&sending);
+                self.sent_keys -= request.batch_len();
+            }
+            Some(_) => {}
             None => _ = self.lookups.forget(id),
         }
     }
@@ -129,6 +145,7 @@ impl Masters {
             return self.lookups.replied(from, self.primary.map(|(primary, _)| primary), sending, reply);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
+        self.sent_keys -= ask.request.batch_len();
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             return vec![Answered { call: ask.call, id, reply, resent: ask.resent }];
         }
@@ -147,7 +164,7 @@ impl Masters {
     }
 
     fn drive_all(&mut self, now: Time, out: &mut Vec<Effect>) {
-        self.wake_at = None;
+        (self.wake_at, self.is_blocked) = (None, false);
         for id in self.asks.keys().copied().collect::<Vec<_>>() {
             self.drive(now, id, out);
         }
@@ -156,7 +173,11 @@ impl Masters {
     /// Sends one ask if it is due, and otherwise notes when it will be.
     fn drive(&mut self, now: Time, id: RequestId, out: &mut Vec<Effect>) {
         let Some(ask) = self.asks.get_mut(&id) else { return };
-        if let (None, None, Some((primary, _))) = (ask.sending, ask.backoff.pending(now), self.primary) {
+        self.is_blocked |= self.sent_keys >= MAX_SENT_KEYS;
+        if let (None, None, Some((primary, _))) = (ask.sending, ask.backoff.pending(now), self.primary)
+            && !self.is_blocked
+        {
+            self.sent_keys += ask.request.batch_len();
             let sending = *ask.sending.insert(next_id(&mut self.last_id));
             self.sendings.insert(sending, id);
             out.push(Effect::Send(primary, ToMaster::Request(sending, ask.request.clone())));

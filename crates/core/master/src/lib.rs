@@ -9,6 +9,7 @@
 mod clock;
 mod config;
 mod effect;
+mod finder;
 mod job;
 mod log;
 mod lookups;
@@ -34,7 +35,7 @@ use kvkeep_protocol::{
 use parking_lot::RwLockReadGuard;
 
 pub use config::Config;
-pub use effect::{Effect, Frames, Grants};
+pub use effect::Effect;
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use lookups::Lookups;
@@ -187,7 +188,7 @@ impl Master {
         self.drain_consensus(now, watch)?;
         self.advance_snapshot(snapshot::LOTS_PER_FLUSH);
         self.as_primary(now, |primary, turn| primary.flush(turn));
-        while self.feed_consensus() || self.begin_due_handover(now) {
+        while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
         self.lookups.publish(&self.consensus, self.office.role(), self.unix_s);

@@ -12,8 +12,8 @@ use crate::{
 
 impl Master {
     /// Returns whether the log was given anything.
-    pub(crate) fn feed_consensus(&mut self) -> bool {
-        let proposed = self.out.propose_entries(&mut self.consensus);
+    pub(crate) fn feed_consensus(&mut self, now: Time) -> bool {
+        let proposed = self.out.propose_entries(now, &mut self.consensus);
         let Office::Primary(primary) = &mut self.office else { return proposed };
         primary.reads.request_confirmation(&mut self.consensus) | proposed
     }

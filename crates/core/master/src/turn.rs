@@ -1,9 +1,9 @@
 //! What the primary can see and do while it handles one event.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command};
-use kvkeep_consensus::{Consensus, Refused};
+use kvkeep_consensus::{Consensus, LogIndex, Refused};
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, RequestId, Time,
     admin::{AdminReply, Totals},
@@ -23,6 +23,9 @@ use crate::{
 const ENTRY_BYTES: usize = 256 << 10;
 /// With this many entries that the log hasn't taken, new puts are turned away.
 const BACKED_UP_ENTRIES: usize = 16;
+/// They are also turned away while an entry has waited this long to commit. Otherwise a slow disk would build a queue
+/// in which every put outlives its deadline.
+const BACKED_UP_AFTER: Duration = Duration::from_millis(500);
 
 /// The catalog is read-only here: the primary changes it only by proposing.
 pub(crate) struct Turn<'a> {
@@ -50,6 +53,9 @@ pub(crate) struct Outbox {
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
     spare_entry: Vec<u8>,
+    /// Entries that are in the log and not yet applied, with when each went in.
+    proposed: VecDeque<(LogIndex, Time)>,
+    is_log_late: bool,
     last_job: JobId,
 }
 
@@ -62,6 +68,8 @@ impl Outbox {
             rng,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
+            proposed: VecDeque::new(),
+            is_log_late: false,
             last_job: JobId(0),
         }
     }
@@ -110,19 +118,22 @@ impl Outbox {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.entries.len() >= BACKED_UP_ENTRIES
+        self.entries.len() >= BACKED_UP_ENTRIES || self.is_log_late
     }
 
     /// Hands the log as many entries as it will take. Returns whether it took any.
-    pub fn propose_entries(&mut self, consensus: &mut Consensus) -> bool {
+    pub fn propose_entries(&mut self, now: Time, consensus: &mut Consensus) -> bool {
+        while self.proposed.pop_front_if(|(index, _)| *index <= consensus.applied()).is_some() {}
+        self.is_log_late = self.proposed.front().is_some_and(|&(_, since)| now - since > BACKED_UP_AFTER);
         let waiting = self.entries.len();
         while let Some(entry) = self.entries.front() {
             match consensus.propose(entry.clone()) {
-                Ok(_) => self.spare_entry = self.entries.pop_front().expect("it was just read"),
+                Ok(index) => self.proposed.push_back((index, now)),
                 // Skipping an entry would leave its waiters and ranges stuck. A `Deposed` discards them all instead.
                 Err(Refused::Busy(_) | Refused::NotPrimary) => break,
                 Err(Refused::Invalid(reason)) => panic!("built an entry that the log refuses: {reason}"),
             }
+            self.spare_entry = self.entries.pop_front().expect("it was just read");
             self.spare_entry.clear();
         }
         self.entries.len() < waiting
@@ -130,5 +141,6 @@ impl Outbox {
 
     pub fn discard_entries(&mut self) {
         self.entries.clear();
+        self.proposed.clear();
     }
 }

@@ -2,12 +2,13 @@
 
 use kvkeep_catalog::{Catalog, NamespaceNumber, Slot};
 use kvkeep_protocol::{
-    NamespaceId, Site,
+    NamespaceId,
     mount::Health,
     objects::{CopyAt, Found, Stored},
     probe::{self, Guard},
 };
 
+use crate::Site;
 use crate::{Namespace, Visibility};
 
 #[derive(Default)]

@@ -84,5 +84,5 @@ mod table;
 pub use directory::{Directory, look_up_on_standby};
 pub use namespace::{Namespace, Visibility};
 pub use rebuild::{Rebuild, Rebuilt};
-pub use serving::Serving;
+pub use serving::{Serving, Site};
 pub use table::{Namespaces, Opening};

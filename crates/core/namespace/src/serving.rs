@@ -3,10 +3,26 @@
 use std::collections::VecDeque;
 
 use kvkeep_catalog::{Mounted, Namespace as Logged, Place, Record};
-use kvkeep_protocol::{ExtentGeneration, MountGeneration, Site, data::GrantKey, limits::MAX_EXTENTS, objects::CopyAt};
+use kvkeep_protocol::{
+    Address, ExtentGeneration, MountGeneration, NamespaceId, data::GrantKey, limits::MAX_EXTENTS, objects::CopyAt,
+};
 use kvkeep_space::FreeMap;
 
 use crate::rebuild::Rebuilding;
+
+/// Where an open namespace is read. Only this crate can make one.
+#[derive(Clone)]
+#[non_exhaustive]
+pub struct Site {
+    pub namespace: NamespaceId,
+    pub address: Address,
+}
+
+impl Site {
+    pub(crate) fn new(namespace: NamespaceId, address: &Address) -> Self {
+        Self { namespace, address: address.clone() }
+    }
+}
 
 pub struct Serving {
     pub(crate) free: FreeMap,

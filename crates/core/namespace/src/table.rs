@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use kvkeep_catalog::{Catalog, Doomed, Gone, Mounted, NamespaceNumber, Place};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, NamespaceId, ObjectId, Site, Time,
+    ConnectionId, ExtentGeneration, NamespaceId, ObjectId, Time,
     data::GrantKey,
     limits::SILENT_AFTER,
     mount::{CopyId, Health, NodeOrder},
 };
 
+use crate::Site;
 use crate::{
     Directory, Namespace, Rebuild, Rebuilt, Serving,
     namespace::State,

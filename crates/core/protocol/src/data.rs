@@ -62,26 +62,9 @@ impl std::fmt::Debug for GrantKey {
 impl GrantKey {
     /// Covers everything in the grant but its address, its priority and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
-        let place = (grant.mount, grant.generation, &grant.extents);
-        self.seal_encoded(
-            tenant,
-            identity,
-            grant.namespace,
-            &borsh::to_vec(&place).expect("writing to memory cannot fail"),
-        )
-    }
-
-    /// `place` is a grant's mount, generation and extents, as they are encoded in it.
-    pub(crate) fn seal_encoded(
-        &self,
-        tenant: TenantId,
-        identity: &Identity,
-        namespace: NamespaceId,
-        place: &[u8],
-    ) -> [u8; 16] {
         let mut message = smallvec::SmallVec::<[u8; 128]>::new();
-        (tenant, identity, namespace).serialize(&mut message).expect("writing to memory cannot fail");
-        message.extend_from_slice(place);
+        let sealed = (tenant, identity, grant.namespace, grant.mount, grant.generation, &grant.extents);
+        sealed.serialize(&mut message).expect("writing to memory cannot fail");
         let mut seal = [0; 16];
         seal.copy_from_slice(&blake3::keyed_hash(&self.0, &message).as_bytes()[..16]);
         seal

@@ -38,13 +38,3 @@ pub fn prefetch_whole<T>(value: &T) {
         prefetch_line(first.wrapping_add(size_of::<T>() - 1));
     }
 }
-
-/// Starts loading the room that a list will grow into next. Writes to a buffer that another core has read wait for that
-/// core, and hold up the writes behind them.
-#[inline(always)]
-pub fn prefetch_room<T>(list: &[T]) {
-    const AHEAD_BYTES: usize = 8 * LINE_BYTES;
-    let ahead = list.as_ptr_range().end.cast::<i8>().wrapping_add(AHEAD_BYTES);
-    prefetch_line(ahead);
-    prefetch_line(ahead.wrapping_add(LINE_BYTES));
-}

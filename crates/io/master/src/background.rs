@@ -2,16 +2,19 @@
 //!
 //! The master's logic bounds how much of each it asks for, so these queues need no limit of their own.
 
-use std::{io, sync::mpsc::Sender, time::Instant};
+use std::{
+    io, iter,
+    sync::mpsc::{Sender, channel},
+    time::Instant,
+};
 
 use anyhow::Context;
 use kvkeep_consensus::{LogStore, SnapshotStore, StoreBatch, TransferJob};
-use kvkeep_master::{Job, LoadJob, SnapshotJob, State};
-use tokio::runtime::Builder;
+use kvkeep_master::{Job, LoadJob, SnapshotJob, State, Task};
+use rayon::prelude::*;
 
 use crate::{
     event::{Event, Events},
-    station::{Mailbox, Rush},
     threads::Threads,
 };
 
@@ -23,21 +26,19 @@ pub enum SnapshotTask {
 }
 
 pub struct Background {
-    pub log: Mailbox<StoreBatch>,
+    pub log: Sender<StoreBatch>,
     pub transfers: Sender<TransferJob>,
     pub snapshots: Sender<SnapshotTask>,
     pub jobs: Sender<Job>,
 }
 
+/// For loading a snapshot and freezing the records for one.
+pub fn run_all(tasks: &mut [Task]) {
+    tasks.par_iter_mut().with_max_len(1).for_each(|task| task());
+}
+
 impl Background {
-    pub fn start(
-        threads: &Threads,
-        events: &Events,
-        rush: Rush,
-        log: LogStore,
-        store: SnapshotStore,
-        job_threads: usize,
-    ) -> io::Result<Self> {
+    pub fn start(threads: &Threads, events: &Events, log: LogStore, store: SnapshotStore) -> io::Result<Self> {
         let transfer = {
             let (events, mut store) = (events.clone(), store.clone());
             move |job| {
@@ -47,7 +48,7 @@ impl Background {
         };
         let snapshot = {
             let events = events.clone();
-            move |task| run_snapshot_task(task, &store, &events, job_threads)
+            move |task| run_snapshot_task(task, &store, &events)
         };
         let run = {
             let events = events.clone();
@@ -57,41 +58,36 @@ impl Background {
             }
         };
         Ok(Self {
-            log: start_log(threads, events.clone(), rush, log)?,
+            log: start_log(threads, events.clone(), log)?,
             transfers: threads.pool("transfer", 1, transfer)?,
             // Two, so that a snapshot from the primary need not wait for one of this master's own.
             snapshots: threads.pool("snapshot", 2, snapshot)?,
-            jobs: threads.pool("job", job_threads, run)?,
+            jobs: threads.pool("job", rayon::current_num_threads(), run)?,
         })
     }
 }
 
-fn start_log(threads: &Threads, events: Events, rush: Rush, mut log: LogStore) -> io::Result<Mailbox<StoreBatch>> {
-    let seconds = metrics::histogram!("kvkeep_master_log_write_seconds");
-    let write = move |batches: &mut Vec<StoreBatch>| {
-        if !batches.is_empty() {
-            let began = Instant::now();
+fn start_log(threads: &Threads, events: Events, mut log: LogStore) -> io::Result<Sender<StoreBatch>> {
+    let ((sender, batches), seconds) = (channel(), metrics::histogram!("kvkeep_master_log_write_seconds"));
+    threads.spawn("log", move || {
+        for first in &batches {
+            let (began, waiting) = (Instant::now(), Vec::from_iter(iter::once(first).chain(batches.try_iter())));
             // After a failed sync nothing says what the file holds, so trying again could acknowledge a lost write.
-            let stored = log.write(batches).context("cannot write the log, so this master stops")?;
+            let stored = log.write(&waiting).context("cannot write the log, so this master stops")?;
             events.urgent(Event::Stored(stored));
             seconds.record(began.elapsed());
         }
         Ok(())
-    };
-    let mailbox = Mailbox::new();
-    mailbox.serve("log", threads, &mut Builder::new_current_thread(), rush, write)?;
-    Ok(mailbox)
+    })?;
+    Ok(sender)
 }
 
-fn run_snapshot_task(task: SnapshotTask, store: &SnapshotStore, events: &Events, threads: usize) -> anyhow::Result<()> {
+fn run_snapshot_task(task: SnapshotTask, store: &SnapshotStore, events: &Events) -> anyhow::Result<()> {
     let began = Instant::now();
     match task {
         SnapshotTask::Write(job) => events.urgent(Event::SnapshotWritten(job.run(store).into())),
         SnapshotTask::Load(job) => {
-            let crew = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "load".into()).build()?;
-            let store = store.clone();
-            let state =
-                crew.install(move || job.run(&store)).context("cannot load the snapshot, so this master stops")?;
+            let state = job.run(store).context("cannot load the snapshot, so this master stops")?;
             tracing::info!(took = ?began.elapsed(), "loaded a snapshot");
             events.urgent(Event::SnapshotLoaded(state.into()));
         }

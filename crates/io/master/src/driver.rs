@@ -4,24 +4,19 @@
 
 use std::{
     collections::BTreeMap,
-    mem, thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Context;
-use borsh::BorshDeserialize;
 use kvkeep_master::{Effect, Master};
 use kvkeep_net::Endpoint;
-use kvkeep_protocol::{Address, ConnectionId, Time, control::ToMaster};
+use kvkeep_protocol::{Address, ConnectionId, Time};
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
     background::{Background, SnapshotTask},
     event::{Event, Events},
-    inbox::Batch,
     peers::Peers,
-    sealer::Sealer,
-    shards::{Outgoing, Replies},
-    station::{NAP, Rush, Sleepers},
 };
 
 /// A batch that takes this long is logged.
@@ -34,9 +29,8 @@ pub struct Driver {
     pub tick: Duration,
     pub events: Events,
     pub endpoint: Endpoint,
-    pub rush: Rush,
-    pub replies: Replies,
-    pub sealer: Sealer,
+    /// To the task that sends to clients, nodes and operators.
+    pub replies: UnboundedSender<Vec<Effect>>,
     pub peers: Peers,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
@@ -50,35 +44,23 @@ pub fn unix_seconds() -> u32 {
 impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
-        kvkeep_host::run_promptly();
+        if std::env::var("TRIAL_HINT").is_ok() {
+            kvkeep_host::run_promptly();
+        }
+        let gather = Duration::from_micros(std::env::var("TRIAL_GATHER").map_or(0, |it| it.parse().unwrap()));
         let busy = metrics::counter!("kvkeep_master_busy_microseconds_total");
-        let (mut urgent, mut batches) = (Vec::new(), Default::default());
-        let (mut last_tick, mut next_tick, mut requests) = (Instant::now(), Instant::now(), 0);
+        let (mut events, mut next_tick) = (Vec::new(), Instant::now());
         loop {
-            let rush = self.rush.is_on();
-            self.events.take(if rush { last_tick } else { next_tick }, &mut urgent, &mut batches);
+            let has_more = self.events.take(next_tick, &mut events);
             let began = Instant::now();
-            if urgent.is_empty() && batches.iter().all(Vec::is_empty) && began < next_tick {
-                thread::sleep(NAP);
-                continue;
-            }
             let now = Time(began - self.started);
-            let [lookups, others] = &mut batches;
-            let answers_due = !urgent.is_empty() && !others.is_empty();
-            urgent.drain(..).for_each(|event| self.handle(now, event, &mut &[][..]));
-            requests += self.handle_all(now, lookups);
-            if rush && answers_due {
-                // So that confirmed lookups, and the next quorum check, do not wait for this turn's puts.
-                self.flush(now, Sleepers::default())?;
-            }
-            requests += self.handle_all(now, others);
-            let mut sleepers = Sleepers::default();
+            let count = events.len();
+            events.drain(..).for_each(|event| self.handle(now, event));
             if began >= next_tick {
-                self.rush.observe(mem::take(&mut requests), began - last_tick);
-                (last_tick, next_tick) = (began, began + self.tick);
-                self.on_tick(now, &mut sleepers);
+                next_tick = began + self.tick;
+                self.on_tick(now);
             }
-            self.flush(now, sleepers)?;
+            self.flush(now)?;
             if self.master.consensus().has_backlog() {
                 next_tick = began;
             }
@@ -88,32 +70,19 @@ impl Driver {
                 metrics::counter!("kvkeep_master_long_pauses_total").increment(1);
                 tracing::warn!(?took, "requests waited for a long pause");
             }
+            if count > 2 && !has_more && next_tick > began && took < gather {
+                std::thread::sleep(gather - took);
+            }
         }
     }
 
-    /// Returns how many events there were.
-    fn handle_all(&mut self, now: Time, batches: &mut Vec<Batch<Event>>) -> usize {
-        let mut count = 0;
-        batches.iter().take(32).for_each(Batch::warm);
-        for batch in batches.drain(..) {
-            count += batch.events.len();
-            let mut bytes = &batch.bytes[..];
-            batch.events.into_iter().for_each(|event| self.handle(now, event, &mut bytes));
-        }
-        count
-    }
-
-    fn handle(&mut self, now: Time, event: Event, bytes: &mut &[u8]) {
+    fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::TenantName(name) => self.master.learn_tenant_name(name),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),
-            Event::Request(connection, principal) => {
-                let message = ToMaster::deserialize(bytes).expect("a reader checked it");
-                self.master.receive_from(now, connection, &principal, message);
-            }
-            Event::Node(connection, message) => self.master.receive(now, connection, *message),
+            Event::Message(connection, from, message, _) => self.master.receive_from(now, connection, &from, *message),
             Event::Closed(connection) => self.master.closed(connection),
-            Event::Peer(connection, from, message) => {
+            Event::Peer(connection, from, message, _) => {
                 self.master.peer_message(now, &from, *message);
                 self.peer_connections.insert(from, connection);
             }
@@ -133,39 +102,34 @@ impl Driver {
             }
             Event::SnapshotWanted => self.master.snapshot_now(),
             Event::Status(asker) => _ = asker.try_send(self.master.status()),
-            Event::Marker(connection, reader) => self.replies.push(connection, Outgoing::Reached(reader)),
-            Event::PeerMarker(reader) => _ = reader.send(()),
         }
     }
 
-    fn on_tick(&mut self, now: Time, sleepers: &mut Sleepers) {
+    fn on_tick(&mut self, now: Time) {
         self.master.tick(now, unix_seconds());
-        self.peers.keep_only(self.master.consensus().peers(), sleepers);
+        self.peers.keep_only(self.master.consensus().peers());
         if let Some(cluster) = self.master.announced().cluster {
             self.endpoint.set_cluster(cluster);
         }
     }
 
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
-    fn flush(&mut self, now: Time, mut sleepers: Sleepers) -> anyhow::Result<()> {
-        let Self { replies, sealer, peers, background, .. } = self;
+    fn flush(&mut self, now: Time) -> anyhow::Result<()> {
+        let (peers, background, mut replies) = (&mut self.peers, &self.background, Vec::new());
         for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
             match effect {
-                Effect::Send(connection, message) => replies.send(connection, &message),
-                Effect::SendFrames(frames) => replies.send_frames(frames),
-                Effect::SendGrants(grants) => sealer.send(grants, replies, &mut sleepers),
-                Effect::Dump { connection, request, image } => {
-                    replies.push(connection, Outgoing::Dump(request, image.into()));
-                }
-                Effect::SendToPeer { to, message } => peers.send(to, message, &mut sleepers),
-                Effect::Store(batch) => background.log.post(batch, &mut sleepers),
+                Effect::Send(..) | Effect::Dump { .. } => replies.push(effect),
+                Effect::SendToPeer { to, message } => peers.send(to, message),
+                Effect::Store(batch) => _ = background.log.send(batch),
                 Effect::Transfer(job) => _ = background.transfers.send(job),
                 Effect::Run(job) => _ = background.jobs.send(job),
                 Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
                 Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
             }
         }
-        replies.flush(&mut sleepers);
+        if !replies.is_empty() {
+            _ = self.replies.send(replies);
+        }
         Ok(())
     }
 }

@@ -14,12 +14,11 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{shards::UNREAD_LIMIT, threads::Threads};
+use crate::{connections::UNREAD_LIMIT, threads::Threads};
 
 /// Each dump can pin a copy of every record.
 const MAX_DUMPS: usize = 2;
 
-#[derive(Clone)]
 pub struct Dumps {
     queue: Sender<Dump>,
     turns: Arc<Semaphore>,
@@ -28,7 +27,7 @@ pub struct Dumps {
 struct Dump {
     sender: FrameSender,
     request: RequestId,
-    image: Box<Image>,
+    image: Image,
     turn: OwnedSemaphorePermit,
 }
 
@@ -42,7 +41,7 @@ impl Dumps {
         Ok(Self { queue: threads.pool("dump", MAX_DUMPS, run)?, turns: Arc::new(Semaphore::new(MAX_DUMPS)) })
     }
 
-    pub fn start(&self, sender: FrameSender, request: RequestId, image: Box<Image>) {
+    pub fn start(&self, sender: FrameSender, request: RequestId, image: Image) {
         match self.turns.clone().try_acquire_owned() {
             Ok(turn) => _ = self.queue.send(Dump { sender, request, image, turn }),
             Err(_) => {

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc::SyncSender};
 use kvkeep_consensus::{PeerMessage, Stored, TransferDone};
 use kvkeep_master::{Finished, SnapshotWritten, State};
 use kvkeep_protocol::{Address, ConnectionId, Principal, admin::ClusterStatus, control::ToMaster};
-use tokio::sync::oneshot;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::inbox::Inbox;
 
@@ -15,11 +15,20 @@ pub type Events = Arc<Inbox<Event>>;
 pub enum Event {
     Connected(ConnectionId, Principal),
     TenantName(String),
-    /// The message is next in its batch's bytes.
-    Request(ConnectionId, Principal),
-    Node(ConnectionId, Box<ToMaster>),
+    /// The permit is its share of its connection's window.
+    Message(
+        ConnectionId,
+        Principal,
+        Box<ToMaster>,
+        #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit,
+    ),
     Closed(ConnectionId),
-    Peer(ConnectionId, Address, Box<PeerMessage>),
+    Peer(
+        ConnectionId,
+        Address,
+        Box<PeerMessage>,
+        #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit,
+    ),
     PeerClosed(ConnectionId, Address),
     Stored(Stored),
     Transferred(Box<TransferDone>),
@@ -28,7 +37,4 @@ pub enum Event {
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
     Status(SyncSender<ClusterStatus>),
-    /// Tells a reader that what it queued before has been handled.
-    Marker(ConnectionId, oneshot::Sender<()>),
-    PeerMarker(oneshot::Sender<()>),
 }

@@ -1,14 +1,14 @@
 //! The master process: sockets, threads and files round [`kvkeep_master::Master`].
 //!
 //! ```text
-//! shards ───────────┐                  ┌─▶ shards ─▶ clients and nodes
+//! connections ──────┐                  ┌─▶ connections, which answer lookups by themselves
 //! peer links ───────┼─▶ inbox ─▶ core ─┼─▶ peer links
 //! background ───────┘                  └─▶ background: log, snapshots, transfers, jobs
 //! ```
 
 mod args;
 mod background;
-mod crew;
+mod connections;
 mod driver;
 mod dumps;
 mod event;
@@ -17,10 +17,6 @@ mod inbox;
 mod listener;
 mod memory;
 mod peers;
-mod reader;
-mod sealer;
-mod shards;
-mod station;
 mod threads;
 
 use std::{
@@ -47,53 +43,68 @@ use signal_hook::{
 };
 use tokio::{
     net::TcpListener,
-    runtime,
-    sync::{Semaphore, oneshot},
+    runtime::{Builder, Handle, Runtime},
+    sync::{Semaphore, mpsc::unbounded_channel, oneshot},
 };
 
 use crate::{
     background::Background,
+    connections::Connections,
     driver::{Driver, unix_seconds},
+    dumps::Dumps,
     event::{Event, Events},
     inbox::Inbox,
     listener::{Listener, SPARE_CONNECTIONS},
     peers::Peers,
-    sealer::Sealer,
-    shards::{Replies, Shards},
-    station::Rush,
     threads::Threads,
 };
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
 const OWN_DESCRIPTORS: u64 = 80;
-/// One serves some 60,000 requests a second, and takes three descriptors.
-const MAX_SHARDS: usize = 12;
+const CLOSING_TIME: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config { run_all: crew::run_all, ..args.config()? };
+    let config = Config { run_all: background::run_all, ..args.config()? };
     let cores = thread::available_parallelism()?.get();
-    let runtime = runtime::Builder::new_multi_thread()
-        .thread_name("greeter")
-        .worker_threads((cores / 8).clamp(1, 4))
-        .max_blocking_threads(8)
-        .enable_all()
-        .build()?;
+    let share = |eighths: usize| (cores * eighths / 8).clamp(1, 2 * eighths);
+    // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.
+    let trial = std::env::var("TRIAL_IO").map_or(share(6), |it| it.parse().unwrap());
+    let [greeter, io, peer] = [("greeter", share(2)), ("io", trial), ("peer", 1)].map(start_runtime);
+    let (runtime, io, peer) = (greeter?, io?, peer?);
+    // It fails only if the pool exists, as it may in a test.
+    let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
     let stop = watch_signals(&threads, events.clone())?;
     let outcome = runtime.block_on(async {
         tokio::select! {
-            Err(error) = serve(args, config, threads.clone(), events, cores) => return Err(error),
+            Err(error) = serve(args, config, threads.clone(), events, io.handle(), peer.handle()) => return Err(error),
             Some(error) = failures.recv() => return Err(error),
             Ok(()) = stop => {}
         }
         tracing::info!("stopping");
         Ok(())
     });
-    runtime.block_on(threads.close_sockets());
+    // A closed link is what starts the election, and the kernel would free gigabytes before it closed any.
+    [peer, io].into_iter().for_each(|runtime| runtime.shutdown_timeout(CLOSING_TIME));
     runtime.shutdown_background();
     outcome
+}
+
+fn start_runtime((name, threads): (&str, usize)) -> io::Result<Runtime> {
+    let hint = std::env::var("TRIAL_HINT").is_ok();
+    Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(threads)
+        .max_blocking_threads(8)
+        .enable_all()
+        .on_thread_start(move || {
+            if hint {
+                kvkeep_host::run_promptly()
+            }
+        })
+        .build()
 }
 
 async fn serve(
@@ -101,10 +112,9 @@ async fn serve(
     config: Config,
     threads: Threads,
     events: Events,
-    cores: usize,
+    io: &Handle,
+    peer: &Handle,
 ) -> anyhow::Result<Infallible> {
-    // How many threads each kind of parallel work gets.
-    let share = (cores / 4).clamp(1, 8);
     let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
@@ -113,29 +123,25 @@ async fn serve(
     let opened = tokio::task::spawn_blocking(move || folder::open(&args.dir)).await??;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
-    let rush = Rush::default();
-    memory::start(&threads, rush.clone())?;
-    let shards = Shards::start((cores * 3 / 8).clamp(1, MAX_SHARDS), &threads, &events, &rush)?;
-    let peers = Peers::start(endpoint.clone(), &threads, rush.clone())?;
-    let peer_runtime = peers.runtime.clone();
+    memory::start(&threads)?;
+    let (replies, turns) = unbounded_channel();
     let driver = Driver {
         tick: config.consensus.timings.tick(),
         master: Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds()),
         started: Instant::now(),
         events: events.clone(),
         endpoint: endpoint.clone(),
-        replies: Replies::new(shards.clone()),
-        sealer: Sealer::start(&threads, shards.clone(), rush.clone())?,
-        peers,
-        background: Background::start(&threads, &events, rush.clone(), opened.log, opened.snapshots, share)?,
-        rush,
+        replies,
+        peers: Peers::new(endpoint.clone(), peer.clone()),
+        background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
     };
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    let lookups = driver.master.lookups();
-    crew::spawn_core(&threads, share.min(4), move || driver.run())?;
+    let connections = Connections::new(events.clone(), driver.master.lookups());
+    let sending = io.spawn(connections.clone().send_all(turns, Dumps::start_threads(&threads)?));
+    threads.spawn("core", move || driver.run())?;
 
     let asked = events.clone();
     let _web = kvkeep_telemetry::serve_master(&endpoint, move || {
@@ -143,9 +149,12 @@ async fn serve(
         asked.urgent(Event::Status(asker));
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
-    let listener =
-        Listener { endpoint, events: events.clone(), shards, lookups, peer_runtime, places: Semaphore::new(places) };
-    Ok(listener.run(TcpListener::from_std(socket)?).await)
+    let (io_runtime, peer_runtime, places) = (io.clone(), peer.clone(), Semaphore::new(places));
+    let listener = Listener { endpoint, events, connections, io_runtime, peer_runtime, places };
+    tokio::select! {
+        never = listener.run(TcpListener::from_std(socket)?) => Ok(never),
+        Err(panic) = sending => Err(panic.into()),
+    }
 }
 
 /// SIGUSR1 asks for a snapshot. The receiver hears of a signal to stop.

@@ -1,9 +1,8 @@
-//! Accepts connections, and after the handshake hands each to the thread that will serve it. So a storm of
+//! Accepts connections, and after the handshake hands each to the threads that will serve it. So a storm of
 //! handshakes delays no request.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use kvkeep_master::Lookups;
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{ConnectionId, Principal};
 use tokio::{
@@ -13,7 +12,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{event::Events, peers, reader::Reader, shards::Shards};
+use crate::{connections::Connections, event::Events, peers};
 
 /// Connections beyond the limit that only masters and operators may keep, so that a full master stays in its group.
 pub const SPARE_CONNECTIONS: usize = 32;
@@ -21,8 +20,8 @@ pub const SPARE_CONNECTIONS: usize = 32;
 pub struct Listener {
     pub endpoint: Endpoint,
     pub events: Events,
-    pub shards: Shards,
-    pub lookups: Lookups,
+    pub connections: Arc<Connections>,
+    pub io_runtime: Handle,
     /// Where other masters' connections are read.
     pub peer_runtime: Handle,
     pub places: Semaphore,
@@ -64,12 +63,7 @@ impl Listener {
         let events = self.events.clone();
         let served = match accepted.peer().clone() {
             Principal::Master(from) => self.peer_runtime.spawn(peers::receive(connection, from, accepted, events)),
-            _ => {
-                let (shard, runtime) = self.shards.of(connection);
-                runtime.spawn(
-                    Reader { connection, shard: shard.clone(), events, lookups: self.lookups.clone() }.serve(accepted),
-                )
-            }
+            _ => self.io_runtime.spawn(self.connections.clone().serve(connection, accepted)),
         };
         if let Ok(Err(error)) = served.await {
             tracing::debug!(%connection, %error, "a connection ended");

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::{station::Rush, threads::Threads};
+use crate::threads::Threads;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// In a rush, free memory is kept this long, unless the process has grown by both [`SLACK_BYTES`] and a 64th.
@@ -34,15 +34,18 @@ impl Allocator {
     }
 }
 
-pub fn start(threads: &Threads, rush: Rush) -> io::Result<()> {
+pub fn start(threads: &Threads) -> io::Result<()> {
     let Some(allocator) = ALLOCATOR.get() else { return Ok(()) };
+    if std::env::var("TRIAL_NO_PURGER").is_ok() {
+        return Ok(());
+    }
     (allocator.keep_free_memory)();
     threads.spawn("memory", move || {
         let (mut purged, mut resident_then) = (Instant::now(), 0);
         loop {
             thread::sleep(PERIOD);
             let has_grown = || resident_bytes() > resident_then + SLACK_BYTES.max(resident_then / 64);
-            if !rush.is_on() || purged.elapsed() >= PERIOD_IN_RUSH || has_grown() {
+            if purged.elapsed() >= PERIOD_IN_RUSH || has_grown() {
                 (allocator.purge)();
                 (purged, resident_then) = (Instant::now(), resident_bytes());
             }

@@ -2,28 +2,19 @@
 //!
 //! They run on a thread of their own, so no client load delays them. A message that can't be sent soon is dropped.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    io,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use kvkeep_consensus::PeerMessage;
 use kvkeep_net::{Accepted, Endpoint, Error, FrameSender, Link, Rejection};
 use kvkeep_protocol::{Address, ConnectionId, Principal};
 use tokio::{
-    runtime::{Builder, Handle},
-    sync::{oneshot, watch},
+    runtime::Handle,
+    sync::{Semaphore, watch},
     task::JoinSet,
     time::{MissedTickBehavior, interval},
 };
 
-use crate::{
-    event::{Event, Events},
-    station::{Mailbox, Rush, Sleepers},
-    threads::Threads,
-};
+use crate::event::{Event, Events};
 
 /// With this much unsent, the peer is frozen or cut off.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
@@ -31,51 +22,27 @@ const MAX_UNSENT_BYTES: usize = 16 << 20;
 const DIAL_EVERY: Duration = Duration::from_millis(40);
 const MAX_DIALS: usize = 24;
 /// Messages that one link may have waiting for the core thread.
-const WINDOW: u32 = 256;
-
-enum Order {
-    Send(Address, PeerMessage),
-    KeepOnly(Vec<Address>),
-}
+const WINDOW: usize = 256;
 
 pub struct Peers {
-    mailbox: Mailbox<Order>,
-    /// The masters that may have a link.
-    dialled: BTreeSet<Address>,
+    endpoint: Endpoint,
+    links: BTreeMap<Address, Dialled>,
     /// Where links to and from masters are served.
-    pub runtime: Handle,
+    runtime: Handle,
 }
 
 impl Peers {
-    pub fn start(endpoint: Endpoint, threads: &Threads, rush: Rush) -> io::Result<Self> {
-        let mut links = BTreeMap::new();
-        let obey = move |orders: &mut Vec<Order>| {
-            for order in orders.drain(..) {
-                match order {
-                    Order::Send(to, message) => {
-                        let link = links.entry(to).or_insert_with_key(|to| Dialled::start(&endpoint, to));
-                        link.send(&message);
-                    }
-                    Order::KeepOnly(peers) => links.retain(|address, _| peers.contains(address)),
-                }
-            }
-            Ok(())
-        };
-        let mailbox = Mailbox::new();
-        let runtime = mailbox.serve("peer", threads, Builder::new_current_thread().enable_all(), rush, obey)?;
-        Ok(Self { mailbox, dialled: BTreeSet::new(), runtime })
+    pub fn new(endpoint: Endpoint, runtime: Handle) -> Self {
+        Self { endpoint, links: BTreeMap::new(), runtime }
     }
 
     /// Closes the links to all others.
-    pub fn keep_only(&mut self, peers: Vec<Address>, sleepers: &mut Sleepers) {
-        if self.dialled.extract_if(.., |address| !peers.contains(address)).count() > 0 {
-            self.mailbox.post(Order::KeepOnly(peers), sleepers);
-        }
+    pub fn keep_only(&mut self, peers: Vec<Address>) {
+        self.links.retain(|address, _| peers.contains(address));
     }
 
-    pub fn send(&mut self, to: Address, message: PeerMessage, sleepers: &mut Sleepers) {
-        self.dialled.insert(to.clone());
-        self.mailbox.post(Order::Send(to, message), sleepers);
+    pub fn send(&mut self, to: Address, message: PeerMessage) {
+        self.links.entry(to).or_insert_with_key(|to| Dialled::start(&self.runtime, &self.endpoint, to)).send(&message);
     }
 }
 
@@ -83,10 +50,10 @@ impl Peers {
 struct Dialled(watch::Receiver<Option<FrameSender>>);
 
 impl Dialled {
-    fn start(endpoint: &Endpoint, to: &Address) -> Self {
+    fn start(runtime: &Handle, endpoint: &Endpoint, to: &Address) -> Self {
         let (current, sender) = watch::channel(None);
         let (endpoint, to) = (endpoint.clone(), to.clone());
-        tokio::spawn(async move {
+        runtime.spawn(async move {
             tokio::select! {
                 never = keep(&endpoint, &to, &current) => match never {},
                 () = current.closed() => {}
@@ -97,7 +64,7 @@ impl Dialled {
 
     fn send(&self, message: &PeerMessage) {
         if let Some(sender) = self.0.borrow().as_ref().filter(|sender| sender.queued_bytes() < MAX_UNSENT_BYTES) {
-            sender.send(message);
+            sender.queue(message);
         }
     }
 }
@@ -159,17 +126,12 @@ pub async fn receive(
     events: Events,
 ) -> io::Result<Infallible> {
     let mut link = accepted.into_link()?;
-    let mut received = 0u32;
+    let window = Arc::new(Semaphore::new(WINDOW));
     let error = loop {
+        let room = window.clone().acquire_owned().await.expect("it is never closed");
         match link.reader.next().await {
-            Ok(message) => events.urgent(Event::Peer(connection, from.clone(), Box::new(message))),
+            Ok(message) => events.urgent(Event::Peer(connection, from.clone(), Box::new(message), room)),
             Err(error) => break error,
-        }
-        received = received.wrapping_add(1);
-        if received.is_multiple_of(WINDOW) {
-            let (reached, waiting) = oneshot::channel();
-            events.urgent(Event::PeerMarker(reached));
-            let _ = waiting.await;
         }
     };
     events.urgent(Event::PeerClosed(connection, from));

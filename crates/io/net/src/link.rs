@@ -204,14 +204,9 @@ struct TicksSince {
 impl FrameReader {
     /// The next message. Any error ends the link, and a close is `UnexpectedEof`. Safe to cancel.
     pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
-        self.next_with(|message, _| message).await
-    }
-
-    /// [`Self::next`], for a caller that also wants the message's bytes.
-    pub async fn next_with<M: BorshDeserialize, T>(&mut self, mut take: impl FnMut(M, &[u8]) -> T) -> io::Result<T> {
         loop {
-            if let Some(taken) = self.buffered_with(&mut take)? {
-                return Ok(taken);
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
             }
             let length = self.buffer.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix));
             match self.budget.as_ref().filter(|_| length as usize > KEPT_BUFFER_BYTES && self.share.is_none()) {
@@ -242,10 +237,6 @@ impl FrameReader {
 
     /// The next message if it has already arrived whole, so that a caller can batch.
     pub fn buffered<M: BorshDeserialize>(&mut self) -> io::Result<Option<M>> {
-        self.buffered_with(&mut |message, _| message)
-    }
-
-    fn buffered_with<M: BorshDeserialize, T>(&mut self, take: &mut impl FnMut(M, &[u8]) -> T) -> io::Result<Option<T>> {
         while let Some((prefix, rest)) = self.buffer.split_first_chunk() {
             let length = frame::body_length(*prefix, self.limit).map_err(bad_frame)?;
             let Some(body) = rest.get(..length) else { break };
@@ -254,7 +245,7 @@ impl FrameReader {
                 (Some(renewal), Some(trust)) if length <= READ_BYTES => {
                     trust.offered = Some(frame::decode(renewal).map_err(bad_frame)?);
                 }
-                _ if length > 0 => message = Some(take(frame::decode(body).map_err(bad_frame)?, body)),
+                _ if length > 0 => message = Some(frame::decode(body).map_err(bad_frame)?),
                 _ if !self.dialled => drop(self.sender.push(&PING, true)),
                 _ => {}
             }

@@ -14,6 +14,7 @@ use std::{
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch,
     control::{Announce, FromMaster, ToMaster},
+    frame,
 };
 use tokio::{
     sync::oneshot,
@@ -45,6 +46,15 @@ impl LinkSender {
     /// Never blocks, and never calls the sink. False if the link is down, which the sink has heard or soon will.
     pub fn send(&self, connection: ConnectionId, message: &ToMaster) -> bool {
         self.get(connection).is_some_and(|sender| sender.send(message))
+    }
+
+    /// As [`Self::send`], with one write for each run of messages to the same master.
+    pub fn send_all(&self, messages: &[(ConnectionId, ToMaster)]) {
+        for run in messages.chunk_by(|a, b| a.0 == b.0) {
+            let mut frames = Vec::new();
+            run.iter().for_each(|(_, message)| frame::encode(message, &mut frames));
+            self.get(run[0].0).map(|sender| sender.push(&frames, true));
+        }
     }
 
     /// Drops a link. The sink hears `Down`, and the master is dialled again.

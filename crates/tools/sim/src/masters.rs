@@ -139,12 +139,6 @@ impl World {
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
                 self.send_down(connection, message);
             }
-            Effect::SendFrames(frames) => {
-                frames
-                    .decoded()
-                    .for_each(|(connection, message)| self.carry_out(host, Effect::Send(connection, message)));
-            }
-            Effect::SendGrants(grants) => self.carry_out(host, Effect::SendFrames(grants.seal())),
             Effect::SendToPeer { to, message } => self.post(host, host_at(&to), message),
             Effect::Store(batch) => {
                 self.running(host).unstored.push(batch);

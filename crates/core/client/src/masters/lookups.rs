@@ -6,7 +6,7 @@
 //!
 //! Invariant: a reply counts only for lookups that began before its request was sent.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
     ConnectionId, RequestId, Time,
@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use super::{Answered, next_id};
+use super::{Answered, MAX_SENT_KEYS};
 use crate::{CallId, Effect};
 
 /// How long a round waits before it asks every master. The wait doubles after that, four times at most.
@@ -26,7 +26,7 @@ const MAX_ROUNDS: usize = 4;
 #[derive(Default)]
 pub(super) struct Lookups {
     waiting: BTreeMap<RequestId, Pending>,
-    /// By the id of the round's empty lookup, which is above those of its others and below those of the next round.
+    /// By the id of the round's empty lookup, which follows that of its last lookup.
     rounds: BTreeMap<RequestId, Round>,
     /// The standbys that last made a majority with the primary.
     witnesses: Vec<ConnectionId>,
@@ -39,6 +39,7 @@ struct Round {
     lookups: BTreeMap<RequestId, Pending>,
     /// Where each master that has replied stood.
     seats: Vec<(ConnectionId, Seat)>,
+    keys: usize,
     ask_all_at: Time,
     times_asked_all: u32,
 }
@@ -52,6 +53,7 @@ struct Pending {
 }
 
 impl Lookups {
+    /// `id` and the one after it must be new.
     pub fn begin(&mut self, id: RequestId, call: CallId, lookup: Lookup) {
         self.waiting.insert(id, Pending { call, lookup, asked: Vec::new(), answers: Vec::new() });
     }
@@ -80,12 +82,20 @@ impl Lookups {
         }
     }
 
-    pub fn flush(&mut self, now: Time, masters: &PrimaryFinder, last_id: &mut u64, out: &mut Vec<Effect>) {
-        if let Some(&first) = self.waiting.keys().next()
+    pub fn flush(&mut self, now: Time, masters: &PrimaryFinder, out: &mut Vec<Effect>) {
+        while let Some(&first) = self.waiting.keys().next()
             && self.rounds.values().filter(|round| round.times_asked_all == 0).count() < MAX_ROUNDS
+            && self.rounds.values().map(|round| round.keys).sum::<usize>() < MAX_SENT_KEYS
         {
-            let (name, lookups) = (next_id(last_id), mem::take(&mut self.waiting));
-            let mut round = Round { first, lookups, seats: Vec::new(), ask_all_at: now, times_asked_all: 0 };
+            let (mut lookups, mut keys) = (BTreeMap::new(), 0);
+            while keys < MAX_SENT_KEYS / MAX_ROUNDS
+                && let Some((id, pending)) = self.waiting.pop_first()
+            {
+                keys += pending.lookup.keys.len();
+                lookups.insert(id, pending);
+            }
+            let name = RequestId(lookups.keys().last().expect("one was waiting").0 + 1);
+            let mut round = Round { first, lookups, keys, seats: Vec::new(), ask_all_at: now, times_asked_all: 0 };
             if let Some((primary, _)) = masters.primary().filter(|&(primary, _)| self.silent != Some(primary)) {
                 round.ask(primary, out);
                 round.ask_all_at = now + PATIENCE;

@@ -167,3 +167,25 @@ fn a_refused_credential_fails_calls_until_a_master_accepts_it() {
     stage.announce(3, 0, Some(1));
     exists(&mut stage);
 }
+
+#[test]
+fn a_call_of_any_size_is_paced_by_the_masters_answers() {
+    const KEYS: usize = 300_000;
+    for call in [Call::Exists { keys: keys(KEYS), prefix: false }, Call::Remove { keys: keys(KEYS / 4) }] {
+        let mut stage = Stage::new();
+        let call = stage.start(call);
+        while stage.result(call).is_none() {
+            let sent = std::mem::take(&mut stage.sent);
+            let owed: usize = sent.iter().map(|sent| sent.request.batch_len()).sum();
+            assert!((1..100_000).contains(&owed), "{owed}");
+            for sent in sent {
+                let reply = match &sent.request {
+                    Request::Lookup(lookup) => Reply::Found(vec![Found::Miss; lookup.keys.len()]),
+                    _ => Reply::Removed(Removed::Miss),
+                };
+                stage.reply(&sent, reply);
+            }
+        }
+        assert!(stage.statuses(call).iter().all(|status| *status == Miss));
+    }
+}

@@ -7,7 +7,6 @@ mod admin;
 mod barriers;
 mod copies;
 mod eviction;
-mod finder;
 mod grants;
 mod handover;
 mod heat;
@@ -49,9 +48,9 @@ use self::{
     reservations::{Reservation, Reservations},
     sweeps::Sweeps,
 };
-pub(crate) use self::{finder::Finder, reservations::Saving};
 use crate::{
     effect::Effect,
+    finder::Finder,
     job::{Finished, Outcome},
     lookups::{self, Role},
     secrets::derive_word,

@@ -20,6 +20,7 @@ use kvkeep_protocol::{
 use parking_lot::Mutex;
 
 use super::barriers::Barriers;
+use crate::lookups::Saving;
 use crate::turn::{Caller, Turn};
 
 pub(super) struct Reservation {
@@ -59,16 +60,6 @@ struct Commit {
     objects: Vec<Written>,
 }
 
-/// The keys that have a reservation, for lookups on other threads.
-#[derive(Clone)]
-pub(crate) struct Saving(Arc<Mutex<HashSet<Name, FixedState>>>);
-
-impl Saving {
-    pub fn has(&self, name: Name) -> bool {
-        self.0.lock().contains(&name)
-    }
-}
-
 /// Whoever takes a reservation out must end its holds.
 pub(super) struct Reservations {
     pub saving: Saving,
@@ -78,7 +69,7 @@ pub(super) struct Reservations {
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        let saving = Saving(Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(hash_seed)))));
+        let saving = Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(hash_seed))));
         Self { saving, by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)), commits: Barriers::default() }
     }
 
@@ -91,7 +82,7 @@ impl Reservations {
     }
 
     pub fn insert(&mut self, reservation: Reservation) {
-        self.saving.0.lock().insert(reservation.name());
+        self.saving.lock().insert(reservation.name());
         let earlier = self.by_name.insert(reservation.name(), Box::new(reservation));
         assert!(earlier.is_none(), "reserved one key twice");
     }
@@ -131,7 +122,7 @@ impl Reservations {
     fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
         (held.get().save.identity.object == object && held.get().proposed == proposed).then(|| {
-            self.saving.0.lock().remove(&name);
+            self.saving.lock().remove(&name);
             held.remove()
         })
     }
@@ -142,7 +133,7 @@ impl Reservations {
         let lapsed = self.by_name.extract_if(|_, held| !held.proposed && over(held));
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
-            self.saving.0.lock().remove(&name);
+            self.saving.lock().remove(&name);
             *held
         };
         lapsed.map(take).collect()

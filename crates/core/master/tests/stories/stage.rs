@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
-use kvkeep_master::{Config, Effect, Frames, Job, Master, SnapshotJob};
+use kvkeep_master::{Config, Effect, Job, Master, SnapshotJob};
 use kvkeep_protocol::{admin::*, control::*, data::Grant, mount::*, objects::*, *};
 
 pub const CLIENT: ConnectionId = ConnectionId(1);
@@ -196,13 +196,7 @@ impl Stage {
         }
         let effects: Vec<_> = self.master.flush(now).unwrap().collect();
         let is_busy = storing || !effects.is_empty();
-        let sends = |frames: Frames| frames.decoded().map(|(link, message)| Effect::Send(link, message)).collect();
-        let decode = |effect| match effect {
-            Effect::SendFrames(frames) => sends(frames),
-            Effect::SendGrants(grants) => sends(grants.seal()),
-            effect => vec![effect],
-        };
-        for effect in effects.into_iter().flat_map(decode) {
+        for effect in effects {
             match effect {
                 Effect::Store(batch) => self.unstored.push(batch),
                 Effect::Run(job) if self.hold_jobs => self.held.push(job),

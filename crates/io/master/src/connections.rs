@@ -1,0 +1,147 @@
+//! The connections of clients, nodes and operators. Lookups are answered here. All else goes to the core thread, and
+//! its replies come back a turn's worth at a time.
+//!
+//! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
+//! peer can make the master hold more than a bounded amount for it.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kvkeep_master::{Effect, Lookups};
+use kvkeep_net::{Accepted, FrameSender, Link, Role};
+use kvkeep_protocol::{
+    ConnectionId, Principal, TenantId,
+    control::{FromMaster, ToMaster},
+    frame,
+    mount::NodeMessage,
+    objects::{Lookup, Reply, Request},
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{Semaphore, mpsc::UnboundedReceiver},
+    task::yield_now,
+    time::timeout,
+};
+
+use crate::{
+    dumps::Dumps,
+    event::{Event, Events},
+    inbox::TURN_WORK,
+};
+
+/// A peer that reads nothing for this long is cut off.
+pub const UNREAD_LIMIT: Duration = Duration::from_secs(60);
+const MAX_UNREAD_BYTES: usize = 256 << 10;
+const WINDOW_WORK: u32 = 2 * TURN_WORK;
+
+pub struct Connections {
+    events: Events,
+    lookups: Lookups,
+    senders: Mutex<FxHashMap<ConnectionId, FrameSender>>,
+    pub block: bool,
+}
+
+impl Connections {
+    pub fn new(events: Events, lookups: Lookups) -> Arc<Self> {
+        Arc::new(Self { events, lookups, senders: Mutex::default(), block: std::env::var("TRIAL_SLEEP").is_ok() })
+    }
+
+    /// Runs until the connection ends.
+    pub async fn serve(self: Arc<Self>, connection: ConnectionId, accepted: Accepted) -> io::Result<Infallible> {
+        if let Role::Tenant(name) = accepted.role() {
+            self.events.urgent(Event::TenantName(name.clone()));
+        }
+        let mut link = accepted.into_link()?;
+        let open = metrics::gauge!("kvkeep_master_connections");
+        open.increment(1);
+        self.senders.lock().insert(connection, link.sender.clone());
+        self.events.urgent(Event::Connected(connection, link.peer.clone()));
+        let ended = self.read(connection, &mut link).await;
+        // Behind its last reserve, so that no reservation outlives it.
+        self.events.request(1, Event::Closed(connection));
+        self.senders.lock().remove(&connection);
+        open.decrement(1);
+        ended
+    }
+
+    async fn read(&self, connection: ConnectionId, Link { peer, reader, sender }: &mut Link) -> io::Result<Infallible> {
+        let window = Arc::new(Semaphore::new(WINDOW_WORK as usize));
+        loop {
+            // The replies to requests that came together leave together.
+            let (mut next, mut replies) = (Some(reader.next().await?), Vec::new());
+            while let Some(message) = next {
+                match (message, &*peer) {
+                    (ToMaster::Request(id, Request::Lookup(lookup)), &Principal::Tenant(tenant)) => {
+                        frame::encode(&FromMaster::Reply(id, self.look_up(tenant, &lookup).await), &mut replies);
+                    }
+                    // Only new puts. Shedding a commit or an abort would throw away work that is nearly done.
+                    (ToMaster::Request(id, Request::Reserve(_)), _) if self.events.is_full() => {
+                        metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
+                        frame::encode(&FromMaster::Reply(id, Reply::Overloaded), &mut replies);
+                    }
+                    (message, _) => {
+                        let (work, is_urgent) =
+                            (work(&message).min(WINDOW_WORK), matches!(message, ToMaster::Node(..)));
+                        let room = window.clone().acquire_many_owned(work).await.expect("it is never closed");
+                        let event = Event::Message(connection, peer.clone(), Box::new(message), room);
+                        if is_urgent { self.events.urgent(event) } else { self.events.request(work, event) }
+                    }
+                }
+                next = if replies.len() < MAX_UNREAD_BYTES { reader.buffered()? } else { None };
+            }
+            if !replies.is_empty() {
+                sender.push(&replies, true);
+            }
+            if sender.queued_bytes() > MAX_UNREAD_BYTES {
+                timeout(UNREAD_LIMIT, sender.flushed()).await?;
+            }
+        }
+    }
+
+    async fn look_up(&self, tenant: TenantId, lookup: &Lookup) -> Reply {
+        let began = Instant::now();
+        loop {
+            match self.lookups.try_answer(tenant, lookup, began.elapsed()) {
+                Some(reply) => return reply,
+                None if self.block => self.lookups.wait_readable(),
+                None => yield_now().await,
+            }
+        }
+    }
+
+    /// One task, so that each connection's messages stay in order. The system calls are left to the links' own tasks.
+    pub async fn send_all(self: Arc<Self>, mut turns: UnboundedReceiver<Vec<Effect>>, dumps: Dumps) {
+        let sender = |connection| self.senders.lock().get(&connection).cloned();
+        while let Some(effects) = turns.recv().await {
+            for effect in effects {
+                match effect {
+                    Effect::Send(connection, message) => _ = sender(connection).map(|sender| sender.queue(&message)),
+                    Effect::Dump { connection, request, image } => {
+                        sender(connection)
+                            .into_iter()
+                            .zip([image])
+                            .for_each(|(to, image)| dumps.start(to, request, image));
+                    }
+                    _ => unreachable!("the core thread carries out the others"),
+                }
+            }
+        }
+    }
+}
+
+/// What a message costs the core thread, in keys put.
+fn work(message: &ToMaster) -> u32 {
+    let keys = match message {
+        ToMaster::Request(_, request) => request.batch_len(),
+        ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 64,
+        ToMaster::Node(..) => 0,
+        // A status lists every namespace.
+        ToMaster::Admin(..) => WINDOW_WORK as usize,
+    };
+    keys.max(1) as u32
+}
