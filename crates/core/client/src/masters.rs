@@ -142,7 +142,7 @@ impl Masters {
     /// One reply may settle several lookups.
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Vec<Answered> {
         let Some(id) = self.sendings.remove(&sending) else {
-            return self.lookups.replied(from, self.primary.map(|(primary, _)| primary), sending, reply);
+            return self.lookups.replied(now, from, self.primary.map(|(primary, _)| primary), sending, reply);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
         self.sent_keys -= ask.request.batch_len();

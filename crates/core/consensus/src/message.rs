@@ -37,8 +37,8 @@ pub(crate) enum Body {
     Hello {
         /// The members that it does not hear.
         unheard: BTreeSet<Address>,
-        /// The term of its membership if that makes it a voter, and otherwise zero.
-        voter_since: u64,
+        /// Where its membership is in its log, if that makes it a voter.
+        voter_since: Position,
     },
     /// Raft's pre-vote. It changes no term.
     Poll {

@@ -8,6 +8,7 @@
 use std::{
     collections::HashSet,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use foldhash::fast::FixedState;
@@ -40,6 +41,8 @@ pub struct Lookups(Arc<Shared>);
 struct Shared {
     /// Only the master's own thread writes, for a few dozen commands at a time.
     applied: RwLock<Applied>,
+    /// A copy for witnesses, who need not wait while the log is applied.
+    seat: RwLock<Seat>,
     usage: Mutex<Usage>,
 }
 
@@ -81,34 +84,31 @@ pub(crate) struct Reads {
 impl Lookups {
     pub(crate) fn new(catalog: Catalog) -> Self {
         let applied = Applied { catalog, role: Role::Abstaining, seat: Seat::default(), unix_s: 0 };
-        Self(Arc::new(Shared { applied: RwLock::new(applied), usage: Mutex::default() }))
+        Self(Arc::new(Shared { applied: RwLock::new(applied), seat: RwLock::default(), usage: Mutex::default() }))
     }
 
-    /// `None` while the master is applying the log. Ask again after other work: sleeping would make the master pay
-    /// for the wake-up. `waited` goes into the totals.
-    pub fn try_answer(&self, tenant: TenantId, lookup: &Lookup, waited: std::time::Duration) -> Option<Reply> {
-        if lookup.keys.len() > MAX_BATCH {
-            return Some(Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
+    /// `timer` says how long the lookup has taken, for the totals.
+    pub fn answer(&self, tenant: TenantId, lookup: &Lookup, timer: impl FnOnce() -> Duration) -> Reply {
+        if lookup.keys.is_empty() {
+            return Reply::View(View { seat: self.0.seat.read().clone(), found: None });
+        } else if lookup.keys.len() > MAX_BATCH {
+            return Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys"));
         }
-        let applied = self.0.applied.try_read()?;
+        let applied = self.read();
         let found = applied.find_all(tenant, lookup);
         let seat = Seat { leads: matches!(applied.role, Role::Primary { .. }), ..applied.seat.clone() };
         drop(applied);
         match found {
-            Some(found) if seat.leads && !lookup.keys.is_empty() => {
-                self.0.usage.lock().count(tenant, lookup, &found, waited);
-                let needs_no_witness = seat.is_majority(|master| master == seat.master);
-                Some(match needs_no_witness || probe::broken(Guard::ReadBarrier) {
+            Some(found) if seat.leads => {
+                let took = timer();
+                self.0.usage.lock().count(tenant, lookup, &found, took);
+                match seat.is_majority(|master| master == seat.master) || probe::broken(Guard::ReadBarrier) {
                     true => Reply::Found(found),
                     false => Reply::View(View { seat, found: Some(found) }),
-                })
+                }
             }
-            found => Some(Reply::View(View { seat, found })),
+            found => Reply::View(View { seat, found }),
         }
-    }
-
-    pub fn wait_readable(&self) {
-        drop(self.0.applied.read());
     }
 
     pub(crate) fn read(&self) -> RwLockReadGuard<'_, Applied> {
@@ -123,6 +123,7 @@ impl Lookups {
     pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Role>, unix_s: u32) {
         let (seat, role) =
             (consensus.seat(), primary.unwrap_or_else(|| Role::of_standby(consensus, &self.read().catalog)));
+        self.0.seat.write().clone_from(&seat);
         let applied = &mut *self.write();
         (applied.seat, applied.role, applied.unix_s) = (seat, role, unix_s);
     }
@@ -218,9 +219,9 @@ impl Unapplied {
 }
 
 impl Usage {
-    fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], waited: std::time::Duration) {
+    fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], took: Duration) {
         let Self { totals, reads } = self;
-        totals.lookup_took(waited);
+        totals.lookup_took(took);
         let is_hit = |found: &Found| matches!(found, Found::Hit(_));
         let (asked, leading) = (u64::from(lookup.asked), found.iter().take_while(|found| is_hit(found)).count());
         let mut add = |found: &Found, blocks: u64| match found {

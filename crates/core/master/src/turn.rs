@@ -23,7 +23,7 @@ use crate::{
 const ENTRY_BYTES: usize = 256 << 10;
 /// With this many entries that the log hasn't taken, new puts are turned away.
 const BACKED_UP_ENTRIES: usize = 16;
-/// They are also turned away while an entry has waited this long to commit. Otherwise a slow disk would build a queue
+/// They are also turned away while as many have waited this long to commit. Otherwise a slow disk would build a queue
 /// in which every put outlives its deadline.
 const BACKED_UP_AFTER: Duration = Duration::from_millis(500);
 
@@ -124,7 +124,8 @@ impl Outbox {
     /// Hands the log as many entries as it will take. Returns whether it took any.
     pub fn propose_entries(&mut self, now: Time, consensus: &mut Consensus) -> bool {
         while self.proposed.pop_front_if(|(index, _)| *index <= consensus.applied()).is_some() {}
-        self.is_log_late = self.proposed.front().is_some_and(|&(_, since)| now - since > BACKED_UP_AFTER);
+        self.is_log_late =
+            self.proposed.get(BACKED_UP_ENTRIES).is_some_and(|&(_, since)| now - since > BACKED_UP_AFTER);
         let waiting = self.entries.len();
         while let Some(entry) = self.entries.front() {
             match consensus.propose(entry.clone()) {

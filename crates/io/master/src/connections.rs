@@ -14,17 +14,16 @@ use std::{
 use kvkeep_master::{Effect, Lookups};
 use kvkeep_net::{Accepted, FrameSender, Link, Role};
 use kvkeep_protocol::{
-    ConnectionId, Principal, TenantId,
+    ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
     mount::NodeMessage,
-    objects::{Lookup, Reply, Request},
+    objects::{Reply, Request},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{Semaphore, mpsc::UnboundedReceiver},
-    task::yield_now,
     time::timeout,
 };
 
@@ -43,12 +42,11 @@ pub struct Connections {
     events: Events,
     lookups: Lookups,
     senders: Mutex<FxHashMap<ConnectionId, FrameSender>>,
-    pub block: bool,
 }
 
 impl Connections {
     pub fn new(events: Events, lookups: Lookups) -> Arc<Self> {
-        Arc::new(Self { events, lookups, senders: Mutex::default(), block: std::env::var("TRIAL_SLEEP").is_ok() })
+        Arc::new(Self { events, lookups, senders: Mutex::default() })
     }
 
     /// Runs until the connection ends.
@@ -74,10 +72,12 @@ impl Connections {
         loop {
             // The replies to requests that came together leave together.
             let (mut next, mut replies) = (Some(reader.next().await?), Vec::new());
+            let arrived = Instant::now();
             while let Some(message) = next {
                 match (message, &*peer) {
                     (ToMaster::Request(id, Request::Lookup(lookup)), &Principal::Tenant(tenant)) => {
-                        frame::encode(&FromMaster::Reply(id, self.look_up(tenant, &lookup).await), &mut replies);
+                        let reply = self.lookups.answer(tenant, &lookup, || arrived.elapsed());
+                        frame::encode(&FromMaster::Reply(id, reply), &mut replies);
                     }
                     // Only new puts. Shedding a commit or an abort would throw away work that is nearly done.
                     (ToMaster::Request(id, Request::Reserve(_)), _) if self.events.is_full() => {
@@ -99,17 +99,6 @@ impl Connections {
             }
             if sender.queued_bytes() > MAX_UNREAD_BYTES {
                 timeout(UNREAD_LIMIT, sender.flushed()).await?;
-            }
-        }
-    }
-
-    async fn look_up(&self, tenant: TenantId, lookup: &Lookup) -> Reply {
-        let began = Instant::now();
-        loop {
-            match self.lookups.try_answer(tenant, lookup, began.elapsed()) {
-                Some(reply) => return reply,
-                None if self.block => self.lookups.wait_readable(),
-                None => yield_now().await,
             }
         }
     }

@@ -18,8 +18,9 @@ use kvkeep_protocol::{
 use super::{Answered, MAX_SENT_KEYS};
 use crate::{CallId, Effect};
 
-/// How long a round waits before it asks every master. The wait doubles after that, four times at most.
-const PATIENCE: Duration = Duration::from_millis(20);
+/// A round asks every master after this long, or after four of the primary's usual round trips if that is longer.
+/// Otherwise an overload would triple itself. The wait then doubles, four times at most.
+const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 /// With this many rounds under way, new lookups gather for the next. So the slower the masters, the larger the batches.
 const MAX_ROUNDS: usize = 4;
 
@@ -32,6 +33,9 @@ pub(super) struct Lookups {
     witnesses: Vec<ConnectionId>,
     /// The standbys had to answer for this primary, and it has said nothing since.
     silent: Option<ConnectionId>,
+    round_trip: Duration,
+    /// The lookup that is being timed, with where and when it was sent. It may be answered after its round has ended.
+    timed: Option<(ConnectionId, RequestId, Time)>,
 }
 
 struct Round {
@@ -76,13 +80,19 @@ impl Lookups {
     /// That master has appeared, gone or changed its role.
     pub fn reconsider(&mut self, now: Time, master: ConnectionId) {
         self.witnesses.clear();
+        self.timed = None;
         for round in self.rounds.values_mut() {
             round.ask_all_at = now;
             round.lookups.values_mut().for_each(|pending| pending.asked.retain(|&asked| asked != master));
         }
     }
 
+    fn patience(&self) -> Duration {
+        LEAST_PATIENCE.max(4 * self.round_trip)
+    }
+
     pub fn flush(&mut self, now: Time, masters: &PrimaryFinder, out: &mut Vec<Effect>) {
+        let patience = self.patience();
         while let Some(&first) = self.waiting.keys().next()
             && self.rounds.values().filter(|round| round.times_asked_all == 0).count() < MAX_ROUNDS
             && self.rounds.values().map(|round| round.keys).sum::<usize>() < MAX_SENT_KEYS
@@ -98,7 +108,8 @@ impl Lookups {
             let mut round = Round { first, lookups, keys, seats: Vec::new(), ask_all_at: now, times_asked_all: 0 };
             if let Some((primary, _)) = masters.primary().filter(|&(primary, _)| self.silent != Some(primary)) {
                 round.ask(primary, out);
-                round.ask_all_at = now + PATIENCE;
+                round.ask_all_at = now + patience;
+                self.timed.get_or_insert((primary, first, now));
                 for (standby, announce) in masters.masters().filter(|&(master, _)| master != primary) {
                     if announce.masters.len() > 1 && (self.witnesses.is_empty() || self.witnesses.contains(&standby)) {
                         let empty = Lookup { keys: Vec::new(), prefix: false, probe: true, asked: 0 };
@@ -110,7 +121,7 @@ impl Lookups {
         }
         for round in self.rounds.values_mut().filter(|round| round.ask_all_at <= now) {
             masters.masters().for_each(|(master, _)| round.ask(master, out));
-            round.ask_all_at = now + PATIENCE * (1 << round.times_asked_all.min(4));
+            round.ask_all_at = now + patience * (1 << round.times_asked_all.min(4));
             round.times_asked_all += 1;
         }
     }
@@ -118,12 +129,17 @@ impl Lookups {
     /// Gives the lookups that this reply settles. `primary` is whom the client takes for the primary.
     pub fn replied(
         &mut self,
+        now: Time,
         from: ConnectionId,
         primary: Option<ConnectionId>,
         id: RequestId,
         reply: Reply,
     ) -> Vec<Answered> {
         self.silent.take_if(|silent| *silent == from);
+        if let Some((.., sent)) = self.timed.take_if(|&mut (to, timed, _)| (to, timed) == (from, id)) {
+            // One long stall says little about the next reply.
+            self.round_trip = (3 * self.round_trip + self.patience().min(now - sent)) / 4;
+        }
         let Some((_, round)) = self.rounds.range_mut(id..).next().filter(|(_, round)| round.first <= id) else {
             return Vec::new();
         };

@@ -133,6 +133,22 @@ fn slow_masters_are_asked_once_each() {
 }
 
 #[test]
+fn a_primary_that_is_always_slow_soon_draws_no_load_to_the_standbys() {
+    let mut stage = group();
+    let standbys_get_keys = |stage: &mut Stage| {
+        exists(stage);
+        stage.wait_ms(300);
+        let got_keys = asked(stage).contains(&(1, 1));
+        answer(stage, 0, seat(0), Some(Found::Miss));
+        answer(stage, 1, seat(1), None);
+        stage.sent.clear();
+        got_keys
+    };
+    let rounds: Vec<_> = (0..12).map(|_| standbys_get_keys(&mut stage)).collect();
+    assert!(rounds[0] && rounds[7..] == [false; 5], "{rounds:?}");
+}
+
+#[test]
 fn a_new_primary_gets_the_lookup_at_once() {
     let mut stage = group();
     let call = exists(&mut stage);

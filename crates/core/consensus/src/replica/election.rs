@@ -12,7 +12,7 @@ use kvkeep_protocol::{Address, probe};
 use raft::{StateRole, eraftpb::Message, eraftpb::MessageType};
 use rand::Rng;
 
-use super::{Consensus, library::message};
+use super::{Consensus, Peer, library::message};
 use crate::{
     MAX_MASTERS, Refused,
     entry::{DiskState, Position},
@@ -248,17 +248,18 @@ impl Consensus {
         })
     }
 
-    /// Whether a learner may have replaced one of these two voters, and the other have lost that with its disk.
+    /// Whether the group may have gone on to other voters, and these have lost that with a disk. Joint consensus leaves
+    /// a witness among three voters or more, but not in a sole voter, nor in two of which one was replaced.
     fn may_be_replaced(&self, votes: &Votes) -> bool {
-        let learners = &self.members.learners;
-        let knows_better = |who: &Address| {
-            self.is_reachable(who) && self.peers.get(who).is_some_and(|peer| peer.voter_since > self.log().last().term)
+        let knows_better = |(who, peer): (_, &Peer)| {
+            !self.members.is_voter(who) && self.is_reachable(who) && peer.voter_since > self.log().last()
         };
         let has_just_started = self.clock < self.config.timings.election;
+        let lost_a_disk = self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact);
         let no_witness = votes.values().all(|vote| vote.recovering)
-            && (has_just_started || self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact))
-            && learners.iter().any(|who| !self.is_reachable(who));
-        self.members.is_pair() && (no_witness || learners.iter().any(knows_better))
+            && (has_just_started || lost_a_disk && self.members.is_pair())
+            && self.members.learners.iter().any(|who| !self.is_reachable(who));
+        self.members.all_voters().count() <= 2 && (no_witness || self.peers.iter().any(knows_better))
     }
 
     /// Whether some majority, which alone may have stored an entry, is known to have lost its history.

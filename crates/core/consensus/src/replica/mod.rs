@@ -31,7 +31,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use self::{durable::Durable, election::Election, following::Release, leading::Leading, snapshots::Snapshots};
 use crate::{
     Config, LogIndex, Output, PeerMessage, Restored,
-    entry::{BootId, DiskState, Payload},
+    entry::{BootId, DiskState, Payload, Position},
     log::Log,
     membership::{Membership, raft_id},
     message::{Body, Standing},
@@ -81,13 +81,14 @@ struct Peer {
     closed: bool,
     /// From its last `Hello`. Until the first, it may have been a voter in any term.
     unheard: BTreeSet<Address>,
-    voter_since: u64,
+    voter_since: Position,
 }
 
 impl Peer {
     fn new(address: &Address) -> Self {
         let (standing, unheard) = Default::default();
-        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since: u64::MAX }
+        let voter_since = Position { term: u64::MAX, index: u64::MAX };
+        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since }
     }
 }
 
@@ -246,9 +247,11 @@ impl Consensus {
         let has_listened = clock >= 2 * self.config.timings.election;
         let unheard =
             self.members.members().into_iter().filter(|who| has_listened && !self.is_reachable(who)).cloned().collect();
-        let since = self.log().position(self.membership_index()).unwrap_or(self.log().base()).term;
-        let hello =
-            Body::Hello { unheard, voter_since: if self.members.is_voter(&self.config.me) { since } else { 0 } };
+        let since = self.log().position(self.membership_index()).unwrap_or(self.log().base());
+        let hello = Body::Hello {
+            unheard,
+            voter_since: if self.members.is_voter(&self.config.me) { since } else { Position::default() },
+        };
         for who in self.peers() {
             self.send(&who, hello.clone());
         }

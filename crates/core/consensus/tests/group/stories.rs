@@ -219,6 +219,29 @@ fn a_replaced_voter_cannot_bring_back_its_history() {
 }
 
 #[test]
+fn a_disk_from_when_its_master_was_the_sole_voter_gives_way_to_the_grown_group() {
+    for seed in 0..20 {
+        let mut world = World::new(1, seed);
+        world.wait_until_healthy();
+        let spare = world.spare();
+        world.isolate(spare);
+        world.consensus(0).add_master(&address(spare)).unwrap();
+        world.run(500);
+        let old_disk = world.masters[0].folder.files();
+        world.cut.clear();
+        world.wait_until_healthy();
+        let spare = world.spare();
+        world.consensus(0).add_master(&address(spare)).unwrap();
+        world.wait_until_healthy();
+        world.run(500);
+        (1..3).for_each(|master| world.kill(master));
+        world.restart_with(0, old_disk);
+        (1..3).for_each(|master| world.start(master));
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
 fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
     let mut world = World::healthy(3);
     let (primary, one) = (world.primary().unwrap(), world.standby());
