@@ -1,14 +1,14 @@
 //! Child processes that cannot outlive this one, however it ends.
 
 use std::{
-    env, io,
+    env, fs, io,
     path::{Path, PathBuf},
     process::{self, Child, Command},
     sync::{LazyLock, OnceLock, mpsc},
     thread,
 };
 
-use rustix::process::{Pid, Signal, set_parent_process_death_signal, test_kill_process};
+use rustix::process::{Signal, set_parent_process_death_signal};
 
 const PARENT: &str = "KVKEEP_TIED_TO_PID";
 
@@ -52,9 +52,10 @@ pub fn spawn_tied(mut command: Command) -> io::Result<Child> {
 
 /// The child's half of [`spawn_tied`]. It does nothing in a process that was started any other way.
 pub fn tie_to_parent() {
-    let Some(parent) = env::var(PARENT).ok().and_then(|pid| Pid::from_raw(pid.parse().ok()?)) else { return };
+    let Some(parent) = env::var(PARENT).ok().and_then(|pid| pid.parse::<u32>().ok()) else { return };
     set_parent_process_death_signal(Some(Signal::KILL)).expect("SIGKILL is a valid signal");
-    if test_kill_process(parent).is_err() {
+    // A parent that died before this has no executable, even while it waits to be reaped.
+    if fs::read_link(format!("/proc/{parent}/exe")).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
         process::exit(1);
     }
 }
