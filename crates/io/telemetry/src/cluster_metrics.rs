@@ -64,7 +64,8 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
 /// It has no sum, since the master keeps only the buckets.
 fn lookup_latency(out: &mut Exposition, totals: &Totals) {
     const NAME: &str = "kvkeep_cluster_lookup_seconds";
-    let _ = writeln!(out.0, "# HELP {NAME} How long lookups waited at the primary for its state.\n# TYPE {NAME} histogram");
+    let _ =
+        writeln!(out.0, "# HELP {NAME} How long lookups waited at the primary for its state.\n# TYPE {NAME} histogram");
     let mut count = 0;
     for (index, bucket) in totals.lookup_micros.iter().enumerate() {
         count += bucket;

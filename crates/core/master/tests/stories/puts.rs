@@ -218,3 +218,23 @@ fn a_prefix_that_misses_learns_whether_a_put_is_under_way() {
     assert_eq!(look_up(&mut stage, true, false), Found::EXPECTED);
     assert_eq!([look_up(&mut stage, false, false), look_up(&mut stage, true, true)], [[Found::Miss], [Found::Miss]]);
 }
+
+#[test]
+fn a_slow_log_sheds_new_puts_and_delays_no_lookup() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.hold_log = true;
+    for key in 1..=20 {
+        let put = stage.wanted(key, SMALL);
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &put) else { panic!() };
+        assert_eq!(stage.commit(CLIENT, &put, &grants), None);
+    }
+    stage.pass_ms(600);
+    let put = stage.wanted(21, SMALL);
+    assert_eq!(stage.try_ask(CLIENT, Request::Reserve(put.clone())), Some(Reply::Overloaded));
+    assert_eq!(stage.hits(0..21), 1);
+    stage.hold_log = false;
+    stage.settle();
+    stage.save(CLIENT, &put);
+    assert_eq!(stage.hits(0..22), 22);
+}
