@@ -1,10 +1,6 @@
 //! A tenant with a valid credential, who knows every name of another's object, still can't reach it.
 
-use std::{
-    fs,
-    io::{Read as _, Write as _},
-    time::Instant,
-};
+use std::fs;
 
 use kvkeep::{Client, Config, Disk, Location, Status};
 use kvkeep_cluster::PATIENCE;
@@ -12,11 +8,11 @@ use kvkeep_protocol::{
     Extent, ExtentGeneration, Geometry, Identity, InstanceId, NamespaceId, RequestId, TenantId,
     admin::{AdminReply, AdminRequest},
     control::{FromMaster, ToMaster},
-    data::{ChunkHeader, DataRequest, Grant, Read, Refusal, Write, WriteReply},
-    limits::CHUNK_BYTES,
+    data::{Grant, Read, Refusal, Write, WriteReply},
     mount::{self, Mount, MountRefusal, NodeMessage, NodeOrder},
     objects::{Committed, Found, Lookup, Removed, Reply, Request, Written},
 };
+use kvkeep_test_peer::Peer;
 
 use crate::support::*;
 
@@ -29,24 +25,15 @@ fn victim() -> (Site, Client, Location) {
     (site, acme, location)
 }
 
-fn read(tenant: &RawTenant, location: &Location) -> Result<u64, Refusal> {
+fn read(tenant: &RawTenant, location: &Location) -> Result<usize, Refusal> {
     let (copy, identity) = (&location.copies[0], location.identity());
-    let mut stream = tenant.endpoint.connect_data(&copy.address, tenant.id, Instant::now() + PATIENCE).unwrap();
-    let read = Read { namespace: copy.namespace, identity, generation: copy.generation, first_chunk: 0, chunks: 1 };
-    stream.write_frame(&DataRequest::Read(read)).unwrap();
-    let mut header = [0; ChunkHeader::BYTES];
-    stream.read_exact(&mut header).unwrap();
-    ChunkHeader::decode(header).0
+    let mut peer = Peer::dial(&tenant.endpoint, &copy.address, tenant.id).unwrap();
+    peer.read(Read { namespace: copy.namespace, identity, generation: copy.generation }).map(|stored| stored.len())
 }
 
 fn write(tenant: &RawTenant, identity: Identity, grant: &Grant) -> WriteReply {
-    let mut stream = tenant.endpoint.connect_data(&grant.address, tenant.id, Instant::now() + PATIENCE).unwrap();
-    stream.write_frame(&DataRequest::Write(Write { identity, grant: grant.clone() })).unwrap();
-    for (index, chunk) in body("poison").chunks(CHUNK_BYTES).enumerate() {
-        // A node that refuses may close first.
-        let _ = stream.write_all(&[&ChunkHeader(Ok(identity.checksum(index as u32, chunk))).encode(), chunk].concat());
-    }
-    stream.read_frame().unwrap()
+    let mut peer = Peer::dial(&tenant.endpoint, &grant.address, tenant.id).unwrap();
+    peer.write(&Write { identity, grant: grant.clone() }, &body("poison"))
 }
 
 #[test]

@@ -4,23 +4,26 @@ use std::{
     ffi::OsString,
     io::{Read, Write},
     net::TcpStream,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use kvkeep::Status;
 use kvkeep_cluster::{Cluster, PATIENCE, usage::Resources};
-use kvkeep_net::{Error, Rejection, Stream};
+use kvkeep_net::{Error, Rejection};
 use kvkeep_protocol::{
     Address, Identity, KeyDigest,
     data::{self, DataRequest},
     limits::{MAX_BATCH, MAX_KEY_BYTES, MAX_OBJECT_BYTES},
     objects::{Lookup, Reply, Request},
 };
+use kvkeep_test_peer::Peer;
 
 use crate::support::*;
 
 /// Tenant `a`'s handshake with a master.
 const GREETING: &[u8] = b"KVKEEP\x02\0\0\x08\0\0\0\0\0\x01\0\0\0a\0";
+/// The same with a node.
+const NODE_GREETING: &[u8] = b"KVKEEP\x02\0\0\x08\0\0\0\x01\0\x01\0\0\0a\0";
 
 /// One master and one node, each under this `ulimit`.
 fn limited(ulimit: &str) -> Site {
@@ -49,8 +52,8 @@ fn last_words(mut socket: TcpStream) -> Vec<u8> {
     said
 }
 
-fn dial_node(site: &Site, tenant: &RawTenant) -> Result<Stream, Error> {
-    tenant.endpoint.connect_data(&site.cluster.nodes[0].address, tenant.id, Instant::now() + PATIENCE)
+fn dial_node(site: &Site, tenant: &RawTenant) -> Result<Peer, Error> {
+    Peer::dial(&tenant.endpoint, &site.cluster.nodes[0].address, tenant.id)
 }
 
 #[test]
@@ -73,9 +76,8 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     let (master, node) = (&site.cluster.masters[0].address, &site.cluster.nodes[0].address);
     for frame in [&u32::MAX.to_le_bytes()[..], b"\x02\0\0\0\x77\x77"] {
         last_words(raw_peer(master, &[GREETING, frame].concat()));
-        let mut stream = dial_node(&site, &raw).unwrap();
-        stream.write_all(frame).unwrap();
-        assert_eq!(stream.read_frame::<data::WriteReply>().unwrap(), Err(data::Refusal::Malformed));
+        let record = [&(frame.len() as u32).to_le_bytes(), frame].concat();
+        last_words(raw_peer(node, &[NODE_GREETING, &record].concat()));
     }
     for server in [master, node] {
         // A newer peer is told this build's version, and nothing more.
@@ -91,7 +93,7 @@ fn a_writer_that_stalls_gives_up_its_key_and_extent() {
     let identity = stalled.identity("key", 1);
     let grant = stalled.reserve(identity, Duration::from_millis(300));
     let mut stream = dial_node(&site, &stalled).unwrap();
-    stream.write_frame(&DataRequest::Write(data::Write { identity, grant })).unwrap();
+    stream.open_write(&data::Write { identity, grant }).unwrap();
     eventually("the reservation to lapse", || client.put("key", body("key")).unwrap().status == Status::Saved);
     assert!(holds(&client, "key"));
     assert_eq!(site.cluster.status().unwrap().namespaces[0].used, kvkeep_protocol::footprint(SIZE as u64));
@@ -115,10 +117,10 @@ fn under_a_memory_cap_slow_peers_leave_room_for_work() {
     }
     // Each asks for 30 MB and reads none of it.
     let (namespace, identity, generation) = (copy.namespace, location.identity(), copy.generation);
-    let read = DataRequest::Read(data::Read { namespace, identity, generation, first_chunk: 0, chunks: 2 });
+    let read = DataRequest::Read(data::Read { namespace, identity, generation });
     let mut slow_readers: Vec<_> = (0..100).map(|_| dial_node(&site, &raw).unwrap()).collect();
     for stream in &mut slow_readers {
-        (0..100).for_each(|_| stream.write_frame(&read).unwrap());
+        (0..100).for_each(|_| _ = stream.begin(read.clone()));
     }
 
     let large = vec![7; 40 << 20];

@@ -5,17 +5,16 @@ use std::{
     net::TcpStream,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use kvkeep::Status;
-use kvkeep_cluster::{PATIENCE, Spec};
-use kvkeep_net::Stream;
+use kvkeep_cluster::{PATIENCE, Spec, Value, usage::Resources};
 use kvkeep_protocol::{
-    chunk_count,
-    data::{self, ChunkHeader, DataRequest, Refusal},
+    data::{self, DataRequest, Refusal},
     limits::CHUNK_BYTES,
 };
+use kvkeep_test_peer::Peer;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::support::*;
@@ -29,30 +28,29 @@ fn site() -> Site {
     Site::open(Spec { disk_size: 256 << 20, ..spec(1, 1) })
 }
 
-fn dial(site: &Site, tenant: &RawTenant) -> Stream {
-    tenant.endpoint.connect_data(&site.cluster.nodes[0].address, tenant.id, Instant::now() + PATIENCE).unwrap()
+fn dial(site: &Site, tenant: &RawTenant) -> Peer {
+    Peer::dial(&tenant.endpoint, &site.cluster.nodes[0].address, tenant.id).unwrap()
 }
 
-/// Stores an object far larger than the sockets' buffers, and gives a short read of it.
+/// Stores an object far larger than the sockets' buffers, and gives a read of it.
 fn stored(site: &Site, tenant: &str) -> DataRequest {
     let client = site.client(tenant);
-    assert_eq!(client.put("large", vec![7; 16 * CHUNK_BYTES]).unwrap().status, Status::Saved);
+    assert_eq!(client.put("large", Value::new(b"large", 0).to_vec(16 * CHUNK_BYTES)).unwrap().status, Status::Saved);
     let location = client.locate("large").unwrap().unwrap();
     let (copy, identity) = (&location.copies[0], location.identity());
-    let (namespace, generation, chunks) = (copy.namespace, copy.generation, chunk_count(identity.size));
-    DataRequest::Read(data::Read { namespace, identity, generation, first_chunk: 0, chunks })
+    DataRequest::Read(data::Read { namespace: copy.namespace, identity, generation: copy.generation })
 }
 
 /// Asks once, and reads no further than the verdict.
-fn begin(stream: &mut Stream, read: &DataRequest) -> Result<(), Refusal> {
-    stream.write_frame(read).unwrap();
-    verdict(stream)
+fn begin(peer: &mut Peer, read: &DataRequest) -> Result<(), Refusal> {
+    peer.begin(read.clone());
+    peer.verdict()
 }
 
-fn verdict(stream: &mut Stream) -> Result<(), Refusal> {
-    let mut header = [0; ChunkHeader::BYTES];
-    stream.read_exact(&mut header).unwrap();
-    ChunkHeader::decode(header).0.map(drop)
+/// The requests that the node has begun or queued.
+fn transfers(site: &Site) -> usize {
+    let (_, page) = get(&site.cluster.nodes[0].address, "/metrics");
+    page.lines().find_map(|line| line.strip_prefix("kvkeep_node_transfers ")?.parse().ok()).unwrap_or_default()
 }
 
 #[test]
@@ -62,9 +60,10 @@ fn a_tenant_whose_readers_freeze_leaves_room_for_another() {
     let (theirs, ours) = (stored(&site, "rival"), stored(&site, "acme"));
     let (mut frozen, mut bystander): (Vec<_>, _) =
         ((0..CROWD).map(|_| dial(&site, &rival)).collect(), dial(&site, &acme));
-    frozen.iter_mut().for_each(|stream| stream.write_frame(&theirs).unwrap());
-    assert!(frozen.iter_mut().rev().any(|stream| verdict(stream) == Err(Refusal::Overloaded)), "the node never filled");
+    frozen.iter_mut().for_each(|peer| _ = peer.begin(theirs.clone()));
+    eventually("the node to fill", || transfers(&site) > CROWD / 2);
     assert_eq!(begin(&mut bystander, &ours), Ok(()));
+    assert!(transfers(&site) > CROWD / 2, "the bystander was served only once the crowd had gone");
     let client = site.client("acme");
     save(&client, "key");
     assert!(holds(&client, "key"));
@@ -74,7 +73,7 @@ fn a_tenant_whose_readers_freeze_leaves_room_for_another() {
 fn writers_that_trickle_lose_their_places_to_their_own_tenant() {
     let site = site();
     let (raw, done) = (RawTenant::new(&site, "acme"), AtomicBool::new(false));
-    // Left alone, each would keep its place for 32 s. The client gives up sooner than that.
+    // Left alone, each would keep its place for a minute. The client gives up sooner than that.
     let client =
         kvkeep::Client::new(kvkeep::Config { timeout: Duration::from_secs(20), ..site.config("acme") }).unwrap();
     let writes: Vec<_> = (1..=300)
@@ -84,17 +83,13 @@ fn writers_that_trickle_lose_their_places_to_their_own_tenant() {
         })
         .collect();
     let mut slow: Vec<_> = writes.iter().map(|_| dial(&site, &raw)).collect();
-    for (stream, write) in slow.iter_mut().zip(&writes) {
-        stream.write_frame(write).unwrap();
-        stream.write_all(&ChunkHeader(Ok(0)).encode()).unwrap();
-        stream.set_nonblocking(true);
-    }
-    // The first answer shows that the node is full.
-    eventually("a refusal", || slow.iter_mut().any(|stream| stream.read(&mut [0]).is_ok()));
+    slow.iter_mut().zip(writes).for_each(|(peer, write)| _ = peer.begin(write));
+    eventually("the node to fill", || transfers(&site) == slow.len());
     let status = thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(Relaxed) {
-                slow.retain_mut(|stream| stream.write(&[0]).is_ok());
+                // It keeps the connection busy, and moves no byte of the write.
+                slow.retain_mut(|peer| peer.send(&data::ToNode::End(data::TransferId(0)), &[]).is_ok());
                 thread::sleep(Duration::from_millis(200));
             }
         });
@@ -107,20 +102,27 @@ fn writers_that_trickle_lose_their_places_to_their_own_tenant() {
 }
 
 /// Whether the node has not closed it.
-fn is_open(socket: &TcpStream) -> bool {
-    socket.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+fn is_open(mut socket: &TcpStream) -> bool {
+    socket.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
 }
 
 #[test]
-fn peers_that_stop_inside_a_request_hold_few_threads() {
+fn peers_that_stop_inside_a_request_hold_no_threads_and_are_dropped() {
     let site = site();
-    let (rival, acme, read) = (RawTenant::new(&site, "rival"), RawTenant::new(&site, "acme"), stored(&site, "acme"));
-    let mut frozen: Vec<_> = (0..CROWD).map(|_| dial(&site, &rival)).collect();
-    frozen.iter_mut().for_each(|stream| stream.write_all(&[9]).unwrap());
+    let (acme, read, node) = (RawTenant::new(&site, "acme"), stored(&site, "acme"), &site.cluster.nodes[0]);
+    let threads = Resources::of(node).unwrap().threads;
+    let frozen: Vec<_> = (0..CROWD)
+        .map(|_| {
+            let mut socket = TcpStream::connect(node.address.as_str()).unwrap();
+            socket.write_all(b"KVKEEP\x02\0\0\x08\0\0\0\x01\0\x01\0\0\0a\0").unwrap();
+            socket.read_exact(&mut [0; 16]).and_then(|()| socket.write_all(&[9])).unwrap();
+            socket.set_nonblocking(true).map(|()| socket).unwrap()
+        })
+        .collect();
     assert_eq!(begin(&mut dial(&site, &acme), &read), Ok(()));
-    let open = |streams: &[Stream]| streams.iter().filter(|stream| is_open(stream.tcp())).count();
-    eventually("most to be closed", || open(&frozen) <= 64);
-    assert!(open(&frozen[..CROWD / 2]) > 0, "threads came free only as the first peers ran out of time");
+    assert!(frozen.iter().filter(|socket| is_open(socket)).count() > CROWD / 4, "served only once the crowd had gone");
+    assert!(Resources::of(node).unwrap().threads <= threads + 8);
+    eventually("all to be closed", || !frozen.iter().any(is_open));
 }
 
 #[test]

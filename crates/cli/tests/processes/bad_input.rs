@@ -4,12 +4,11 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
-    time::Instant,
 };
 
 use kvkeep_cluster::{PATIENCE, Port, Process, Value};
-use kvkeep_net::{Endpoint, Role, Security};
-use kvkeep_protocol::{Address, TenantId, frame};
+use kvkeep_net::Role;
+use kvkeep_protocol::{Address, frame};
 
 use crate::support::*;
 
@@ -46,14 +45,14 @@ fn malformed_and_oversized_frames_end_only_their_own_connection() -> Result<()> 
     // The same after a good handshake: a master's service, a tenant's name, and no cluster yet.
     let mut greeting = preamble.to_vec();
     frame::encode(&(0u8, Role::Tenant(TENANT.into()), None::<u8>), &mut greeting);
-    let endpoint = Endpoint::new(&Security::default(), Role::Tenant(TENANT.into()))?;
+    let mut to_node = preamble.to_vec();
+    frame::encode(&(1u8, Role::Tenant(TENANT.into()), None::<u8>), &mut to_node);
     for frame in [&oversized, &malformed] {
         is_dropped(primary, &[&greeting[..], frame].concat())?;
-        let mut stream =
-            endpoint.connect_data(&rig.nodes[0].address, TenantId::of(TENANT), Instant::now() + PATIENCE)?;
-        stream.write_all(frame)?;
-        let ended = stream.read_to_end(&mut Vec::new());
-        assert!(!ended.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut));
+        let record = [&(frame.len() as u32).to_le_bytes()[..], frame].concat();
+        [frame, &record]
+            .into_iter()
+            .try_for_each(|bad| is_dropped(&rig.nodes[0].address, &[&to_node[..], bad].concat()))?;
     }
 
     load.end_intact(&rig)?;
@@ -143,7 +142,9 @@ fn mistakes_on_the_command_line_are_named_and_change_nothing() -> Result<()> {
     rig.run(&["put", "key", &format!("{small}.missing")]).fails(1, "small.missing");
     rig.run(&["put", "key", &small, "--copies", "0"]).fails(1, "copies");
     rig.run(&["put", "key", &small, "--tenant", ""]).fails(1, "tenant");
-    rig.run(&["put", "key", &file("large", 200 << 20)?]).fails(4, "larger than");
+    let large = file("large", 0)?;
+    fs::write(&large, Value::new(b"large", 0).to_vec(200 << 20))?;
+    rig.run(&["put", "key", &large]).fails(4, "larger than");
     rig.run(&["forget", "nonsense"]).fails(1, "names no namespace");
     rig.run(&["quota", "acme", "lots"]).fails(2, "not a size");
     kvkeep(["status", "--masters", "nonsense"]).fails(2, "host:port");

@@ -68,7 +68,8 @@ fn a_prompt_larger_than_the_cluster_keeps_its_head() -> Result<()> {
     let client = rig.client.with_timeout(kvkeep_cluster::PATIENCE);
     let keys: Vec<_> = (0..1500).map(|depth| format!("long{depth}")).collect();
     for _ in 0..2 {
-        let answers = client.save_prefix(&keys, vec![&[7; BLOCK][..]; keys.len()])?;
+        let answers =
+            client.save_prefix(&keys, vec![&kvkeep_cluster::Value::new(b"long", 0).to_vec(BLOCK); keys.len()])?;
         let kept = client.match_prefix(&keys)?;
         assert!(kept >= 350, "{kept} leading blocks stayed, of about 500 that fit");
         assert!(answers[600..].iter().all(|answer| answer.status == Status::Declined));

@@ -115,7 +115,8 @@ pub enum Status {
     Exists,
     /// Another put of this key is under way.
     Busy,
-    /// Not stored, to stay within a disk's write budget, or as the tail of a prompt larger than the cache.
+    /// Not stored, to stay within a disk's write budget, because links or disks are full of likelier blocks, or as the
+    /// tail of a prompt larger than the cache.
     Declined,
     Hit,
     Miss,
@@ -181,6 +182,8 @@ pub enum Cause {
     NoRoom(NoRoom),
     #[error("the primary changed during the commit")]
     CommitLost,
+    #[error("the buffer changed while it was being saved")]
+    Changed,
     #[error("the call was cancelled")]
     Cancelled,
 }

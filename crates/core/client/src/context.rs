@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
-use kvkeep_protocol::{NamespaceId, ObjectId, RequestId, Time, objects::Reply};
+use kvkeep_protocol::{
+    Address, NamespaceId, ObjectId, RequestId, Time,
+    data::{DataRequest, TransferId},
+    objects::Reply,
+};
 
 use crate::{
-    CallError, CallId, Cause, Effect, Failure, JobId, Outcome, masters::Masters, matches::Matches, streams::Streams,
-    timing::Hope,
+    CallError, CallId, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, transfers::Transfers,
 };
 
 /// The parts of the machine that calls share.
 pub(crate) struct Context {
     pub now: Time,
     pub masters: Masters,
-    pub streams: Streams,
-    pub hope: Hope,
+    pub transfers: Transfers,
     pub matches: Matches,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
@@ -28,8 +30,18 @@ impl Context {
         object
     }
 
-    pub fn stop(&mut self, job: JobId) {
-        self.streams.stop(job, &mut self.effects);
+    pub fn begin(
+        &mut self,
+        terms: &Terms,
+        buffer: (usize, u64),
+        node: Option<Address>,
+        request: DataRequest,
+    ) -> TransferId {
+        self.transfers.begin(self.now, terms, buffer, node, request, &mut self.effects)
+    }
+
+    pub fn stop(&mut self, id: TransferId) {
+        self.transfers.stop(self.now, id, &mut self.effects);
     }
 }
 
@@ -48,10 +60,8 @@ impl Terms {
         self.deadline - self.began
     }
 
-    /// Transfers run in this order. A millisecond for each megabyte ahead of one in its own call puts heads before
-    /// tails, and lets a short call pass the tail of a long one without ever starving it.
-    pub fn due(&self, bytes_ahead: u64) -> Time {
-        self.began + Duration::from_nanos(bytes_ahead)
+    pub fn millis_left(&self, now: Time) -> u32 {
+        (self.deadline - now).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -68,7 +78,9 @@ pub(crate) trait Task: Send {
     /// `resent` says that an earlier sending of this request may have taken effect.
     fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError>;
 
-    fn transferred(&mut self, _: &mut Context, _: JobId, _buffer: usize, _: Result<(), Failure>) {}
+    fn planned(&mut self, _footprints: &[u64]) {}
+
+    fn transferred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Result<(), Failure>) {}
 
     /// Stops all requests and transfers, and says how far the call got. Without a `cause`, the deadline has come.
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome;

@@ -3,7 +3,7 @@
 use kvkeep_protocol::{
     Address, ConnectionId,
     control::ToMaster,
-    data::{DataRequest, Refusal},
+    data::{Begin, Refusal, TransferId},
 };
 
 use crate::{CallError, Cause, Outcome};
@@ -11,47 +11,53 @@ use crate::{CallError, Cause, Outcome};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct JobId(pub u64);
-
 /// To be carried out in order.
 #[derive(Debug)]
 pub enum Effect {
     Send(ConnectionId, ToMaster),
-    /// Begin this transfer now, on a connection that only jobs of its stream share.
+    /// Work out the [`Encoding`](crate::chunks::Encoding) of each of this put's buffers, for
+    /// [`Machine::planned`](crate::Machine::planned).
+    Plan(CallId),
     Start(Job),
-    /// From here on the job must not touch its buffer. Close its connection. Its end need not be reported.
-    Stop(JobId),
-    /// Every job of the call has ended or been stopped.
+    /// From here on the transfer must not touch its buffer. Its end need not be reported.
+    Stop(TransferId),
+    /// Open a session to this node, unless one is open or opening.
+    Connect(Address),
+    /// Close this node's session, without reporting that.
+    Disconnect(Address),
+    /// Every transfer of the call has ended or been stopped.
     Done(CallId, Result<Outcome, CallError>),
 }
 
-/// One request to a node: some chunks of a read, or one whole copy of a write.
+/// One copy of one object, to read or write.
 #[derive(Clone, Debug)]
 pub struct Job {
-    pub id: JobId,
-    /// The first job of its stream. Small reads from one node start together, and may be sent back to back.
-    pub stream: JobId,
     pub call: CallId,
     /// Which of the call's buffers.
     pub buffer: usize,
-    pub address: Address,
-    pub request: DataRequest,
+    /// `None` for a read of the disk that this client lends, which needs no session.
+    pub node: Option<Address>,
+    pub begin: Begin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The node refused, or a chunk failed the client's own check ([`Refusal::Corrupt`]).
     Refused(Refusal),
-    /// The connection could not be made, or broke.
+    /// The session could not be opened, broke or fell silent. A new one may work.
     Broken,
+    /// The node is silent on a new session too.
+    Silent,
+    /// The caller changed the body of a put while it was under way.
+    Changed,
 }
 
 impl From<Failure> for Cause {
     fn from(failure: Failure) -> Cause {
         match failure {
             Failure::Refused(refusal) => Cause::Node(refusal),
-            Failure::Broken => Cause::Unreachable,
+            Failure::Broken | Failure::Silent => Cause::Unreachable,
+            Failure::Changed => Cause::Changed,
         }
     }
 }

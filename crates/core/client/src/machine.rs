@@ -5,33 +5,35 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{ConnectionId, NamespaceId, Time, control::FromMaster, objects::Reply};
+use kvkeep_protocol::{
+    Address, ConnectionId, NamespaceId, Time,
+    control::FromMaster,
+    data::TransferId,
+    objects::{Reply, Request},
+};
 
 use crate::{
-    Call, CallError, CallId, Cause, Effect, Failure, JobId, Outcome,
+    Call, CallError, CallId, Cause, Effect, Failure, Outcome,
     context::{Context, Step, Task, Terms},
     load::{Goal, Load},
     masters::Masters,
     remove::Remove,
     save::Save,
-    streams::Streams,
-    timing::{Hope, earliest},
+    timing::earliest,
+    transfers::{Ended, Transfers},
 };
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// Reads under way at once, and as many writes.
+    /// Calls that read large objects at once, and as many that write them. Also the most threads that move bytes.
     pub streams: usize,
-    /// How many of each may go to one node.
+    /// The most connections that carry large objects to and from one node.
     pub streams_per_node: usize,
-    /// Bounds on the chunks that one read asks for. Reads smaller than the least share a stream.
-    pub min_piece_chunks: u32,
-    pub max_piece_chunks: u32,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { streams: 16, streams_per_node: 8, min_piece_chunks: 2, max_piece_chunks: 32 }
+        Self { streams: 16, streams_per_node: 8 }
     }
 }
 
@@ -59,8 +61,7 @@ impl Machine {
             matches: Default::default(),
             now: Time::default(),
             masters: Masters::default(),
-            streams: Streams::new(settings),
-            hope: Hope::default(),
+            transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,
             random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
@@ -89,7 +90,10 @@ impl Machine {
                 Box::new(Load::new(terms, Goal::Bytes, prefix, keys, &capacities))
             }
             Call::Read { location, capacity } => Box::new(Load::at(terms, location, capacity)),
-            Call::Put { keys, sizes, prefix, options } => Box::new(Save::new(terms, &keys, &sizes, prefix, options)),
+            Call::Put { keys, sizes, prefix, options } => {
+                self.cx.effects.push(Effect::Plan(id));
+                Box::new(Save::new(terms, &keys, &sizes, prefix, options))
+            }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };
         self.calls.insert(id, Active { task, deadline: terms.deadline, timer: terms.deadline });
@@ -150,26 +154,45 @@ impl Machine {
         self.cx.masters.closed(now, connection, &mut self.cx.effects);
     }
 
-    /// A transfer has moved more of its body. A driver that says so every 20 ms or so keeps it from being taken for stalled.
-    pub fn progressed(&mut self, now: Time, job: JobId) {
-        self.cx.streams.progressed(now, job);
-    }
-
-    pub fn transferred(&mut self, now: Time, job: JobId, result: Result<(), Failure>) {
+    /// Answers an [`Effect::Plan`], with the bytes of disk that each buffer will take.
+    pub fn planned(&mut self, now: Time, call: CallId, footprints: &[u64]) {
         self.cx.now = now;
-        let Some((call, buffer)) = self.cx.streams.finished(now, job, result, self.cx.own_disk) else { return };
         let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.transferred(&mut self.cx, job, buffer, result);
+        active.task.planned(footprints);
         self.advance(call);
     }
 
+    /// A session to this node has opened, or some bytes have come from it. Say so at least before each [`Self::tick`].
+    pub fn heard(&mut self, node: &Address) {
+        self.cx.transfers.nodes.heard(node);
+    }
+
+    /// This node's session has broken, or if not `was_open`, could not be opened.
+    pub fn disconnected(&mut self, now: Time, node: &Address, was_open: bool) {
+        self.cx.now = now;
+        self.cx.transfers.fail(now, node, Failure::Broken, !was_open, &mut self.cx.effects);
+    }
+
+    /// A transfer has ended, and will not touch its buffer again.
+    pub fn transferred(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
+        self.cx.now = now;
+        self.cx.transfers.finish(now, id, result);
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
-        earliest([self.timers.first().map(|(at, _)| *at), self.cx.masters.wake_at(), self.cx.streams.wake_at()])
+        let (first_call, transfers) = (self.timers.first().map(|(at, _)| *at), &self.cx.transfers);
+        earliest([first_call, self.cx.masters.wake_at(), transfers.tick_at(), transfers.nodes.probe_at()])
     }
 
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
-        self.cx.streams.tick(now);
+        self.cx.transfers.tick(now, &mut self.cx.effects);
+        self.deliver_ends();
+        if self.cx.transfers.nodes.probe_at().is_some_and(|at| at <= now) {
+            let (nodes, disks) = self.cx.transfers.nodes.probe(now);
+            self.cx.effects.extend(nodes.into_iter().map(Effect::Connect));
+            self.cx.masters.tell(Request::Unreachable(disks), &mut self.cx.effects);
+        }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {
             match self.calls[&call].deadline <= now {
@@ -182,9 +205,27 @@ impl Machine {
 
     /// What the driver must do now, in order.
     pub fn take_effects(&mut self) -> Vec<Effect> {
+        self.deliver_ends();
         self.cx.masters.flush(self.cx.now, &mut self.cx.effects);
-        self.cx.streams.dispatch(self.cx.now, &mut self.cx.effects);
         std::mem::take(&mut self.cx.effects)
+    }
+
+    /// Tells calls of their transfers' ends, which may end other transfers and make room for more.
+    fn deliver_ends(&mut self) {
+        loop {
+            self.cx.transfers.give_turns(self.cx.now, &mut self.cx.effects);
+            let ended = self.cx.transfers.take_ended();
+            if ended.is_empty() {
+                return;
+            }
+            let mut calls = BTreeSet::new();
+            for Ended { id, call, buffer, result } in ended {
+                let Some(active) = self.calls.get_mut(&call) else { continue };
+                active.task.transferred(&mut self.cx, id, buffer, result);
+                calls.insert(call);
+            }
+            calls.into_iter().for_each(|call| self.advance(call));
+        }
     }
 
     fn advance(&mut self, call: CallId) {

@@ -57,10 +57,6 @@ pub(crate) struct Answered {
 }
 
 impl Masters {
-    pub fn epoch(&self) -> Option<Epoch> {
-        self.primary.map(|(_, epoch)| epoch)
-    }
-
     pub fn is_connected(&self) -> bool {
         self.finder.masters().next().is_some()
     }

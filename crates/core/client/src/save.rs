@@ -10,28 +10,25 @@ use std::{
 
 use kvkeep_protocol::{
     Identity, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
-    data::{DataRequest, Grant, Refusal, Write},
-    footprint,
+    data::{DataRequest, Grant, Refusal, TransferId, Write},
     limits::MAX_BATCH,
     objects::{Committed, Link, NoRoom, Reply, Request, Reserve, Reserved, Wanted, Written},
     probe,
 };
 
 use crate::{
-    Answer, CallError, Cause, Failure, JobId, Outcome, PutOptions, Status,
+    Answer, CallError, Cause, Failure, Outcome, PutOptions, Status,
     context::{Context, Step, Task, Terms, unexpected_reply},
-    timing::{Backoff, WATCH_PERIOD, earliest},
+    timing::{Backoff, earliest},
 };
 
 /// A call holds reservations for no more than this, so that a long one does not evict far ahead of its writes.
 const WINDOW_BYTES: u64 = 512 << 20;
 /// Blocks that finish while this many commits are in flight share the next one.
 const MAX_COMMITS: usize = 4;
-/// This close to the deadline, a written block is committed at once.
-const GATHER_MARGIN: Duration = Duration::from_millis(100);
-/// A write may queue for one such part of its call's timeout before newer ones go first, and run for one before it counts
-/// as crowded.
-const SHARES_OF_TIMEOUT: u32 = 4;
+/// A written block waits this long for the rest of its call. A commit that went ahead would make the call's last one
+/// wait for a second round of the masters' log.
+const GATHER: Duration = Duration::from_millis(20);
 /// The latest namespaces to have failed this call are avoided.
 const MAX_AVOIDED: usize = 32;
 
@@ -40,7 +37,7 @@ pub(crate) struct Save {
     options: PutOptions,
     blocks: Vec<Block>,
     open: usize,
-    /// Blocks that need a reservation.
+    /// Blocks that need a reservation. None does until the call is planned.
     waiting: BTreeSet<usize>,
     /// Blocks that hold a reservation or have asked for one.
     reserved: BTreeSet<usize>,
@@ -48,20 +45,21 @@ pub(crate) struct Save {
     reserve: Option<(RequestId, Vec<usize>)>,
     /// Blocks whose copies are all durable, and whose commit has not been sent.
     written: Vec<usize>,
+    commit_at: Option<Time>,
     commits: BTreeMap<RequestId, Vec<usize>>,
     avoid: Vec<NamespaceId>,
     backoff: Backoff,
-    watch_at: Option<Time>,
 }
 
 struct Block {
     wanted: Wanted,
-    due: Time,
+    bytes_ahead: u64,
     /// The copies that are being written.
-    writes: Vec<(JobId, NamespaceId)>,
+    writes: Vec<(TransferId, NamespaceId)>,
     /// What a commit of the latest try says.
     granted: Option<Written>,
-    stalls: u32,
+    /// A node had no time for it.
+    was_shed: bool,
     /// What held the block up last.
     obstacle: Option<Cause>,
     answer: Option<Answer>,
@@ -75,36 +73,40 @@ impl Block {
 
 impl Save {
     pub fn new(terms: Terms, keys: &[KeyDigest], sizes: &[u64], prefix: bool, options: PutOptions) -> Self {
-        let mut bytes_ahead = 0;
+        let mut bytes = 0;
         let blocks = (keys.len() - sizes.len()..).zip(sizes).map(|(depth, &size)| {
             let link = prefix.then(|| Link {
                 parent: depth.checked_sub(1).map(|parent| keys[parent]),
                 depth: depth.try_into().unwrap_or(u16::MAX),
                 is_last: depth + 1 == keys.len(),
             });
-            let wanted = Wanted {
-                identity: Identity { key: keys[depth], object: ObjectId::default(), size },
-                footprint: footprint(size),
-                link,
-            };
-            let due = terms.due(bytes_ahead);
-            bytes_ahead += size;
-            Block { wanted, due, writes: Vec::new(), granted: None, stalls: 0, obstacle: None, answer: None }
+            let identity = Identity { key: keys[depth], object: ObjectId::default(), size };
+            let (wanted, bytes_ahead) = (Wanted { identity, footprint: 0, link }, bytes);
+            bytes += size;
+            Block {
+                wanted,
+                bytes_ahead,
+                writes: Vec::new(),
+                granted: None,
+                was_shed: false,
+                obstacle: None,
+                answer: None,
+            }
         });
         Self {
             terms,
             options,
             blocks: blocks.collect(),
             open: sizes.len(),
-            waiting: (0..sizes.len()).collect(),
+            waiting: BTreeSet::new(),
             reserved: BTreeSet::new(),
             reserved_bytes: 0,
             reserve: None,
             written: Vec::new(),
+            commit_at: None,
             commits: BTreeMap::new(),
             avoid: Vec::new(),
             backoff: Backoff::default(),
-            watch_at: None,
         }
     }
 
@@ -128,13 +130,34 @@ impl Save {
     }
 
     /// Drops a try whose commit has not been sent.
+    fn abort(&mut self, cx: &mut Context, index: usize) {
+        self.blocks[index].writes.drain(..).for_each(|(id, _)| cx.stop(id));
+        cx.masters.abort(&[self.blocks[index].name()], &mut cx.effects);
+    }
+
+    /// Gives up a block that two nodes had no time for. The blocks behind it in a chain would be out of reach, so those
+    /// that are not yet written go too.
+    fn shed(&mut self, cx: &mut Context, index: usize) {
+        probe::reached("client: a put was shed");
+        self.abort(cx, index);
+        if self.blocks[index].wanted.link.is_none() {
+            return self.settle(index, Cause::Node(Refusal::Overloaded));
+        }
+        self.settle(index, Status::Declined);
+        for later in index + 1..self.blocks.len() {
+            if !self.blocks[later].writes.is_empty() {
+                self.abort(cx, later);
+            } else if !self.waiting.remove(&later) {
+                continue;
+            }
+            self.settle(later, Status::Declined);
+        }
+    }
+
     fn start_over(&mut self, cx: &mut Context, index: usize, obstacle: Cause, avoid: Option<NamespaceId>) {
         probe::reached("client: a put started over");
         metrics::counter!("kvkeep_client_restarted_puts_total").increment(1);
-        for (job, _) in std::mem::take(&mut self.blocks[index].writes) {
-            cx.stop(job);
-        }
-        cx.masters.abort(&[self.blocks[index].name()], &mut cx.effects);
+        self.abort(cx, index);
         if let Some(namespace) = avoid.filter(|namespace| !self.avoid.contains(namespace)) {
             self.avoid.insert(0, namespace);
             self.avoid.truncate(MAX_AVOIDED);
@@ -162,7 +185,7 @@ impl Save {
             copies: self.options.copies,
             own_disk: cx.own_disk,
             avoid: self.avoid.clone(),
-            hold_ms: (self.terms.deadline - cx.now).as_millis().try_into().unwrap_or(u32::MAX),
+            hold_ms: self.terms.millis_left(cx.now),
             ttl_s: self.options.ttl.map_or(0, |ttl| whole_seconds(ttl).try_into().unwrap_or(u32::MAX)),
             pin: self.options.pin,
         };
@@ -198,9 +221,8 @@ impl Save {
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
             let request = DataRequest::Write(Write { identity: block.wanted.identity, grant });
-            block.writes.push((cx.streams.queue(self.terms.id, index, address, request, block.due), namespace));
+            block.writes.push((cx.begin(&self.terms, (index, block.bytes_ahead), Some(address), request), namespace));
         }
-        self.watch_at.get_or_insert(cx.now + WATCH_PERIOD);
     }
 
     fn committed(&mut self, now: Time, indexes: Vec<usize>, answers: Vec<Committed>, resent: bool) {
@@ -216,37 +238,9 @@ impl Save {
         }
     }
 
-    /// Starts over the writes that have stalled, and those whose grants died with their epoch. Makes late ones give way.
-    fn watch(&mut self, cx: &mut Context) {
-        self.watch_at = Some(cx.now + WATCH_PERIOD);
-        let share = self.terms.timeout() / SHARES_OF_TIMEOUT;
-        for index in self.reserved.clone() {
-            let block = &mut self.blocks[index];
-            for &(job, _) in &block.writes {
-                cx.streams.check_crowding(cx.now, job, share);
-                // In order of arrival, an overloaded client would begin every write just before its deadline.
-                if block.due + share <= cx.now {
-                    cx.streams.postpone(job);
-                }
-            }
-            let is_stalled =
-                |job| cx.streams.is_overdue(cx.now, job, block.stalls) || cx.streams.is_stuck_in_queue(job);
-            if let Some(&(_, namespace)) = block.writes.iter().find(|(job, _)| is_stalled(*job)) {
-                probe::reached("client: a write stalled");
-                block.stalls += 1;
-                self.start_over(cx, index, Cause::Slow, Some(namespace));
-            } else if !block.writes.is_empty() && cx.masters.epoch() > block.granted.map(|it| it.generation.epoch()) {
-                self.start_over(cx, index, Cause::NoPrimary, None);
-            }
-        }
-    }
-
-    /// Whether written blocks wait, until the next watch at most, to share a commit with those still being written.
-    /// A commit that goes ahead makes the call's last one wait for a second round of the masters' log.
-    fn is_gathering(&self, now: Time) -> bool {
-        let committing: usize = self.commits.values().map(Vec::len).sum();
-        let more_to_come = self.reserved.len() > self.written.len() + committing;
-        more_to_come && self.waiting.is_empty() && now + GATHER_MARGIN < self.terms.deadline
+    /// Whether any reserved block is neither written nor being committed.
+    fn is_writing(&self) -> bool {
+        self.reserved.len() > self.written.len() + self.commits.values().map(Vec::len).sum::<usize>()
     }
 
     fn outcome(&self) -> Outcome {
@@ -259,12 +253,12 @@ impl Task for Save {
         if self.open == 0 {
             return Step::Done(self.outcome());
         }
-        let is_watch_due = self.watch_at.is_some_and(|at| at <= cx.now);
-        if is_watch_due {
-            self.watch(cx);
-        }
-        if !self.written.is_empty() && self.commits.len() < MAX_COMMITS && (is_watch_due || !self.is_gathering(cx.now))
-        {
+        // Near the deadline, waiting for the rest would put what is written at risk.
+        let gather = GATHER.min((self.terms.deadline - cx.now) / 8);
+        let commit_at = (!self.written.is_empty() && self.commits.len() < MAX_COMMITS)
+            .then(|| *self.commit_at.get_or_insert(cx.now + gather));
+        if commit_at.is_some_and(|at| at <= cx.now || !self.is_writing()) {
+            self.commit_at = None;
             let indexes = std::mem::take(&mut self.written);
             let names = indexes.iter().filter_map(|index| self.blocks[*index].granted).collect();
             self.commits
@@ -274,7 +268,7 @@ impl Task for Save {
         if !self.waiting.is_empty() && self.reserve.is_none() && retry_at.is_none() {
             self.ask_for_room(cx);
         }
-        Step::Wait(earliest([retry_at, self.watch_at]))
+        Step::Wait(earliest([retry_at, commit_at.and(self.commit_at)]))
     }
 
     fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError> {
@@ -291,14 +285,25 @@ impl Task for Save {
         Ok(())
     }
 
-    fn transferred(&mut self, cx: &mut Context, job: JobId, index: usize, result: Result<(), Failure>) {
+    fn planned(&mut self, footprints: &[u64]) {
+        self.blocks.iter_mut().zip(footprints).for_each(|(block, bytes)| block.wanted.footprint = *bytes);
+        self.waiting.extend(0..self.blocks.len());
+    }
+
+    fn transferred(&mut self, cx: &mut Context, job: TransferId, index: usize, result: Result<(), Failure>) {
         let writes = &mut self.blocks[index].writes;
         let Some(position) = writes.iter().position(|(id, _)| *id == job) else { return };
         let (_, namespace) = writes.swap_remove(position);
         match result {
             Ok(()) if writes.is_empty() => self.written.push(index),
             Ok(()) => {}
+            Err(Failure::Changed) => {
+                self.abort(cx, index);
+                self.settle(index, Cause::Changed);
+            }
+            Err(Failure::Refused(Refusal::Overloaded)) if self.blocks[index].was_shed => self.shed(cx, index),
             Err(failure) => {
+                self.blocks[index].was_shed |= failure == Failure::Refused(Refusal::Overloaded);
                 // A fence says nothing against the disk: the next grant will carry its new generations.
                 let is_fence = matches!(failure, Failure::Refused(Refusal::Fenced | Refusal::NotOpen));
                 self.start_over(cx, index, failure.into(), (!is_fence).then_some(namespace));
@@ -312,7 +317,7 @@ impl Task for Save {
         }
         let names: Vec<_> = self.reserved.iter().map(|index| self.blocks[*index].name()).collect();
         cx.masters.abort(&names, &mut cx.effects);
-        let was_granted = self.watch_at.is_some();
+        let was_granted = self.blocks.iter().any(|block| block.granted.is_some());
         for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.answer.is_none()) {
             let is_behind = !block.writes.is_empty() || was_granted && self.waiting.contains(&index);
             let obstacle = block.obstacle.unwrap_or(if is_behind { Cause::Slow } else { Cause::NoPrimary });

@@ -1,99 +1,73 @@
-//! One key of a load: the object that it was found to hold, the pieces still to come, and the copies that have failed.
-
-use std::{ops::Range, time::Duration};
+//! One key of a load: the object that it was found to hold, and the copies of it that have failed.
 
 use kvkeep_protocol::{
-    KeyDigest, Time, chunk_count,
-    data::{DataRequest, Read, Refusal},
-    limits::CHUNK_BYTES,
-    objects::CopyAt,
+    KeyDigest,
+    data::{Refusal, TransferId},
+    objects::{CopyAt, Request},
 };
 
-use crate::{
-    Answer, Cause, Failure, JobId, Location, Status,
-    context::{Context, Terms},
-};
+use crate::{Answer, Cause, Failure, Location, Status, context::Context};
+
+/// Broken sessions for one object, after each of its copies has had a turn.
+const MAX_BREAKS: u32 = 3;
+/// Copies that differ by less than this are as good as each other.
+const TIE_MILLIS: u128 = 10;
 
 #[derive(Default)]
 pub(crate) struct Slot {
     pub key: KeyDigest,
     pub capacity: u64,
+    /// The capacity of the slots before it.
+    pub bytes_ahead: u64,
     pub answer: Option<Answer>,
-    pub asked: bool,
-    pub wants_lookup: bool,
     /// Set once. Only its copies change.
     pub location: Option<Location>,
-    /// The chunks that are still to come. `None` until the read begins.
-    pub pieces: Option<Vec<Piece>>,
-    /// The copies that have failed, and how.
-    pub failed: Vec<(CopyAt, Failure)>,
-    pub breaks: u32,
-    pub recheck_at: Time,
-    /// The primary has been told that it is slow to come.
-    pub reported: bool,
-    /// What held the slot up last.
-    pub obstacle: Option<Cause>,
-}
-
-pub(crate) struct Piece {
-    pub chunks: Range<u32>,
-    pub due: Time,
-    pub job: Option<(JobId, CopyAt)>,
-    pub moves: u32,
-}
-
-/// Cuts an object into pieces of about equal length.
-pub(crate) fn split(size: u64, piece_chunks: u32, due: Time) -> Vec<Piece> {
-    let chunks = chunk_count(size);
-    let step = chunks.div_ceil(chunks.div_ceil(piece_chunks).max(1)).max(1);
-    let piece = |first: u32| Piece {
-        chunks: first..chunks.min(first + step),
-        due: due + Duration::from_nanos(u64::from(first) * CHUNK_BYTES as u64),
-        job: None,
-        moves: 0,
-    };
-    (0..chunks).step_by(step as usize).map(piece).collect()
+    pub read: Option<(TransferId, CopyAt)>,
+    /// The masters have said that its disk is about to open.
+    pub is_quarantined: bool,
+    failed: Vec<(CopyAt, Failure)>,
+    breaks: u32,
 }
 
 impl Slot {
-    pub fn usable_copies(&self) -> impl Iterator<Item = &CopyAt> {
-        let copies = self.location.iter().flat_map(|location| &location.copies);
-        copies.filter(|copy| self.failed.iter().all(|(failed, _)| failed != *copy))
+    pub fn new(key: KeyDigest, capacity: u64, bytes_ahead: u64) -> Self {
+        Self { key, capacity, bytes_ahead, ..Self::default() }
     }
 
-    /// A healthy copy before a suspect one, the client's own disk before others, then the shortest backlog. Ties go
-    /// differently in each call and client, which spreads the readers of a hot object.
-    pub fn best_copy(&self, cx: &Context, terms: &Terms, except: Option<&CopyAt>) -> Option<CopyAt> {
-        let rank = |copy: &&CopyAt| {
+    /// Of the copies that have not failed and are not being read: the client's own disk, or else the one that should be
+    /// quickest. Ties go differently for each `salt`, which spreads the readers of a hot object.
+    pub fn best_copy(&self, cx: &Context, salt: u64) -> Option<&CopyAt> {
+        let Location { copies, size, .. } = self.location.as_ref()?;
+        let tried = || self.failed.iter().map(|(copy, _)| copy).chain(self.read.as_ref().map(|(_, copy)| copy));
+        copies.iter().filter(|copy| tried().all(|tried| tried != *copy)).min_by_key(|copy| {
             let name = u128::from_le_bytes(copy.namespace.0);
-            let shuffled = ((name >> 64) as u64 ^ name as u64 ^ terms.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let is_remote = Some(copy.namespace) != cx.own_disk;
-            (cx.streams.is_suspect(cx.now, &copy.address), is_remote, cx.streams.backlog(&copy.address), shuffled)
-        };
-        self.usable_copies().filter(|copy| Some(*copy) != except).min_by_key(rank).cloned()
+            let shuffled = ((name >> 64) as u64 ^ name as u64 ^ salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let wait = cx.transfers.nodes.expected(&copy.address, *size).as_millis() / TIE_MILLIS;
+            (Some(copy.namespace) != cx.own_disk, wait, shuffled)
+        })
     }
 
-    pub fn queue_pieces(&mut self, cx: &mut Context, terms: &Terms, index: usize) {
-        let Some(mut pieces) = self.pieces.take() else { return };
-        for piece in pieces.iter_mut().filter(|piece| piece.job.is_none()) {
-            match self.best_copy(cx, terms, None) {
-                Some(copy) => self.start(cx, terms, index, piece, copy),
-                None => self.wants_lookup = true,
-            }
-        }
-        self.pieces = Some(pieces);
+    /// Tells the primary that the copy being read can't keep up, which may earn the object another.
+    pub fn report_slow(&self, cx: &mut Context) {
+        let copies = self.read.iter().map(|(_, copy)| (self.key, copy.namespace)).collect();
+        cx.masters.tell(Request::Slow(copies), &mut cx.effects);
     }
 
-    pub fn start(&self, cx: &mut Context, terms: &Terms, index: usize, piece: &mut Piece, copy: CopyAt) {
-        let read = Read {
-            namespace: copy.namespace,
-            identity: self.location.as_ref().expect("a copy comes from a location").identity(),
-            generation: copy.generation,
-            first_chunk: piece.chunks.start,
-            chunks: piece.chunks.end - piece.chunks.start,
-        };
-        let job = cx.streams.queue(terms.id, index, copy.address.clone(), DataRequest::Read(read), piece.due);
-        piece.job = Some((job, copy));
+    pub fn read_failed(&mut self, failure: Failure) {
+        self.failed.extend(self.read.take().map(|(_, copy)| (copy, failure)));
+    }
+
+    /// Takes a new list of the object's copies, and gives another turn to those whose failure may have passed.
+    pub fn relist(&mut self, copies: Vec<CopyAt>) {
+        let may_retry = self.breaks < MAX_BREAKS;
+        self.breaks += u32::from(self.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
+        self.failed.retain(|(copy, failure)| match failure {
+            Failure::Broken => !may_retry,
+            // One that is no longer listed may be sound, so the others' loss must not make this a miss.
+            Failure::Refused(Refusal::NotOpen) => !copies.contains(copy),
+            _ => true,
+        });
+        self.location.as_mut().expect("it was found before").copies = copies;
     }
 
     /// A miss if every node said that the object is gone, and otherwise unavailable.
@@ -105,12 +79,12 @@ impl Slot {
         doubt.map_or(Status::Miss.into(), |failure| Cause::from(failure).into())
     }
 
-    pub fn at_deadline(&self) -> Answer {
-        match (self.obstacle, &self.location) {
-            (Some(cause), _) => cause.into(),
-            (None, None) => Cause::NoPrimary.into(),
-            (None, Some(_)) if self.usable_copies().next().is_none() => self.without_copies(),
-            (None, Some(_)) => Cause::Slow.into(),
+    pub fn at_deadline(&self, cx: &Context) -> Answer {
+        match self.location {
+            _ if self.is_quarantined => Cause::NotReady.into(),
+            None => Cause::NoPrimary.into(),
+            Some(_) if self.read.is_none() && self.best_copy(cx, 0).is_none() => self.without_copies(),
+            Some(_) => Cause::Slow.into(),
         }
     }
 }

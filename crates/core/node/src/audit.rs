@@ -45,7 +45,6 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
 fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
     let pin = Pin { number: 0, extents: entry.extents.clone() };
     let access = Access { generation: entry.generation, serial: 0, extents: entry.extents.clone(), writes: false };
-    let chunks = 0..chunk_count(entry.identity.size);
-    let mut reader = Reader { access, identity: entry.identity, chunks, checksums: Vec::new() };
-    reader.chunks().all(|index| reader.fetch(&pin, disk, index, buffer).is_ok() && reader.verify(index, buffer).is_ok())
+    let reader = Reader::new(access, entry.identity);
+    (0..chunk_count(entry.identity.size)).all(|index| matches!(reader.read(&pin, disk, index, buffer), Ok(Some(_))))
 }

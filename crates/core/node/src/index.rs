@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, TenantId, footprint,
+    Extent, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, TenantId, footprint, is_footprint,
     limits::{BLOCK_BYTES, MAX_EXTENTS, MAX_OBJECT_BYTES},
 };
 use twox_hash::XxHash3_64;
@@ -41,7 +41,10 @@ struct Slot {
     key: KeyDigest,
     object: ObjectId,
     size: u32,
-    part: u32,
+    part: u8,
+    /// The blocks that compression saved, in 24 bits, so that a copy with a slot missing is not taken for a smaller one.
+    /// Version 1 has zeros here.
+    saved_blocks: [u8; 3],
     /// First block and block count. A count of zero ends the list.
     extents: [(u32, u32); SLOT_EXTENTS],
 }
@@ -56,15 +59,24 @@ pub(crate) fn slot_offset(slot: u32) -> u64 {
 }
 
 impl Entry {
-    /// Whether the extents lie apart, inside `data`, and hold exactly this object.
+    /// Whether the extents lie apart, inside `data`, and could hold this object.
     pub fn is_valid(&self, data: Extent) -> bool {
         let Self { identity, extents, .. } = self;
         let apart = |(at, extent): (usize, &Extent)| extents[..at].iter().all(|other| !other.overlaps(*extent));
         (1..=MAX_OBJECT_BYTES).contains(&identity.size)
             && extents.len() <= MAX_EXTENTS
             && extents.iter().all(|extent| extent.fits(data))
-            && extents.iter().map(|extent| extent.length).sum::<u64>() == footprint(identity.size)
+            && is_footprint(identity.size, self.footprint())
             && extents.iter().enumerate().all(apart)
+    }
+
+    fn footprint(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.length).sum()
+    }
+
+    fn saved_blocks(&self) -> [u8; 3] {
+        let [low, middle, high, ..] = ((footprint(self.identity.size) - self.footprint()) / BLOCK_BYTES).to_le_bytes();
+        [low, middle, high]
     }
 
     pub fn slots_needed(&self) -> usize {
@@ -85,6 +97,7 @@ impl Entry {
                 object,
                 size: size as u32,
                 part,
+                saved_blocks: self.saved_blocks(),
                 extents,
             };
             let mut bytes = [0; SLOT_BYTES];
@@ -95,17 +108,18 @@ impl Entry {
         })
     }
 
-    /// Joins the slots of one copy, in order. With a part missing, the result is not valid.
-    fn join(parts: &[(Slot, u32)]) -> Self {
+    /// Joins the slots of one copy, in order. `None` if one is missing, or the result is not valid.
+    fn join(parts: &[(Slot, u32)], data: Extent) -> Option<Self> {
         let first = &parts[0].0;
         let blocks = parts.iter().flat_map(|(slot, _)| slot.extents.iter().take_while(|(_, count)| *count > 0));
         let bytes = |blocks: u32| u64::from(blocks) * BLOCK_BYTES;
-        Self {
+        let entry = Self {
             tenant: first.tenant,
             identity: Identity { key: first.key, object: first.object, size: first.size.into() },
             generation: first.generation,
             extents: blocks.map(|&(start, count)| Extent { offset: bytes(start), length: bytes(count) }).collect(),
-        }
+        };
+        (entry.is_valid(data) && entry.saved_blocks() == first.saved_blocks).then_some(entry)
     }
 }
 
@@ -140,9 +154,9 @@ pub(crate) fn scan(
             if *bytes == CLEARED {
             } else if tail == checksum(superblock.namespace, checked) {
                 let part = [(borsh::from_slice::<Slot>(checked)?, number)];
-                match Entry::join(&part) {
-                    entry if entry.is_valid(data) => found(entry, [number].into()),
-                    _ => parts.extend(part),
+                match Entry::join(&part, data) {
+                    Some(entry) => found(entry, [number].into()),
+                    None => parts.extend(part),
                 }
             } else {
                 scan.damaged.push(number);
@@ -156,8 +170,8 @@ pub(crate) fn scan(
 
     parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
     for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
-        let (entry, slots) = (Entry::join(parts), parts.iter().map(|(_, number)| *number));
-        if entry.is_valid(data) {
+        let slots = parts.iter().map(|(_, number)| *number);
+        if let Some(entry) = Entry::join(parts, data) {
             found(entry, slots.collect());
         } else {
             scan.damaged.extend(slots);

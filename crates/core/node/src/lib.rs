@@ -8,12 +8,16 @@
 //! | Start | [`format()`] if the disk is new, then [`Node::open`] |
 //! | Session | [`Node::on_master`], [`Node::on_closed`], and [`Node::tick`] at least every heartbeat |
 //! | Write | [`Node::begin_write`]; for each chunk [`Writer::accept`], [`Node::pin`], [`Pin::write`], [`Node::unpin`]; [`Node::finish_write`] or [`Node::abort_write`] |
-//! | Read | [`Node::begin_read`]; for each chunk [`Node::pin`], [`Reader::fetch`], [`Node::unpin`], [`Reader::verify`], and [`Node::found_corrupt`] if that fails |
+//! | Read | [`Node::begin_read`]; for each chunk [`Node::pin`], [`Reader::read`], [`Node::finish_read`] |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
 //!
-//! After any of these, carry out [`Node::take_effects`] in order.
+//! After any of these, carry out [`Node::take_effects`] in order. A process's disks share a [`Scheduler`] for each
+//! direction, which says when each transfer may begin, and a [`Cache`].
 
+mod access;
 mod audit;
+mod body;
+mod cache;
 mod copies;
 mod disk;
 mod flush;
@@ -21,16 +25,19 @@ mod health;
 mod index;
 mod node;
 mod ranges;
+mod schedule;
 mod session;
 mod store;
 mod superblock;
-mod transfer;
 
+pub use access::{Access, Pin, WriteId};
 pub use audit::{Audit, audit};
+pub use body::{BUFFER_BYTES, Reader, Verified, Writer};
+pub use cache::{Cache, ChunkKey};
 pub use disk::{Disk, MemoryDisk};
 pub use flush::Flush;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
+pub use schedule::{Decision, Scheduler};
 pub use superblock::{
     FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
 };
-pub use transfer::{Access, BUFFER_BYTES, Pin, Reader, WriteId, Writer};

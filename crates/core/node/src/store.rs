@@ -4,15 +4,17 @@
 //! drops the copies that it overlaps, so their readers and writers get no more pins, and it gets none itself until
 //! their I/O in flight has ended.
 
+use std::io;
+
 use kvkeep_protocol::{
-    ExtentGeneration, MountGeneration, Principal, TenantId, Time, chunk_count,
+    ExtentGeneration, MountGeneration, Principal, TenantId, Time,
     data::{GrantKey, Read, Refusal, Write},
     mount::{CopyId, Mark, NodeMessage},
     probe::{self, Guard},
 };
 
 use crate::{
-    Access, Effect, Node, Pin, Reader, WriteId, Writer,
+    Access, Effect, Node, Pin, Reader, Verified, WriteId, Writer,
     copies::{Held, Stage, copy_id},
     index::Entry,
     ranges::Ranges,
@@ -114,17 +116,17 @@ impl Node {
         if !self.copies.begin(entry, serial) {
             probe::reached("node: the index is full");
             self.report_afresh(now);
-            return Err(Refusal::Overloaded);
+            return Err(Refusal::Fenced);
         }
         let access = access_to(self.copies.get(generation).expect("just added"), true);
-        Ok(Writer { access, identity: *identity, checksums: Vec::with_capacity(chunk_count(identity.size) as usize) })
+        Ok(Writer::new(access, *identity))
     }
 
     /// Queues a write whose every chunk has been written for the next flush.
     pub fn finish_write(&mut self, writer: Writer) -> Result<WriteId, Refusal> {
         let Access { generation, serial, .. } = writer.access;
         assert!(self.pins.values().all(|pin| pin.serial != serial), "finished a write with I/O in flight");
-        if writer.next_length().is_some() {
+        if !writer.is_complete() {
             self.abort_write(writer);
             return Err(Refusal::Malformed);
         }
@@ -142,16 +144,13 @@ impl Node {
     }
 
     pub fn begin_read(&mut self, principal: &Principal, read: &Read) -> Result<Reader, Refusal> {
-        let Read { identity, generation, first_chunk, .. } = *read;
+        let Read { identity, generation, .. } = *read;
         if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
         if !self.is_open() && !probe::broken(Guard::Quarantine) {
             return Err(Refusal::NotOpen);
         }
-        let end = first_chunk.checked_add(read.chunks).filter(|end| *end <= chunk_count(identity.size));
-        let end = end.filter(|end| first_chunk < *end).ok_or(Refusal::Malformed)?;
-
         let Some(held) = self.copies.get(generation) else {
             if let Principal::Tenant(tenant) = *principal {
                 self.report_lost(tenant, identity.key, CopyId { generation, object: identity.object });
@@ -163,7 +162,7 @@ impl Node {
         if !allowed || !same || held.stage != Stage::Durable {
             return Err(Refusal::Absent);
         }
-        Ok(Reader { access: access_to(held, false), identity, chunks: first_chunk..end, checksums: Vec::new() })
+        Ok(Reader::new(access_to(held, false), identity))
     }
 
     /// Permission for one disk I/O. A writer gets `None` while older I/O on its range is in flight, and must ask again
@@ -216,8 +215,24 @@ impl Node {
         Err(Refusal::DiskFailed)
     }
 
+    /// Ends a [`Reader::read`].
+    pub fn finish_read(
+        &mut self,
+        now: Time,
+        pin: Pin,
+        outcome: io::Result<Option<Verified>>,
+    ) -> Result<Verified, Refusal> {
+        let access = self.pins[&pin.number].clone();
+        self.unpin(now, pin, outcome.is_ok())?;
+        outcome.ok().flatten().ok_or_else(|| {
+            metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "read").increment(1);
+            self.found_corrupt(&access);
+            Refusal::Corrupt
+        })
+    }
+
     /// Drops a copy that failed its checksum, and tells the primary, so that the next put heals its key.
-    pub fn found_corrupt(&mut self, access: &Access) {
+    fn found_corrupt(&mut self, access: &Access) {
         let Some(Held { entry, .. }) = self.held(access) else { return };
         let (tenant, key, copy) = (entry.tenant, entry.identity.key, copy_id(entry));
         probe::reached("node: a corrupt copy");

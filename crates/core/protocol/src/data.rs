@@ -1,14 +1,62 @@
-//! The data path, between a client and a node. A connection answers its requests in order.
+//! The data path, between a client and a node.
 //!
-//! A read is a [`DataRequest::Read`] frame. For each chunk the node sends a [`ChunkHeader`] and the chunk, and a
-//! refusal in place of a header ends the reply.
+//! A **session** is the connections, or lanes, of one client to one node, and carries many transfers at once. The client
+//! sends [`ToNode::Begin`] and [`ToNode::End`] on its first lane. Anything else may take any lane, and the loss of one
+//! lane ends the session.
 //!
-//! A write is a [`DataRequest::Write`] frame, then a header and a chunk for every chunk. The node answers with a
-//! [`WriteReply`] frame. If it refuses, it may answer early and close the connection.
+//! ```text
+//! read    client: Begin ─▶ node, at its turn: Chunk, on all lanes ─▶ client: End
+//! write   client: Begin ─▶ node, at its turn: Credit ─▶ client: Chunk, in order on one lane ─▶ node, once durable: Ended
+//! ```
+//!
+//! Either end may end a transfer early, and the other ignores whatever more it hears of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId};
+use crate::{
+    Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId, footprint,
+    limits::MAX_OBJECT_BYTES,
+};
+
+/// Chosen by the client, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TransferId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToNode {
+    /// The first message of every lane. A peer's lanes that give the same random number are one session.
+    Join(u128),
+    Begin(Begin),
+    /// Its bytes follow the frame.
+    Chunk(ChunkHeader),
+    /// The client has all of this read, or no longer wants this transfer.
+    End(TransferId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromNode {
+    /// Its bytes follow the frame.
+    Chunk(ChunkHeader),
+    /// The client may now send this write's chunks.
+    Credit(TransferId),
+    /// A write is durable, or any transfer is refused.
+    Ended(TransferId, WriteReply),
+    /// Sent at each [`TRANSFER_TICK`](crate::limits::TRANSFER_TICK) while the session has transfers, so that its client
+    /// can tell a busy node from a dead one.
+    Alive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Begin {
+    pub id: TransferId,
+    /// The transfers of one call are admitted together.
+    pub call: u64,
+    /// The bytes before this object in its call. A head goes before its tail, and a short call passes a long one.
+    pub bytes_ahead: u64,
+    /// Until the call's deadline.
+    pub time_left_ms: u32,
+    pub request: DataRequest,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataRequest {
@@ -16,13 +64,30 @@ pub enum DataRequest {
     Write(Write),
 }
 
+impl DataRequest {
+    pub fn identity(&self) -> &Identity {
+        match self {
+            Self::Read(Read { identity, .. }) | Self::Write(Write { identity, .. }) => identity,
+        }
+    }
+
+    pub fn priority(&self) -> u8 {
+        if let Self::Write(write) = self { write.grant.priority } else { 0 }
+    }
+
+    pub fn namespace(&self) -> NamespaceId {
+        match self {
+            Self::Read(read) => read.namespace,
+            Self::Write(write) => write.grant.namespace,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Read {
     pub namespace: NamespaceId,
     pub identity: Identity,
     pub generation: ExtentGeneration,
-    pub first_chunk: u32,
-    pub chunks: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +112,16 @@ pub struct Grant {
     pub seal: [u8; 16],
     /// Higher for an object that is likelier to be read again. A hint, which the seal does not cover.
     pub priority: u8,
+}
+
+impl Grant {
+    pub fn footprint(&self) -> u64 {
+        // A node asks before it has checked the seal.
+        self.extents
+            .iter()
+            .fold(0, |sum: u64, extent| sum.saturating_add(extent.length))
+            .min(footprint(MAX_OBJECT_BYTES))
+    }
 }
 
 /// A secret that the primary shares with one node in its fence.
@@ -90,7 +165,7 @@ pub enum Refusal {
     /// Reserve again.
     #[error("the grant is stale or forged")]
     Fenced,
-    #[error("the node is shedding load")]
+    #[error("the node could not finish the transfer in time")]
     Overloaded,
     #[error("the disk failed")]
     DiskFailed,
@@ -100,20 +175,18 @@ pub enum Refusal {
     Malformed,
 }
 
-/// Goes before each chunk: the chunk's checksum, or why there is no chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChunkHeader(pub Result<u64, Refusal>);
+/// Goes before a chunk, which travels as it is stored: compressed if it is shorter than its part of the object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkHeader {
+    pub transfer: TransferId,
+    pub index: u32,
+    pub length: u32,
+    /// [`Identity::checksum`] of the bytes that follow.
+    pub checksum: u64,
+}
 
 impl ChunkHeader {
-    pub const BYTES: usize = 9;
-
-    pub fn encode(self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        self.0.serialize(&mut &mut bytes[..]).expect("a header fits");
-        bytes
-    }
-
-    pub fn decode(bytes: [u8; Self::BYTES]) -> Self {
-        Self(BorshDeserialize::deserialize(&mut &bytes[..]).unwrap_or(Err(Refusal::Malformed)))
+    pub fn new(transfer: TransferId, identity: &Identity, index: u32, stored: &[u8]) -> Self {
+        Self { transfer, index, length: stored.len() as u32, checksum: identity.checksum(index, stored) }
     }
 }

@@ -57,10 +57,16 @@ pub fn chunk_length(size: u64, index: u32) -> usize {
     size.saturating_sub(u64::from(index) * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64) as usize
 }
 
-/// The most disk space that one copy takes, which is uncompressed: the body, then an 8-byte checksum for each chunk, in whole blocks.
-/// These bytes run through the copy's extents in the order that they are listed.
+/// The disk space of an uncompressed copy, and so the most that any takes: the body, then an 8-byte checksum for each
+/// chunk, in whole blocks. These bytes run through the copy's extents in the order that they are listed.
 pub fn footprint(size: u64) -> u64 {
     (size + 8 * u64::from(chunk_count(size))).next_multiple_of(BLOCK_BYTES)
+}
+
+/// The disk space of a compressed copy whose chunks add up to `stored` bytes: those, and at the very end a checksum and
+/// a 4-byte length for each. A copy is compressed exactly if that takes less space than [`footprint`].
+pub fn compressed_footprint(size: u64, stored: u64) -> u64 {
+    (stored + 12 * u64::from(chunk_count(size))).next_multiple_of(BLOCK_BYTES)
 }
 
 /// Whether a copy of an object of `size` bytes may take `bytes` of disk: whole blocks, from one up to [`footprint`].

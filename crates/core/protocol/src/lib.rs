@@ -20,4 +20,4 @@ pub use extent::*;
 pub use ids::*;
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
-pub use time::Time;
+pub use time::{Time, time_for};

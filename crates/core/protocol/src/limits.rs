@@ -21,7 +21,11 @@ pub const BLOCK_BYTES: u64 = 4096;
 pub const MAX_DISK_BYTES: u64 = (u32::MAX as u64) * BLOCK_BYTES;
 /// The unit of checksums and transfer: small enough to be hashed and copied inside a core's cache.
 pub const CHUNK_BYTES: usize = 256 << 10;
+/// An object this large is worth waking another thread for, and a lane of its own.
+pub const BULK_BYTES: u64 = 32 << 10;
 
+/// How often a client and a node look over the transfers between them.
+pub const TRANSFER_TICK: Duration = Duration::from_millis(50);
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 /// A namespace unheard for this long leaves placement and lookups.
 pub const SILENT_AFTER: Duration = Duration::from_millis(900);

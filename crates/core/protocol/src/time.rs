@@ -6,6 +6,11 @@ use std::{ops, time::Duration};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub Duration);
 
+/// How much longer a load may take for these bytes, and still be worth more than computing them: 1 ms a megabyte.
+pub fn time_for(bytes: u64) -> Duration {
+    Duration::from_nanos(bytes)
+}
+
 impl ops::Add<Duration> for Time {
     type Output = Time;
 

@@ -1,7 +1,9 @@
 //! A caller's memory, as a run of slices that is never flattened.
 #![allow(unsafe_code)]
 
-use std::{marker::PhantomData, ops::Range, ptr};
+use std::{marker::PhantomData, ops::Range, slice};
+
+use kvkeep_codec::Damaged;
 
 use crate::uncached;
 
@@ -35,39 +37,38 @@ impl Spans {
         self.slices.last().map_or(0, |(_, range)| range.end)
     }
 
-    /// The memory of `length` bytes from `offset`, each part with its range among those bytes.
-    fn parts(&self, offset: usize, length: usize) -> impl Iterator<Item = (*mut u8, Range<usize>)> {
-        let end = offset + length;
-        assert!(end <= self.len(), "a transfer ran past its buffer");
-        let first = self.slices.partition_point(|(_, range)| range.end <= offset);
-        self.slices[first..].iter().take_while(move |(_, range)| range.start < end).map(move |(start, range)| {
-            let from = range.start.max(offset);
-            (start.wrapping_add(from - range.start), from - offset..range.end.min(end) - offset)
+    /// The addresses and lengths of the memory in `wanted`.
+    fn parts(&self, wanted: Range<usize>) -> impl Iterator<Item = (*mut u8, usize)> {
+        assert!(wanted.end <= self.len(), "a transfer ran past its buffer");
+        let first = self.slices.partition_point(|(_, range)| range.end <= wanted.start);
+        self.slices[first..].iter().take_while(move |(_, range)| range.start < wanted.end).map(move |(start, range)| {
+            let from = range.start.max(wanted.start);
+            (start.wrapping_add(from - range.start), range.end.min(wanted.end) - from)
         })
     }
 
+    /// Fills `range` from a chunk as it is stored.
+    ///
     /// # Safety
     /// The memory must be valid for writes, and no one else may be using this part of it.
-    pub unsafe fn write(&self, offset: usize, bytes: &[u8]) {
-        for (to, range) in self.parts(offset, bytes.len()) {
-            let part = &bytes[range];
-            // SAFETY: `parts` stays inside one slice, for which the caller vouches.
-            unsafe {
-                match self.len() >= UNCACHED_FROM_BYTES {
-                    true => uncached::copy(part, to),
-                    false => ptr::copy_nonoverlapping(part.as_ptr(), to, part.len()),
-                }
+    pub unsafe fn decode(&self, range: Range<usize>, mut stored: &[u8]) -> Result<(), Damaged> {
+        if stored.len() == range.len() && self.len() >= UNCACHED_FROM_BYTES {
+            for (to, length) in self.parts(range) {
+                // SAFETY: `parts` stays inside one slice, for which the caller vouches.
+                unsafe { uncached::copy(stored.split_off(..length).expect("the parts add up to the range"), to) };
             }
+            return Ok(());
         }
+        // SAFETY: as above.
+        let slices = self.parts(range).map(|(to, length)| unsafe { slice::from_raw_parts_mut(to, length) });
+        kvkeep_codec::decode_slices(stored, &mut slices.collect::<Vec<_>>())
     }
 
     /// # Safety
-    /// The memory must be valid for reads.
-    pub unsafe fn read(&self, offset: usize, bytes: &mut [u8]) {
-        for (from, range) in self.parts(offset, bytes.len()) {
-            // SAFETY: `parts` stays inside one slice, for which the caller vouches.
-            unsafe { ptr::copy_nonoverlapping(from, bytes[range.clone()].as_mut_ptr(), range.len()) };
-        }
+    /// The memory must be valid for reads while the slices are in use.
+    pub unsafe fn slices(&self, range: Range<usize>) -> Vec<&[u8]> {
+        // SAFETY: `parts` stays inside one slice, for which the caller vouches.
+        self.parts(range).map(|(from, length)| unsafe { slice::from_raw_parts(from, length) }).collect()
     }
 }
 
@@ -163,16 +164,15 @@ mod tests {
     #[test]
     fn every_range_of_a_scattered_buffer_maps_like_a_flat_one() {
         for offset in 0..12 {
-            for length in 0..=12 - offset {
+            for length in 1..=12 - offset {
                 let (mut a, mut b, mut c) = ([0; 3], [0; 1], [0; 8]);
                 let spans = Sink::scatter([&mut a[..], &mut [], &mut b, &mut c]).0.spans;
                 let bytes: Vec<u8> = (1..=length as u8).collect();
-                let mut read_back = vec![0; length];
                 // SAFETY: the arrays are alive and otherwise unused.
-                unsafe {
-                    spans.write(offset, &bytes);
-                    spans.read(offset, &mut read_back);
-                }
+                let read_back = unsafe {
+                    spans.decode(offset..offset + length, &bytes).unwrap();
+                    spans.slices(offset..offset + length).concat()
+                };
                 let mut flat = [0; 12];
                 flat[offset..offset + length].copy_from_slice(&bytes);
                 assert_eq!([&a[..], &b, &c].concat(), flat);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_client_core::{Answer, CallId, Location, PutOptions};
-use kvkeep_net::{Endpoint, MasterLinks, Role, Security};
+use kvkeep_net::{Endpoint, MasterLinks, Role, Security, Threads};
 use kvkeep_node_server::Node;
 use kvkeep_protocol::TenantId;
 
@@ -27,7 +27,7 @@ pub struct Client {
     options: PutOptions,
 }
 
-type Services = (MasterLinks, Option<Node>);
+type Services = (MasterLinks, Option<Node>, Threads);
 
 struct Session {
     driver: Arc<Driver>,
@@ -72,14 +72,16 @@ impl Client {
         let security = Security::new(config.credentials.as_deref());
         let endpoint = Endpoint::new(&security, Role::Tenant(config.tenant.clone()))?;
         let node = config.disk.as_ref().map(|disk| disk.lend(&endpoint, &config.masters)).transpose()?;
-        let (driver, links) = Driver::start(&config, endpoint)?;
+        let threads = Threads::start("kvkeep-lane", config.settings.streams)?;
+        let local_disks = node.as_ref().map(Node::local_disks);
+        let (driver, links) = Driver::start(&config, endpoint, threads.handle().clone(), local_disks)?;
         let tenant = TenantId::of(&config.tenant);
         let lends = node.is_some();
-        let services = Arc::new(Mutex::new(Some((links, node))));
+        let services = Arc::new(Mutex::new(Some((links, node, threads))));
         if lends {
             let services = Arc::downgrade(&services);
             driver.follow_own_disk(Box::new(move || match &*services.upgrade()?.lock().unwrap() {
-                Some((_, Some(node))) if !node.has_failed() => Some(node.namespaces()[0]),
+                Some((_, Some(node), _)) if !node.has_failed() => Some(node.namespaces()[0]),
                 _ => None,
             }));
         }

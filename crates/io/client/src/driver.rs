@@ -5,23 +5,39 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Condvar, Mutex, MutexGuard},
+    mem,
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use kvkeep_client_core::{Answer, Call, CallError, CallId, Effect, Failure, JobId, Machine, Outcome};
+use kvkeep_client_core::{
+    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings,
+    chunks::{Download, Encoding},
+};
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
-use kvkeep_protocol::{NamespaceId, TenantId, Time};
-use rustix::rand::{GetRandomFlags, getrandom};
+use kvkeep_node_server::LocalDisks;
+use kvkeep_protocol::{
+    NamespaceId, TenantId, Time, chunk_count,
+    data::{DataRequest, Read, Refusal, TransferId},
+};
+use rustix::{
+    io::Errno,
+    rand::{GetRandomFlags, getrandom},
+};
+use tokio::{runtime::Handle, task::yield_now};
 
 use crate::{
     Completion, Config, Error,
     buffer::{Buffer, Owner, Spans},
     gate::Gate,
-    pool::Pool,
-    transfer::{Assignment, Results, Staging, Transfer},
-    workers::Workers,
+    planning::{Planning, Progress},
+    session::Session,
+    sessions::Sessions,
+    transfer::{Body, Transfer},
 };
 
 pub(crate) type OnDone = Box<dyn FnOnce(Completion) + Send>;
@@ -32,8 +48,11 @@ pub(crate) struct Driver {
     state: Mutex<State>,
     alarm_moved: Condvar,
     origin: Instant,
-    pool: Pool,
-    workers: Workers,
+    endpoint: Endpoint,
+    tenant: TenantId,
+    settings: Settings,
+    threads: Handle,
+    local_disks: Option<LocalDisks>,
 }
 
 struct State {
@@ -41,7 +60,9 @@ struct State {
     own_disk: Option<OwnDisk>,
     links: LinkSender,
     calls: HashMap<CallId, Pending>,
-    gates: HashMap<JobId, Arc<Gate>>,
+    /// With its session, unless it reads the lent disk.
+    transfers: HashMap<TransferId, (Arc<Transfer>, Option<Arc<Session>>)>,
+    sessions: Sessions,
     /// When the timer thread will next wake.
     alarm: Option<Time>,
     closed: bool,
@@ -49,13 +70,40 @@ struct State {
 
 struct Pending {
     buffers: Vec<(Arc<Spans>, Owner)>,
+    planning: Option<Arc<Planning>>,
+    /// One for each buffer of a put, once it is planned.
+    encodings: Vec<Arc<Encoding>>,
     on_done: OnDone,
 }
 
+/// What effects leave for after the lock is released: wake-ups, callbacks and work.
+#[derive(Default)]
+struct Deferred {
+    to_flush: Vec<Arc<Session>>,
+    to_plan: Vec<(CallId, Arc<Planning>)>,
+    local_reads: Vec<(Arc<Transfer>, Read)>,
+    done: Vec<(CallId, Pending, Result<Outcome, CallError>)>,
+}
+
+impl Deferred {
+    fn flush(&mut self, session: Arc<Session>) {
+        if !self.to_flush.last().is_some_and(|last| Arc::ptr_eq(last, &session)) {
+            self.to_flush.push(session);
+        }
+    }
+}
+
 impl Driver {
-    pub fn start(config: &Config, endpoint: Endpoint) -> Result<(Arc<Self>, MasterLinks), Error> {
-        let mut seed = [0; 32];
-        getrandom(&mut seed, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
+    pub fn start(
+        config: &Config,
+        endpoint: Endpoint,
+        threads: Handle,
+        local_disks: Option<LocalDisks>,
+    ) -> Result<(Arc<Self>, MasterLinks), Error> {
+        let (mut seed, mut session) = ([0; 32], [0; 16]);
+        for bytes in [&mut seed[..], &mut session] {
+            getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
+        }
         let machine = Machine::new(config.settings, seed);
         let driver = Arc::new(Self {
             state: Mutex::new(State {
@@ -63,14 +111,18 @@ impl Driver {
                 own_disk: None,
                 links: LinkSender::default(),
                 calls: HashMap::new(),
-                gates: HashMap::new(),
+                transfers: HashMap::new(),
+                sessions: Sessions::new(config.settings.streams_per_node, u128::from_le_bytes(session)),
                 alarm: None,
                 closed: false,
             }),
             alarm_moved: Condvar::new(),
             origin: Instant::now(),
-            pool: Pool::new(endpoint.clone(), TenantId::of(&config.tenant)),
-            workers: Workers::new(),
+            endpoint: endpoint.clone(),
+            tenant: TenantId::of(&config.tenant),
+            settings: config.settings,
+            threads,
+            local_disks,
         });
         let (listener, timer) = (driver.clone(), driver.clone());
         let links = MasterLinks::start(endpoint, &config.masters, move |links, event| listener.heard(links, event))?;
@@ -101,7 +153,7 @@ impl Driver {
         }
         state.check_own_disk();
         let id = state.machine.start(self.now(), call, timeout)?;
-        state.calls.insert(id, Pending { buffers, on_done });
+        state.calls.insert(id, Pending { buffers, planning: None, encodings: Vec::new(), on_done });
         self.carry_out(state);
         Ok(id)
     }
@@ -122,8 +174,6 @@ impl Driver {
         state.machine.cancel_all(self.now());
         self.alarm_moved.notify_one();
         self.carry_out(state);
-        self.workers.close();
-        self.pool.close();
     }
 
     fn heard(self: &Arc<Self>, links: &LinkSender, event: LinkEvent) {
@@ -154,7 +204,9 @@ impl Driver {
                 Some(at) if at > now => self.alarm_moved.wait_timeout(state, at - now).unwrap().0,
                 Some(_) => {
                     state.check_own_disk();
-                    state.machine.tick(now);
+                    let State { machine, sessions, .. } = &mut *state;
+                    sessions.all().filter(|it| it.heard.swap(false, Relaxed)).for_each(|it| machine.heard(&it.node));
+                    machine.tick(now);
                     self.carry_out(state);
                     self.lock()
                 }
@@ -163,75 +215,117 @@ impl Driver {
     }
 
     fn carry_out(self: &Arc<Self>, state: MutexGuard<'_, State>) {
-        self.hand_out(self.take_effects(state));
+        self.carry_out_with(Deferred::default(), state)
     }
 
-    /// Carries out every effect but the streams to start. Wake-ups and callbacks come after the lock is released.
-    fn take_effects(&self, mut state: MutexGuard<'_, State>) -> Vec<Vec<Assignment>> {
-        let (mut streams, mut done) = (Vec::<Vec<_>>::new(), Vec::new());
+    fn carry_out_with(self: &Arc<Self>, mut deferred: Deferred, mut state: MutexGuard<'_, State>) {
         for effect in state.machine.take_effects() {
-            match effect {
-                // A link that is down is reported as such, and the machine then resends.
-                Effect::Send(connection, message) => _ = state.links.send(connection, &message),
-                Effect::Start(job) => {
-                    let buffer = state.calls[&job.call].buffers[job.buffer].0.clone();
-                    #[allow(unsafe_code)]
-                    // SAFETY: the memory is valid until the call is done, and by then the machine has stopped this
-                    // job or heard of its end, both of which close the gate. Its running reads never overlap, and
-                    // an `Operation` pairs reads only with sinks.
-                    let gate = Arc::new(unsafe { Gate::open(buffer) });
-                    state.gates.insert(job.id, gate.clone());
-                    match streams.last_mut().filter(|_| job.stream != job.id) {
-                        Some(stream) => stream.push(Assignment { job, gate }),
-                        None => streams.push(vec![Assignment { job, gate }]),
-                    }
-                }
-                Effect::Stop(job) => state.close_gate(job),
-                Effect::Done(call, result) => done.extend(state.calls.remove(&call).map(|ended| (call, ended, result))),
-            }
+            state.apply(effect, &mut deferred);
         }
-        let wake_at = state.machine.wake_at();
+        let (wake_at, to_dial) = (state.machine.wake_at(), mem::take(&mut state.sessions.to_dial));
         if wake_at.is_some_and(|at| state.alarm.is_none_or(|alarm| at < alarm)) {
             state.alarm = wake_at;
             self.alarm_moved.notify_one();
         }
         drop(state);
-        for (call, pending, result) in done {
-            pending.complete(call, result);
+        deferred.to_flush.iter().for_each(|session| session.flush());
+        deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result));
+        for (session, is_first) in to_dial {
+            let driver = self.clone();
+            self.threads
+                .spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, is_first)).await });
         }
-        streams
+        deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
+        deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
     }
 
-    fn hand_out(self: &Arc<Self>, streams: Vec<Vec<Assignment>>) {
-        for stream in streams {
-            let jobs: Arc<[Assignment]> = stream.into();
-            let (driver, its_jobs) = (self.clone(), jobs.clone());
-            if let Err(error) = self.workers.run(move |staging| driver.work(its_jobs, staging)) {
-                tracing::warn!(%error, "could not start a thread for a transfer");
-                self.hand_out(self.transferred(&jobs, vec![Err(Failure::Broken); jobs.len()]));
-            }
+    fn plan(self: &Arc<Self>, call: CallId, planning: Arc<Planning>) {
+        let threads = planning.threads().min(self.settings.streams);
+        for _ in 0..threads {
+            let (driver, planning) = (self.clone(), planning.clone());
+            self.threads.spawn(async move {
+                while driver.plan_chunk(call, &planning) {
+                    yield_now().await;
+                }
+            });
         }
+        while threads == 0 && self.plan_chunk(call, &planning) {}
     }
 
-    /// Runs a stream, and then any that its end makes room for, which saves a wake-up for each.
-    fn work(self: &Arc<Self>, first: Arc<[Assignment]>, staging: &mut Staging) {
-        let progressed = &|job| self.lock().machine.progressed(self.now(), job);
-        let mut transfer = Transfer { pool: &self.pool, staging, progressed };
-        let mut next = Some(first);
-        while let Some(jobs) = next {
-            let mut streams = self.transferred(&jobs, transfer.run(&jobs));
-            next = streams.pop().map(Arc::from);
-            self.hand_out(streams);
-        }
-    }
-
-    fn transferred(&self, jobs: &[Assignment], results: Results) -> Vec<Vec<Assignment>> {
+    /// Whether there may be more to plan.
+    fn plan_chunk(self: &Arc<Self>, call: CallId, planning: &Planning) -> bool {
+        let encodings = match planning.step() {
+            Progress::More => return true,
+            Progress::Idle => return false,
+            Progress::Done(encodings) => encodings,
+        };
+        let footprints: Vec<_> = encodings.iter().map(|encoding| encoding.footprint()).collect();
         let mut state = self.lock();
-        for (Assignment { job, .. }, result) in jobs.iter().zip(results) {
-            state.close_gate(job.id);
-            state.machine.transferred(self.now(), job.id, result);
+        state.calls.entry(call).and_modify(|pending| pending.encodings = encodings);
+        state.machine.planned(self.now(), call, &footprints);
+        self.carry_out(state);
+        false
+    }
+
+    fn read_locally(self: &Arc<Self>, transfer: Arc<Transfer>, read: &Read) {
+        let disks = self.local_disks.as_ref().ok_or(Refusal::UnknownNamespace);
+        let reading = match disks.and_then(|disks| disks.read(self.tenant, read)) {
+            Ok(reading) => reading,
+            Err(refusal) => return self.transferred(transfer.id, Err(Failure::Refused(refusal))),
+        };
+        let shared = Arc::new((self.clone(), transfer, reading, AtomicU32::new(0)));
+        for _ in 0..self.settings.streams.min(chunk_count(read.identity.size) as usize) {
+            let shared = shared.clone();
+            self.threads.spawn(async move {
+                let (driver, transfer, reading, next) = &*shared;
+                if let Some(outcome) = transfer.read_locally(reading, next).await {
+                    driver.transferred(transfer.id, outcome);
+                }
+            });
         }
-        self.take_effects(state)
+    }
+
+    /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
+    async fn run_lane(self: &Arc<Self>, session: &Session, is_first: bool) {
+        let node = &session.node;
+        let was_open = match Box::pin(self.endpoint.connect_data(node, self.tenant)).await {
+            Ok(lane) => {
+                self.on_session(session, |state| state.machine.heard(node));
+                let Err(error) = session.run(lane, is_first, &|id, outcome| self.transferred(id, outcome)).await;
+                tracing::debug!(%node, %error, "a connection to a node ended");
+                true
+            }
+            Err(_) if !is_first => return,
+            // The process is out of descriptors, which is no fault of the node's.
+            Err(kvkeep_net::Error::Io(error)) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
+                self.lock().sessions.close_idle();
+                true
+            }
+            Err(error) => {
+                tracing::debug!(%node, %error, "could not reach a node");
+                false
+            }
+        };
+        self.on_session(session, |state| {
+            state.sessions.close(node);
+            state.machine.disconnected(self.now(), node, was_open);
+        });
+    }
+
+    /// Does nothing if the session has been closed, since another may have taken its place.
+    fn on_session(self: &Arc<Self>, session: &Session, event: impl FnOnce(&mut State)) {
+        let mut state = self.lock();
+        if !session.closed.is_cancelled() {
+            event(&mut state);
+            self.carry_out(state);
+        }
+    }
+
+    fn transferred(self: &Arc<Self>, id: TransferId, result: Result<(), Failure>) {
+        let (mut state, mut deferred) = (self.lock(), Deferred::default());
+        state.stop(id, &mut deferred);
+        state.machine.transferred(self.now(), id, result);
+        self.carry_out_with(deferred, state);
     }
 }
 
@@ -243,9 +337,60 @@ impl State {
         }
     }
 
-    fn close_gate(&mut self, job: JobId) {
-        if let Some(gate) = self.gates.remove(&job) {
-            gate.close();
+    fn apply(&mut self, effect: Effect, deferred: &mut Deferred) {
+        match effect {
+            // A link that is down is reported as such, and the machine then resends.
+            Effect::Send(connection, message) => _ = self.links.send(connection, &message),
+            Effect::Plan(call) => {
+                let pending = self.calls.get_mut(&call).expect("the call is not done");
+                #[allow(unsafe_code)]
+                // SAFETY: the memory is valid until the call is done, which stops the planning. That only reads.
+                let open = |(spans, _): &(Arc<Spans>, _)| (unsafe { Gate::open(spans.clone()) }, spans.len() as u64);
+                let planning = Arc::new(Planning::new(pending.buffers.iter().map(open).collect()));
+                deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
+            }
+            Effect::Start(job) => self.start(job, deferred),
+            Effect::Stop(id) => self.stop(id, deferred),
+            Effect::Connect(node) => drop(self.sessions.to(&node)),
+            Effect::Disconnect(node) => self.sessions.close(&node),
+            Effect::Done(call, result) => {
+                let pending = self.calls.remove(&call).expect("a call is done once");
+                pending.planning.iter().for_each(|planning| planning.stop());
+                deferred.done.push((call, pending, result));
+            }
+        }
+    }
+
+    fn start(&mut self, Job { call, buffer, node, begin }: Job, deferred: &mut Deferred) {
+        let (pending, identity, id) = (&self.calls[&call], *begin.request.identity(), begin.id);
+        let body = match begin.request {
+            DataRequest::Read(_) => Body::Read(Download::new(identity)),
+            DataRequest::Write(_) => Body::Write(pending.encodings[buffer].clone()),
+        };
+        #[allow(unsafe_code)]
+        // SAFETY: the memory is valid until the call is done, and by then the machine has stopped this transfer or heard
+        // of its end, both of which close the gate. It runs one read at a time into a buffer, a `Download` gives each
+        // range once, and an `Operation` pairs reads only with sinks.
+        let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
+        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body });
+        let session = node.map(|node| self.sessions.to(&node));
+        match (&session, &begin.request) {
+            (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
+            (None, DataRequest::Write(_)) => unreachable!("a write always goes through a session"),
+            (Some(session), _) => {
+                self.sessions.widen(&session.node, session.begin(transfer.clone(), begin));
+                deferred.flush(session.clone());
+            }
+        }
+        self.transfers.insert(id, (transfer, session));
+    }
+
+    fn stop(&mut self, id: TransferId, deferred: &mut Deferred) {
+        let Some((transfer, session)) = self.transfers.remove(&id) else { return };
+        transfer.gate.close();
+        if let Some(session) = session {
+            session.end(id);
+            deferred.flush(session);
         }
     }
 }

@@ -1,60 +1,50 @@
-//! A transfer's only way to its caller's buffer. Once [`Gate::close`] returns, the transfer never touches it again.
+//! The only way to a caller's buffer. Once [`Gate::close`] returns, nothing touches the buffer through that gate again.
 //!
-//! The gate is held for one copy between memory and staging, and never across I/O, so closing it does not wait for a
-//! peer.
+//! A gate is held for one chunk's pass between memory and staging, and never across I/O, so closing it does not wait for
+//! a peer.
 #![allow(unsafe_code)]
 
-use std::sync::{Arc, Mutex};
+use std::{
+    ops::Range,
+    sync::{Arc, RwLock},
+};
 
-use kvkeep_net::ShutdownHandle;
+use kvkeep_client_core::Failure;
+use kvkeep_protocol::data::Refusal;
 
 use crate::buffer::Spans;
 
-pub(crate) struct Gate(Mutex<Option<Open>>);
-
-struct Open {
-    buffer: Arc<Spans>,
-    connection: Option<ShutdownHandle>,
-}
-
-/// The transfer is no longer wanted.
-pub(crate) struct Closed;
+pub(crate) struct Gate(RwLock<Option<Arc<Spans>>>);
 
 impl Gate {
     /// # Safety
-    /// The buffer's memory must stay valid until the gate is closed, and be writable if the transfer is a read.
-    /// Gates that are open at once must write different parts of it.
+    /// The buffer's memory must stay valid until the gate is closed. If anything is decoded through it, the memory must
+    /// be writable, no other gate may be open on it, and no range may be given twice.
     pub unsafe fn open(buffer: Arc<Spans>) -> Self {
-        Self(Mutex::new(Some(Open { buffer, connection: None })))
+        Self(RwLock::new(Some(buffer)))
     }
 
-    /// Also wakes a transfer that is waiting on its connection.
     pub fn close(&self) {
-        if let Some(Open { connection: Some(connection), .. }) = self.0.lock().unwrap().take() {
-            connection.shutdown();
-        }
+        self.0.write().unwrap().take();
     }
 
-    fn with<T>(&self, action: impl FnOnce(&mut Open) -> T) -> Result<T, Closed> {
-        self.0.lock().unwrap().as_mut().map(action).ok_or(Closed)
+    /// Fails if the gate is closed, by when nobody waits for the outcome.
+    fn with<T>(&self, action: impl FnOnce(&Spans) -> Result<T, Failure>) -> Result<T, Failure> {
+        self.0.read().unwrap().as_deref().map_or(Err(Failure::Broken), action)
     }
 
-    pub fn is_open(&self) -> bool {
-        self.with(|_| ()).is_ok()
-    }
-
-    /// Names the connection that closing the gate should shut down.
-    pub fn watch(&self, connection: Option<ShutdownHandle>) -> Result<(), Closed> {
-        self.with(|open| open.connection = connection)
-    }
-
-    pub fn write(&self, offset: usize, bytes: &[u8]) -> Result<(), Closed> {
+    /// Fills `range` from a chunk as it is stored.
+    pub fn decode(&self, range: Range<usize>, stored: &[u8]) -> Result<(), Failure> {
         // SAFETY: the gate is open, and stays so while it is locked.
-        self.with(|open| unsafe { open.buffer.write(offset, bytes) })
+        self.with(|buffer| unsafe { buffer.decode(range, stored) }.map_err(|_| Failure::Refused(Refusal::Corrupt)))
     }
 
-    pub fn read(&self, offset: usize, bytes: &mut [u8]) -> Result<(), Closed> {
+    pub fn read<T>(
+        &self,
+        range: Range<usize>,
+        action: impl FnOnce(&[&[u8]]) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         // SAFETY: the gate is open, and stays so while it is locked.
-        self.with(|open| unsafe { open.buffer.read(offset, bytes) })
+        self.with(|buffer| action(&unsafe { buffer.slices(range) }))
     }
 }

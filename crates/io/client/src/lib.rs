@@ -20,11 +20,12 @@ mod driver;
 mod error;
 mod gate;
 mod operation;
-mod pool;
+mod planning;
 mod queue;
+mod session;
+mod sessions;
 mod transfer;
 mod uncached;
-mod workers;
 
 pub use buffer::{Sink, Source};
 pub use client::Client;

@@ -25,7 +25,7 @@ const CURRENT: &str = "authority.pem";
 const NEXT: &str = "authority-next.pem";
 /// Still trusted, and no longer signing.
 const PREVIOUS: &str = "authority-previous.pem";
-/// Every HTTPS client takes it, and ring has fast code for it.
+/// Every HTTPS client takes it.
 const KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 /// So that a machine whose clock is behind accepts a new certificate.

@@ -6,8 +6,6 @@
 //! dialler      Hello frame
 //! listener     Result<Welcome, Rejection> frame
 //! ```
-//!
-//! It is written once, as async code. Blocking streams poll it themselves, with no runtime.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -69,7 +67,7 @@ pub(crate) struct Established<S> {
     pub peer: Principal,
     /// The same, with a tenant's name.
     pub role: Role,
-    /// Both ends now leave TLS. No record can be in flight, since the listener speaks last and then waits.
+    /// The listener's operator has chosen not to encrypt what follows.
     pub plaintext_bodies: bool,
     pub trust: Option<Trust>,
 }

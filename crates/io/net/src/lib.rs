@@ -4,24 +4,27 @@
 //!
 //! | Between | Dials | Accepts | Gives |
 //! |---|---|---|---|
-//! | a client and a node | [`Endpoint::connect_data`] | [`Endpoint::accept_data`] | a blocking [`Stream`] |
-//! | anyone and a master | [`Endpoint::connect_master`] | [`Endpoint::accept_link`] | a tokio [`Link`] |
+//! | a client and a node | [`Endpoint::connect_data`] | [`Endpoint::accept_data`] | a [`Lane`] |
+//! | anyone and a master | [`Endpoint::connect_master`] | [`Endpoint::accept_link`] | a [`Link`] |
 //!
 //! [`MasterLinks`] keeps a link to every master from a thread of its own, and [`Admin`] sends an operator's requests.
 //! Nothing here is process-global, so a forked child can make its own.
 
 mod admin;
 mod authority;
+mod cipher;
 mod endpoint;
 mod error;
 mod handshake;
 mod holder;
+mod lane;
 mod link;
 mod master_links;
+mod scratch;
 mod security;
 mod sender;
 mod socket;
-mod stream;
+mod threads;
 mod tls;
 mod trust;
 mod web;
@@ -32,9 +35,11 @@ pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use holder::Holder;
+pub use lane::{Lane, LaneReceiver, LaneSender};
 pub use link::{Accepted, FrameReader, Link};
 pub use master_links::{LinkEvent, LinkSender, MasterLinks};
+pub use scratch::Scratch;
 pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;
-pub use stream::{ShutdownHandle, Stream};
+pub use threads::Threads;
 pub use web::Viewer;

@@ -22,16 +22,15 @@ use kvkeep_protocol::{
 use tokio::{
     net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, Interval, MissedTickBehavior, interval_at, timeout},
+    time::{Instant, Interval, MissedTickBehavior, interval_at},
 };
 use tokio_util::either::Either;
 
 use crate::{
-    Endpoint, Error, FrameSender, HANDSHAKE_TIMEOUT,
+    Endpoint, Error, FrameSender,
     error::{bad_frame, timed_out},
-    handshake::{self, Established, Service, Target},
+    handshake::{Established, Service, Target},
     sender::KEPT_BUFFER_BYTES,
-    socket::make_prompt,
     trust::Trust,
 };
 
@@ -40,8 +39,6 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// Shared by all the large frames that are part-way here. Further ones wait in the kernel.
 const LARGE_FRAMES_BYTES: usize = 32 << 20;
 const READ_BYTES: usize = 8 << 10;
-/// Short, since the kernel's own retries back off, and would leave a healed partition unnoticed.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const TICK: Duration = Duration::from_secs(1);
 /// A dialler gives up on a master that has sent no byte for this many ticks.
 const DEAD_TICKS: u32 = 4;
@@ -102,11 +99,10 @@ impl Accepted {
 impl Endpoint {
     /// Resolves the name afresh and dials, in bounded time. The peer is a master.
     pub async fn connect_master(&self, address: &Address) -> Result<Link, Error> {
-        let dial = async { handshake::dial(self, connect(address).await?, Target::Master).await };
-        Ok(Link::new(in_time(dial).await?, &self.budgets, true))
+        Ok(Link::new(self.dial(address, Target::Master).await?, &self.budgets, true))
     }
 
-    /// A master's side of the handshake, which takes at most [`HANDSHAKE_TIMEOUT`].
+    /// A master's side of the handshake, which takes at most [`HANDSHAKE_TIMEOUT`](crate::HANDSHAKE_TIMEOUT).
     pub async fn accept_link(&self, socket: TcpStream) -> Result<Link, Error> {
         Ok(self.accept_link_if(socket, |_| true).await?.into_link()?)
     }
@@ -117,40 +113,9 @@ impl Endpoint {
         socket: TcpStream,
         has_room: impl FnOnce(&Principal) -> bool,
     ) -> Result<Accepted, Error> {
-        make_prompt(&socket)?;
-        let accept = async {
-            let mut first = [0];
-            socket.peek(&mut first).await?;
-            if let Some(server) = self.web_server(first[0]) {
-                server(socket.into_std()?);
-                return Err(Error::Web);
-            }
-            handshake::accept(self, socket, Service::Master, has_room).await
-        };
-        Ok(Accepted { established: in_time(accept).await?, budgets: self.budgets.clone() })
+        let established = self.accept(socket, Service::Master, has_room).await?;
+        Ok(Accepted { established, budgets: self.budgets.clone() })
     }
-}
-
-async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    // Boxed, or every link's task would keep the handshake's kilobytes for life.
-    timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| timed_out("the handshake took too long"))?
-}
-
-async fn connect(address: &Address) -> io::Result<TcpStream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for candidate in tokio::net::lookup_host(address.as_str()).await? {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await {
-            // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
-            Ok(Ok(socket)) if socket.local_addr()? == candidate => {
-                socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-                failure = io::ErrorKind::ConnectionRefused.into();
-            }
-            Ok(Ok(socket)) => return make_prompt(&socket).map(|()| socket),
-            Ok(Err(error)) => failure = error,
-            Err(_) => failure = timed_out("the host did not answer"),
-        }
-    }
-    Err(failure)
 }
 
 impl Link {

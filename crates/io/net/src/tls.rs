@@ -15,7 +15,7 @@ use rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor,
     },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls12_signature, verify_tls13_signature},
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls12_signature, verify_tls13_signature},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ClientCertVerifierBuilder, NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
     sign::CertifiedKey,
@@ -122,10 +122,9 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Box<dyn std::error::Er
     }
     let roots = Arc::new(roots);
     // The fastest suite where there is AES hardware, as on every server. Both ends are ours, so one is enough.
-    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds with plain gcc")]
-    let provider =
-        Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() });
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+    let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() });
     let chain =
         Arc::new(ChainVerifier { roots: roots.clone(), algorithms: provider.signature_verification_algorithms });
     chain.verify(own, UnixTime::now()).map_err(|error| format!("its own certificate is not valid: {error}"))?;

@@ -59,7 +59,7 @@ impl Trust {
         Some(Self { keyring, configs, looked_at, holder, certificate, looks_untrusted: 0, challenges, offered: None })
     }
 
-    /// For a data stream, which is cheap to replace.
+    /// For a lane, which is cheap to replace.
     pub fn check(&mut self) -> io::Result<()> {
         self.look();
         self.verdict(0)
@@ -111,7 +111,7 @@ impl Trust {
     fn is_genuine(&self, Renewal { certificate, signature }: &Renewal) -> bool {
         let certificate = CertificateDer::from(&certificate[..]);
         let signed = webpki::EndEntityCert::try_from(&certificate).and_then(|parsed| {
-            parsed.verify_signature(webpki::ring::ECDSA_P256_SHA256, &self.challenges[1], signature)
+            parsed.verify_signature(webpki::aws_lc_rs::ECDSA_P256_SHA256, &self.challenges[1], signature)
         });
         signed.is_ok() && self.holder.holds(&certificate) && self.vouches_for(&certificate)
     }

@@ -1,15 +1,18 @@
 //! Chunk buffers, cut from huge pages so that a direct I/O is one piece of memory to the device and not 64.
 //!
-//! A thread gets back the one that it last dropped, which is still in its core's
-//! cache, and buffers that go unused return to the kernel.
+//! A thread gets back the one that it last dropped, which is still in its core's cache, and pages whose buffers all go
+//! unused return to the kernel.
 
 #![allow(unsafe_code)]
 
 use std::{
-    cell::RefCell,
+    cell::Cell,
     ops::{Deref, DerefMut},
     slice,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use kvkeep_node::BUFFER_BYTES;
@@ -18,11 +21,10 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 
 use crate::huge_pages::HUGE_PAGE;
 
-/// One for a chunk and one for its checksums.
-const KEPT_BY_THREAD: usize = 2;
+const PIECES_PER_PAGE: usize = HUGE_PAGE / BUFFER_BYTES;
 
 thread_local! {
-    static KEPT: RefCell<Vec<Piece>> = const { RefCell::new(Vec::new()) };
+    static KEPT: Cell<Option<Piece>> = const { Cell::new(None) };
 }
 
 /// The only way to these bytes of a mapping, which goes when its last piece does.
@@ -38,7 +40,10 @@ impl Piece {
 }
 
 #[derive(Default)]
-pub(crate) struct Pool(Mutex<Spare>);
+pub(crate) struct Pool {
+    spare: Mutex<Spare>,
+    in_use: AtomicUsize,
+}
 
 #[derive(Default)]
 struct Spare {
@@ -55,12 +60,17 @@ pub(crate) struct Buffer {
 
 impl Pool {
     pub fn take(self: &Arc<Self>) -> Result<Buffer, Refusal> {
-        let memory = KEPT.with_borrow_mut(Vec::pop).or_else(|| self.take_spare());
-        Ok(Buffer { memory: Some(memory.ok_or(Refusal::Overloaded)?), pool: self.clone() })
+        let memory = KEPT.take().or_else(|| self.take_spare()).ok_or(Refusal::Overloaded)?;
+        self.in_use.fetch_add(1, Relaxed);
+        Ok(Buffer { memory: Some(memory), pool: self.clone() })
+    }
+
+    pub fn in_use(&self) -> usize {
+        self.in_use.load(Relaxed)
     }
 
     fn take_spare(&self) -> Option<Piece> {
-        let mut spare = self.0.lock().unwrap();
+        let mut spare = self.spare.lock().unwrap();
         if spare.buffers.is_empty() {
             spare.buffers = cut_huge_page()?;
         }
@@ -68,13 +78,16 @@ impl Pool {
         spare.buffers.pop()
     }
 
-    /// Frees half of the buffers that nobody has needed since the last call.
+    /// Frees whole pages, for up to half of the buffers that nobody has needed since the last call. Dropping a buffer
+    /// whose page is still in use would free nothing, and the next burst would cut a new page.
     pub fn trim(&self) {
-        let mut spare = self.0.lock().unwrap();
-        let surplus = spare.fewest.div_ceil(2);
-        // Neighbours go together, so that whole pages come free.
+        let mut spare = self.spare.lock().unwrap();
+        let pages = (spare.fewest / 2).div_ceil(PIECES_PER_PAGE);
         spare.buffers.sort_unstable_by_key(Piece::start);
-        let freed: Vec<_> = spare.buffers.drain(..surplus).collect();
+        let by_page = spare.buffers.chunk_by(|one, next| Arc::ptr_eq(&one.mapping, &next.mapping));
+        let whole = by_page.filter(|pieces| pieces.len() == PIECES_PER_PAGE);
+        let freed: Vec<_> = whole.take(pages).map(|pieces| pieces[0].mapping.clone()).collect();
+        spare.buffers.retain(|piece| !freed.iter().any(|mapping| Arc::ptr_eq(mapping, &piece.mapping)));
         spare.fewest = spare.buffers.len();
         drop((spare, freed));
     }
@@ -89,7 +102,7 @@ fn cut_huge_page() -> Option<Vec<Piece>> {
     // Only a hint: small pages work too.
     let _ = mapping.advise(Advice::HugePage);
     let piece = |index| Piece { mapping: mapping.clone(), offset: first + index * BUFFER_BYTES };
-    Some((0..HUGE_PAGE / BUFFER_BYTES).map(piece).collect())
+    Some((0..PIECES_PER_PAGE).map(piece).collect())
 }
 
 impl Buffer {
@@ -116,13 +129,9 @@ impl DerefMut for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let memory = self.memory.take();
-        KEPT.with_borrow_mut(|kept| {
-            if kept.len() < KEPT_BY_THREAD {
-                kept.extend(memory);
-            } else {
-                self.pool.0.lock().unwrap().buffers.extend(memory);
-            }
-        });
+        self.pool.in_use.fetch_sub(1, Relaxed);
+        if let Ok(Some(older)) = KEPT.try_with(|kept| kept.replace(self.memory.take())) {
+            self.pool.spare.lock().unwrap().buffers.push(older);
+        }
     }
 }

@@ -1,24 +1,22 @@
 //! Carries out the primary's orders to copy an object from another node.
 
-use std::{
-    collections::VecDeque,
-    io::Read as _,
-    sync::{Arc, Mutex},
-    time::{Duration, Instant},
-};
+use std::{error::Error, sync::Arc, time::Duration};
 
-use kvkeep_net::Stream;
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
-    NamespaceId, Principal, chunk_count,
-    data::{ChunkHeader, DataRequest, Read},
+    NamespaceId, Principal,
+    data::{Begin, DataRequest, FromNode, Read, ToNode, TransferId},
+    limits::{CHUNK_BYTES, MAX_RESERVATION},
     objects::CopyAt,
+};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::timeout,
 };
 
 use crate::{
-    admission::deadline_for,
-    node::{Shared, spawn},
-    write,
+    node::{Shared, random_id},
+    write::Writing,
 };
 
 const MAX_COPIERS: usize = 8;
@@ -26,60 +24,69 @@ const MAX_COPIERS: usize = 8;
 const SOURCE_WAIT: Duration = Duration::from_secs(2);
 
 /// Each disk's logic bounds the orders that it puts here.
-#[derive(Default)]
-pub(crate) struct CopyQueue(Mutex<Queue>);
+pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
 
-#[derive(Default)]
-struct Queue {
-    orders: VecDeque<(NamespaceId, CopyOrder)>,
-    copiers: usize,
-}
-
-impl CopyQueue {
-    pub fn push(&self, namespace: NamespaceId, order: CopyOrder) {
-        self.0.lock().unwrap().orders.push_back((namespace, order));
-    }
-
-    /// With no order left, the calling copier is counted out.
-    fn next(&self) -> Option<(NamespaceId, CopyOrder)> {
-        let mut queue = self.0.lock().unwrap();
-        queue.copiers -= usize::from(queue.orders.is_empty());
-        queue.orders.pop_front()
-    }
-}
-
-/// Starts another copier if orders are waiting and there is room for one.
-pub(crate) fn start_if_needed(shared: &Arc<Shared>) {
-    let mut queue = shared.copies.0.lock().unwrap();
-    if !queue.orders.is_empty() && queue.copiers < MAX_COPIERS && spawn("kvkeep-copy", shared, copy_all).is_ok() {
-        queue.copiers += 1;
-    }
-}
-
-fn copy_all(shared: &Arc<Shared>) {
-    while let Some((namespace, order)) = shared.copies.next().filter(|_| !shared.is_stopping()) {
-        // A grant is good for one write, so only a source that has begun to send gets to use it.
-        let answering = order.sources.iter().find_map(|source| ask(shared, &order, source));
-        let durable = answering.is_some_and(|(header, mut stream)| {
-            write::store(shared, &Principal::Tenant(order.tenant), &order.write, &header, &mut stream).is_ok()
+pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>) {
+    let copiers = Arc::new(Semaphore::new(MAX_COPIERS));
+    while let Some((namespace, order)) = orders.recv().await {
+        let (shared, permit) = (shared.clone(), copiers.clone().acquire_owned().await);
+        tokio::spawn(async move {
+            let durable = copy(&shared, &order).await;
+            metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable { "saved" } else { "failed" })
+                .increment(1);
+            if let Ok(volume) = shared.volume(namespace) {
+                volume.step(|node, _| node.finish_copy(&order, durable));
+            }
+            drop(permit);
         });
-        metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable { "saved" } else { "failed" })
-            .increment(1);
-        if let Ok(volume) = shared.volume(namespace) {
-            volume.step(|node, _| node.finish_copy(&order, durable));
+    }
+}
+
+async fn copy(shared: &Arc<Shared>, order: &CopyOrder) -> bool {
+    for source in &order.sources {
+        let mut writing = None;
+        let fetched = fetch(shared, order, source, &mut writing).await;
+        match (fetched, writing) {
+            (Ok(()), Some(writing)) => return writing.finish().await.is_ok(),
+            // A grant is good for one write, so only a source that has sent nothing can be followed by another.
+            (_, Some(_)) => break,
+            (outcome, None) => tracing::debug!(source = %source.address, ?outcome, "a source gave nothing to copy"),
         }
     }
+    false
 }
 
-/// The first chunk's header, and the stream on which the rest of the object follows.
-fn ask(shared: &Shared, order: &CopyOrder, source: &CopyAt) -> Option<([u8; ChunkHeader::BYTES], Stream)> {
-    let (CopyAt { namespace, generation, .. }, identity) = (source.clone(), order.write.identity);
-    let chunks = chunk_count(identity.size);
-    let mut stream = shared.endpoint.connect_data(&source.address, order.tenant, Instant::now() + SOURCE_WAIT).ok()?;
-    stream.set_deadline(Some(deadline_for(chunks)));
-    stream.set_stall_limit(Some(SOURCE_WAIT));
-    stream.write_frame(&DataRequest::Read(Read { namespace, identity, generation, first_chunk: 0, chunks })).ok()?;
-    let mut header = [0; ChunkHeader::BYTES];
-    stream.read_exact(&mut header).ok()?;
-    ChunkHeader::decode(header).0.is_ok().then_some((header, stream))
+async fn fetch(
+    shared: &Arc<Shared>,
+    CopyOrder { tenant, write, .. }: &CopyOrder,
+    source: &CopyAt,
+    writing: &mut Option<Writing>,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let mut lane = timeout(SOURCE_WAIT, shared.endpoint.connect_data(&source.address, *tenant)).await??;
+    let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
+    let (request, time_left_ms) = (DataRequest::Read(read), MAX_RESERVATION.as_millis() as u32);
+    lane.sender.send(&ToNode::Join(random_id()?)).await?;
+    lane.sender
+        .send(&ToNode::Begin(Begin { id: TransferId(0), call: 0, bytes_ahead: 0, time_left_ms, request }))
+        .await?;
+    lane.sender.flush().await?;
+    // On a single lane the chunks come in order.
+    while !writing.as_mut().is_some_and(Writing::is_complete) {
+        match timeout(SOURCE_WAIT, lane.receiver.next()).await?? {
+            FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
+                let writing = match writing {
+                    Some(writing) => writing,
+                    None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write)?),
+                };
+                let chunk = writing.receive(header, &mut lane.receiver).await?;
+                writing.store(chunk).await?;
+            }
+            FromNode::Alive => {}
+            other => return Err(format!("the source said {other:?}").into()),
+        }
+    }
+    lane.sender.send(&ToNode::End(TransferId(0))).await?;
+    // The copy is whole, whether or not the source hears so.
+    _ = lane.sender.flush().await;
+    Ok(())
 }

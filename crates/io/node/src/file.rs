@@ -25,6 +25,7 @@ pub(crate) struct DiskFile {
     file: ParentOnly<File>,
     /// For bodies, unless the file system is in RAM or has no direct I/O.
     direct: Option<File>,
+    is_in_ram: bool,
 }
 
 /// One descriptor of a disk file.
@@ -123,7 +124,7 @@ impl DiskFile {
     }
 
     fn open_direct(&self, path: &Path) -> io::Result<Option<File>> {
-        if is_in_ram(&self.file)? {
+        if self.is_in_ram {
             return Ok(None);
         }
         let direct = match File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path) {
@@ -137,8 +138,8 @@ impl DiskFile {
         Ok(Some(direct))
     }
 
-    pub fn is_direct(&self) -> bool {
-        self.direct.is_some()
+    pub fn is_in_ram(&self) -> bool {
+        self.is_in_ram
     }
 
     pub fn bodies(&self) -> Descriptor<'_> {
@@ -162,7 +163,7 @@ impl DiskFile {
             opened => ParentOnly::new(opened?)?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
-            Ok(Self { file, direct: None })
+            Ok(Self { is_in_ram: is_in_ram(&file)?, file, direct: None })
         } else {
             Err(DiskProblem::Locked)
         }

@@ -2,21 +2,21 @@
 //!
 //! Every decision is [`kvkeep_node`]'s. This crate moves the bytes, and holds that crate's lock across no I/O.
 
-mod admission;
-mod body_io;
 mod buffer;
-mod cache;
 mod command;
 mod config;
 mod connections;
 mod copier;
+mod disk_threads;
 mod error;
 mod file;
 mod fork;
 mod huge_pages;
+mod lane;
 mod node;
 mod pacer;
 mod read;
+mod session;
 mod volume;
 mod write;
 
@@ -25,4 +25,5 @@ pub use config::{Config, DiskConfig};
 pub use error::{DiskProblem, Error};
 pub use file::audit;
 pub use kvkeep_node::Audit;
-pub use node::{DiskState, DiskStatus, Node};
+pub use node::{DiskState, DiskStatus, LocalDisks, Node};
+pub use read::{Chunk, Reading};

@@ -1,11 +1,11 @@
-//! A running node, and the threads that it always has: master links, heartbeats, a worker, and a flusher for each disk.
+//! A running node, and the threads that it always has: master links, heartbeats, lanes, and a flusher for each disk.
 
 use std::{
     io, mem,
     path::PathBuf,
     process,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
@@ -13,12 +13,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Role};
+use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Role, Threads};
 use kvkeep_node::{Disk, Stopped};
 use kvkeep_protocol::{
-    Address, ClusterId, NamespaceId, TenantId,
+    Address, ClusterId, NamespaceId, Principal, TenantId,
     control::{Announce, FromMaster},
-    data::Refusal,
+    data::{Read, Refusal},
     limits::HEARTBEAT,
     mount::Health,
 };
@@ -27,16 +27,22 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::{
     Config, DiskConfig, DiskProblem, Error,
-    admission::Admission,
     buffer::Pool,
-    cache::Cache,
     connections::{self, Connections},
     copier::{self, CopyQueue},
     file::DiskFile,
+    fork::ParentOnly,
     pacer::Pacer,
+    read::{RamCache, Reading},
+    session::Schedulers,
     volume::Volume,
 };
 
+/// Threads for lanes, at most. One moves 2 to 4 GB/s.
+const MAX_THREADS: usize = 16;
+/// Chunks that one lane or write may have on their way from or to a device, until this many buffers are in use in all.
+const DEPTH: usize = 8;
+const DEEP_BUFFERS: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// After this a stop returns anyway. A thread that is stuck in the disk keeps the file locked until it comes back.
 const STOP_WAIT: Duration = Duration::from_secs(6);
@@ -46,7 +52,17 @@ pub struct Node {
     address: Address,
     namespaces: Vec<NamespaceId>,
     process: u32,
-    running: Option<(Arc<Shared>, MasterLinks, Thread)>,
+    running: Option<(Arc<Shared>, MasterLinks, Thread, Threads)>,
+}
+
+/// Reads a node's disks from inside its own process, with no socket.
+#[derive(Clone)]
+pub struct LocalDisks(Weak<Shared>);
+
+impl LocalDisks {
+    pub fn read(&self, tenant: TenantId, read: &Read) -> Result<Arc<Reading>, Refusal> {
+        Reading::begin(&self.0.upgrade().ok_or(Refusal::UnknownNamespace)?, &Principal::Tenant(tenant), read)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -71,10 +87,9 @@ pub(crate) struct Shared {
     pub endpoint: Endpoint,
     pub volumes: Vec<Arc<Volume>>,
     pub connections: Connections,
-    pub admission: Admission,
-    pub copies: Arc<CopyQueue>,
+    pub schedulers: Schedulers,
     pub buffers: Arc<Pool>,
-    pub cache: Cache,
+    pub cache: RamCache,
     pub read_seconds: Histogram,
     pub write_seconds: Histogram,
     pub sending: Pacer,
@@ -97,17 +112,16 @@ impl Node {
             (None, _) => return Err(Error::NeedsAdvertise(listen)),
         };
 
-        let copies = Arc::<CopyQueue>::default();
+        let (copies, copy_orders) = tokio::sync::mpsc::unbounded_channel();
         let volumes = open_volumes(&config, &address, &copies)?;
         let namespaces = volumes.iter().map(|volume| volume.namespace).collect();
         let shared = Arc::new(Shared {
             endpoint: config.endpoint.clone(),
             volumes,
-            connections: Connections::new(listener)?,
-            admission: Admission::default(),
-            copies,
+            connections: Connections::default(),
+            schedulers: Schedulers::default(),
             buffers: Arc::default(),
-            cache: Cache::new(config.cache_bytes),
+            cache: RamCache::new(config.cache_bytes),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),
             sending: Pacer::new(config.bandwidth, counter!("kvkeep_node_read_bytes_total")),
@@ -115,17 +129,25 @@ impl Node {
             stopping: AtomicBool::new(false),
         });
 
+        let threads = Threads::start("kvkeep-lane", MAX_THREADS)?;
+        let inside = threads.handle().enter();
+        listener.set_nonblocking(true)?;
+        tokio::spawn(connections::keep_accepting(shared.clone(), ParentOnly::new(listener.try_into()?)?));
+        tokio::spawn(connections::keep_ticking(shared.clone()));
+        tokio::spawn(copier::keep_copying(shared.clone(), copy_orders));
+        drop(inside);
+
         let for_links = shared.clone();
         let sink = move |links: &LinkSender, event| on_link_event(&for_links, links, event);
         let links = MasterLinks::start(config.endpoint, &config.masters, sink)?;
         let heartbeat = spawn("kvkeep-beat", &shared, keep_beating)?;
         // From here on, a failure stops what has been started.
-        let node = Self { address, namespaces, process: process::id(), running: Some((shared, links, heartbeat)) };
+        let running = Some((shared, links, heartbeat, threads));
+        let node = Self { address, namespaces, process: process::id(), running };
         let shared = node.shared().expect("it was just started");
         for volume in &shared.volumes {
             spawn("kvkeep-flush", volume, |volume| volume.keep_flushing())?;
         }
-        connections::add_worker(shared)?;
         Ok(node)
     }
 
@@ -137,6 +159,10 @@ impl Node {
     /// One for each disk, in the order given.
     pub fn namespaces(&self) -> &[NamespaceId] {
         &self.namespaces
+    }
+
+    pub fn local_disks(&self) -> LocalDisks {
+        LocalDisks(self.shared().map(Arc::downgrade).unwrap_or_default())
     }
 
     /// Whether no disk can take a put, and waiting for a mount will not change that.
@@ -156,16 +182,16 @@ impl Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        let Some((shared, links, heartbeat)) = self.running.take() else { return };
+        let Some((shared, links, heartbeat, threads)) = self.running.take() else { return };
         if self.process != process::id() {
             // The threads are the parent's, and so is any lock that one of them held at the fork.
-            return mem::forget((shared, links, heartbeat));
+            return mem::forget((shared, links, heartbeat, threads));
         }
         shared.stopping.store(true, Relaxed);
         drop(links);
         heartbeat.unpark();
         shared.volumes.iter().for_each(|volume| volume.close());
-        shared.connections.stop();
+        drop(threads);
         // Being the last owner means that the files are unlocked when this returns.
         let deadline = Instant::now() + STOP_WAIT;
         let in_use = || Arc::strong_count(&shared) > 1 || shared.volumes.iter().any(|one| Arc::strong_count(one) > 1);
@@ -180,16 +206,9 @@ impl Shared {
         self.volumes.iter().find(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
     }
 
-    /// A stalled disk keeps every thread that comes to it, so it may not take those that the other disks need.
-    pub fn volume_for_transfer(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
-        let volume = self.volume(namespace)?;
-        let stalled = || volume.step(|node, now| node.health(now)) == Health::Stalled;
-        if self.admission.is_busy() && stalled() { Err(Refusal::DiskFailed) } else { Ok(volume) }
-    }
-
-    /// How many chunks one transfer may have in flight on this disk.
+    /// How many chunks one lane or write may have in flight on this disk.
     pub fn depth(&self, volume: &Volume) -> usize {
-        if volume.file.is_direct() { self.admission.depth() } else { 1 }
+        if volume.file.is_in_ram() || self.buffers.in_use() >= DEEP_BUFFERS { 1 } else { DEPTH }
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -234,7 +253,7 @@ fn masters_cluster(config: &Config) -> Option<ClusterId> {
     announced.recv_timeout(Duration::from_secs(2)).ok()
 }
 
-fn open_volumes(config: &Config, address: &Address, copies: &Arc<CopyQueue>) -> Result<Vec<Arc<Volume>>, Error> {
+fn open_volumes(config: &Config, address: &Address, copies: &CopyQueue) -> Result<Vec<Arc<Volume>>, Error> {
     let open = |disk: &DiskConfig| -> Result<Volume, DiskProblem> {
         let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
         let size = file.metadata().size()? as f64;
@@ -295,7 +314,6 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
                     shared.endpoint.set_cluster(cluster);
                 }
             });
-            copier::start_if_needed(shared);
         }
         LinkEvent::Message(connection, message) => {
             for volume in &shared.volumes {
@@ -319,7 +337,6 @@ fn keep_beating(shared: &Arc<Shared>) {
         let wait = waits.min().unwrap_or(HEARTBEAT);
         if Instant::now() >= next_sweep {
             next_sweep = Instant::now() + SWEEP_EVERY;
-            shared.connections.sweep();
             shared.buffers.trim();
             publish_gauges(shared);
         }
@@ -330,7 +347,7 @@ fn keep_beating(shared: &Arc<Shared>) {
 fn publish_gauges(shared: &Shared) {
     gauge!("kvkeep_node_connections").set(shared.connections.count() as f64);
     gauge!("kvkeep_node_cache_bytes").set(shared.cache.bytes() as f64);
-    gauge!("kvkeep_node_transfers").set(shared.admission.running() as f64);
+    gauge!("kvkeep_node_transfers").set(shared.schedulers.transfers() as f64);
     for DiskStatus { namespace, state, objects, .. } in shared.volumes.iter().map(|volume| status(volume)) {
         let labels = [("namespace", namespace.to_string())];
         gauge!("kvkeep_node_objects", &labels).set(objects as f64);

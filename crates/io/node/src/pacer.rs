@@ -2,14 +2,13 @@
 
 use std::{
     sync::Mutex,
-    thread,
     time::{Duration, Instant},
 };
 
 use metrics::Counter;
 
 /// Unused time that is kept as credit, so that late wake-ups don't lower the rate.
-const BURST: Duration = Duration::from_millis(2);
+const BURST: Duration = Duration::from_millis(4);
 
 pub(crate) struct Pacer {
     /// Bytes a second, and when the link is next free.
@@ -23,7 +22,7 @@ impl Pacer {
     }
 
     /// Transfers take turns by the chunk, so a short one never waits for the whole of a long one.
-    pub fn pass(&self, bytes: usize) {
+    pub async fn pass(&self, bytes: usize) {
         self.moved.increment(bytes as u64);
         let Some((rate, free_at)) = &self.cap else { return };
         let now = Instant::now();
@@ -32,6 +31,8 @@ impl Pacer {
             *free_at = (*free_at).max(now - BURST) + Duration::from_secs_f64(bytes as f64 / *rate as f64);
             *free_at
         };
-        thread::sleep(turn.saturating_duration_since(now));
+        if turn > now {
+            tokio::time::sleep_until(turn.into()).await;
+        }
     }
 }

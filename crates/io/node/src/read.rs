@@ -1,111 +1,155 @@
-//! Serves a read. Every chunk is verified in memory that nothing can change any more, and those very bytes are sent.
+//! A read's chunks. Each is verified in memory that nothing can change any more, and those very bytes are handed out.
 
 use std::{
-    collections::VecDeque,
-    io::{self, IoSlice, Write},
-    sync::Arc,
+    ops::{Deref, Range},
+    sync::{Arc, Mutex},
     time::Instant,
 };
 
-use kvkeep_net::Stream;
-use kvkeep_node::Reader;
+use kvkeep_node::{Cache, ChunkKey, Reader, Verified};
 use kvkeep_protocol::{
-    chunk_length,
-    data::{ChunkHeader, Read, Refusal},
+    Principal, chunk_count,
+    data::{Read, Refusal},
 };
+use metrics::{Counter, counter};
+use tokio::sync::SetOnce;
 
 use crate::{
-    admission::deadline_for,
-    body_io::{self, Direction, Pending},
-    cache::{Found, Key},
-    node::{Shared, count_refusal},
+    buffer::Buffer,
+    disk_threads::{self, Direction},
+    node::Shared,
     volume::Volume,
 };
 
-/// A refusal ends the reply and leaves the connection usable. An error does not.
-pub(crate) fn serve(shared: &Shared, stream: &mut Stream, read: &Read) -> io::Result<()> {
-    send_chunks(shared, stream, read).unwrap_or_else(|refusal| {
-        count_refusal("read", refusal);
-        shared.admission.converse(stream, |stream| stream.write_all(&ChunkHeader(Err(refusal)).encode()))
-    })
+/// The reads after which a chunk is kept in RAM. From a file that is in RAM anyway a hit saves little, and two reads
+/// are often chance.
+const READS_TO_KEEP: u8 = 2;
+const READS_TO_KEEP_FROM_RAM: u8 = 4;
+
+/// The outcome of one disk read, for everyone who wants it.
+type Pending = Arc<SetOnce<Result<Held, Refusal>>>;
+
+struct Held {
+    memory: Memory,
+    checksum: u64,
 }
 
-fn send_chunks(shared: &Shared, stream: &mut Stream, read: &Read) -> Result<io::Result<()>, Refusal> {
-    let (began, volume) = (Instant::now(), shared.volume_for_transfer(read.namespace)?);
-    let _admitted = shared.admission.read(stream.peer(), read.chunks)?;
-    let deadline = deadline_for(read.chunks);
-    let reader = volume.begin(|node, _| node.begin_read(stream.peer(), read))?;
-    let mut chunks = Chunks { shared, volume, read, reader, ahead: VecDeque::new(), checksums: None };
-    for index in chunks.reader.chunks() {
-        let (pending, checksum) = chunks.verified(index)?;
-        let chunk = &pending.wait()?[..chunk_length(read.identity.size, index)];
-        shared.sending.pass(chunk.len());
-        stream.set_deadline(Some(shared.admission.chunk_deadline(deadline)));
-        let header = ChunkHeader(Ok(checksum)).encode();
-        if let Err(error) = stream.write_all_vectored(&mut [IoSlice::new(&header), IoSlice::new(chunk)]) {
-            return Ok(Err(error));
+enum Memory {
+    Passing(Buffer, Range<usize>),
+    Kept(Box<[u8]>),
+}
+
+/// A verified chunk, as it is stored.
+pub struct Chunk(Pending);
+
+impl Chunk {
+    fn held(&self) -> &Held {
+        self.0.get().and_then(|outcome| outcome.as_ref().ok()).expect("made only from a read that succeeded")
+    }
+
+    pub fn checksum(&self) -> u64 {
+        self.held().checksum
+    }
+}
+
+impl Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.held().memory {
+            Memory::Passing(buffer, bytes) => &buffer[bytes.clone()],
+            Memory::Kept(bytes) => bytes,
         }
     }
-    shared.read_seconds.record(began.elapsed());
-    Ok(Ok(()))
 }
 
-/// The chunks of one request, asked of the disk before the socket needs them.
-struct Chunks<'a> {
-    shared: &'a Shared,
-    volume: &'a Arc<Volume>,
-    read: &'a Read,
+pub(crate) struct RamCache {
+    chunks: Mutex<Cache<Pending>>,
+    hits: Counter,
+    misses: Counter,
+}
+
+impl RamCache {
+    pub fn new(bytes: u64) -> Self {
+        let (hits, misses) = (counter!("kvkeep_node_cache_hits_total"), counter!("kvkeep_node_cache_misses_total"));
+        Self { chunks: Mutex::new(Cache::new(bytes)), hits, misses }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.chunks.lock().unwrap().bytes()
+    }
+}
+
+/// A read that the node has admitted.
+pub struct Reading {
+    shared: Arc<Shared>,
+    volume: Arc<Volume>,
+    read: Read,
     reader: Reader,
-    /// From the next chunk to send onwards.
-    ahead: VecDeque<Arc<Pending>>,
-    /// The read of the stored checksums and its span, from when a chunk first needs them until they are loaded.
-    checksums: Option<(Arc<Pending>, (u64, usize))>,
+    began: Instant,
 }
 
-impl Chunks<'_> {
-    fn fetch(&self, span: (u64, usize)) -> Arc<Pending> {
-        let Read { namespace, generation, identity, .. } = *self.read;
-        let key = Key { namespace, generation, object: identity.object, span };
-        match self.shared.cache.find(key, self.volume.file.is_direct()) {
-            Found::Shared(pending) => pending,
-            Found::New(pending) => self.start(span, pending),
+impl Reading {
+    pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
+        let volume = shared.volume(read.namespace)?.clone();
+        let reader = volume.unless_stalled(|node, _| node.begin_read(peer, read))?;
+        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader, began: Instant::now() }))
+    }
+
+    pub fn chunks(&self) -> u32 {
+        chunk_count(self.read.identity.size)
+    }
+
+    pub(crate) fn footprint(&self) -> u64 {
+        self.reader.access().footprint()
+    }
+
+    /// How many chunks one lane should have on their way from the disk.
+    pub fn depth(&self) -> usize {
+        self.shared.depth(&self.volume)
+    }
+
+    /// The peer has had all that it wants.
+    pub(crate) fn record_time(&self) {
+        self.shared.read_seconds.record(self.began.elapsed());
+    }
+
+    pub async fn chunk(self: &Arc<Self>, index: u32) -> Result<Chunk, Refusal> {
+        let pending = self.find_or_start(index);
+        self.volume.wait_for(pending.wait()).await?.as_ref().map_err(|refusal| *refusal)?;
+        Ok(Chunk(pending))
+    }
+
+    fn find_or_start(self: &Arc<Self>, index: u32) -> Pending {
+        let (Read { namespace, generation, identity }, cache) = (self.read, &self.shared.cache);
+        let key = ChunkKey { namespace, generation, object: identity.object, index };
+        let mut chunks = cache.chunks.lock().unwrap();
+        if let Some(found) = chunks.get(&key).filter(|found| !matches!(found.get(), Some(Err(_)))) {
+            cache.hits.increment(1);
+            return found;
         }
-    }
-
-    /// Every piece of an object reads its checksums. In RAM that is a small copy, and not worth a cache entry.
-    fn fetch_checksums(&self, span: (u64, usize)) -> Arc<Pending> {
-        if self.volume.file.is_direct() { self.fetch(span) } else { self.start(span, Arc::default()) }
-    }
-
-    fn start(&self, span: (u64, usize), pending: Arc<Pending>) -> Arc<Pending> {
-        let buffer = self.shared.buffers.take();
-        body_io::start(self.volume, self.reader.access(), Direction::Read, span, buffer, &pending);
+        cache.misses.increment(1);
+        let pending = Pending::default();
+        let keep =
+            chunks.missed(&key) >= if self.volume.file.is_in_ram() { READS_TO_KEEP_FROM_RAM } else { READS_TO_KEEP };
+        if keep {
+            chunks.insert(key, pending.clone(), self.footprint() / u64::from(self.chunks()));
+        }
+        drop(chunks);
+        let (reading, outcome) = (self.clone(), pending.clone());
+        disk_threads::run(&self.volume, Direction::Read, move |_| _ = outcome.set(reading.read(index, keep)));
         pending
     }
 
-    fn verified(&mut self, index: u32) -> Result<(Arc<Pending>, u64), Refusal> {
-        let end = self.reader.chunks().end.min(index + self.shared.depth(self.volume) as u32);
-        for next in index + self.ahead.len() as u32..end {
-            let pending = self.fetch(self.reader.chunk_span(next));
-            if pending.verified.get().is_none() && self.checksums.is_none() {
-                self.checksums = self.reader.checksum_span(next).map(|span| (self.fetch_checksums(span), span));
-            }
-            self.ahead.push_back(pending);
-        }
-
-        let pending = self.ahead.pop_front().expect("the depth is at least one");
-        let bytes = pending.wait()?;
-        if let Some(&checksum) = pending.verified.get() {
-            return Ok((pending, checksum));
-        }
-        if let Some((checksums, (at, length))) = self.checksums.take() {
-            self.reader.load_checksums(at, &checksums.wait()?[..length]);
-        }
-        let (at, length) = self.reader.chunk_span(index);
-        self.reader.load_checksums(at, &bytes[..length]);
-        let corrupt = |_: &Refusal| self.volume.step(|node, _| node.found_corrupt(self.reader.access()));
-        let (checksum, _) = self.reader.verify(index, bytes).inspect_err(corrupt)?;
-        pending.verified.get_or_init(|| checksum);
-        Ok((pending, checksum))
+    fn read(&self, index: u32, keep: bool) -> Result<Held, Refusal> {
+        let (volume, mut buffer) = (&self.volume, self.shared.buffers.take()?);
+        let pin = volume.pin(self.reader.access())?;
+        let outcome = self.reader.read(&pin, &volume.file.bodies(), index, &mut buffer);
+        volume.log_failure(&outcome);
+        let Verified { bytes, checksum } = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
+        Ok(Held {
+            memory: if keep { Memory::Kept(buffer[bytes].into()) } else { Memory::Passing(buffer, bytes) },
+            checksum,
+        })
     }
 }

@@ -3,7 +3,8 @@
 use std::{
     io,
     path::PathBuf,
-    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
+    pin::pin,
+    sync::{Condvar, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -12,14 +13,15 @@ use kvkeep_node::{Access, Effect, Node, Pin, WriteId, Writer};
 use kvkeep_protocol::{
     NamespaceId, Time,
     data::{Refusal, WriteReply},
+    limits::HEARTBEAT,
+    mount::Health,
 };
 use rustc_hash::FxHashMap;
+use tokio::{sync::oneshot, time::timeout};
 
-use crate::{body_io::JobQueue, copier::CopyQueue, file::DiskFile};
+use crate::{copier::CopyQueue, disk_threads::JobQueue, file::DiskFile};
 
-/// A fence is followed by its `Open` within a round trip or two, which is quicker than the client asking again.
-const OPEN_WAIT: Duration = Duration::from_millis(50);
-/// The longest that a writer waits for older I/O on its range, or for its sync.
+/// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Volume {
@@ -28,19 +30,17 @@ pub(crate) struct Volume {
     pub file: DiskFile,
     pub jobs: JobQueue,
     pub links: OnceLock<LinkSender>,
-    copies: Arc<CopyQueue>,
+    copies: CopyQueue,
     started: Instant,
     state: Mutex<State>,
     /// Any change at all. Waiting for one is rare, and counted so that the common case makes no system call.
     changed: Condvar,
-    write_done: Condvar,
     flush_wanted: Condvar,
 }
 
 struct State {
     node: Node,
-    /// The writes that a thread is waiting for, with their outcome once it is known.
-    syncing: FxHashMap<WriteId, Option<WriteReply>>,
+    syncing: FxHashMap<WriteId, oneshot::Sender<WriteReply>>,
     waiting_for_change: usize,
     closed: bool,
 }
@@ -48,7 +48,7 @@ struct State {
 type Locked<'a> = MutexGuard<'a, State>;
 
 impl Volume {
-    pub fn new(path: PathBuf, file: DiskFile, node: Node, copies: Arc<CopyQueue>) -> Self {
+    pub fn new(path: PathBuf, file: DiskFile, node: Node, copies: CopyQueue) -> Self {
         Self {
             namespace: node.namespace(),
             path,
@@ -59,7 +59,6 @@ impl Volume {
             started: Instant::now(),
             state: Mutex::new(State { node, syncing: FxHashMap::default(), waiting_for_change: 0, closed: false }),
             changed: Condvar::new(),
-            write_done: Condvar::new(),
             flush_wanted: Condvar::new(),
         }
     }
@@ -74,21 +73,14 @@ impl Volume {
 
     /// Carries out the logic's effects. None blocks, and doing it under the lock keeps them in order.
     fn settle(&self, state: &mut State) {
-        let mut any_done = false;
         for effect in state.node.take_effects() {
             match effect {
                 Effect::Send(connection, message) => {
                     self.links.get().map(|links| links.send(connection, &message));
                 }
-                Effect::WriteDone(id, reply) => {
-                    state.syncing.entry(id).and_modify(|outcome| *outcome = Some(reply));
-                    any_done = true;
-                }
-                Effect::Copy(order) => self.copies.push(self.namespace, order),
+                Effect::WriteDone(id, reply) => _ = state.syncing.remove(&id).map(|waiter| waiter.send(reply)),
+                Effect::Copy(order) => _ = self.copies.send((self.namespace, order)),
             }
-        }
-        if any_done {
-            self.write_done.notify_all();
         }
         if state.waiting_for_change > 0 {
             self.changed.notify_all();
@@ -106,56 +98,61 @@ impl Volume {
         result
     }
 
-    /// Runs a step again after each change, while `must_wait` and for at most `limit`.
-    fn step_until<T>(
-        &self,
-        limit: Duration,
-        must_wait: impl Fn(&T) -> bool,
-        mut step: impl FnMut(&mut Node, Time) -> T,
-    ) -> T {
-        let (mut state, mut now) = (self.lock(), self.now());
-        let deadline = now + limit;
+    /// Begins a read or a write.
+    pub fn unless_stalled<T>(&self, begin: impl FnOnce(&mut Node, Time) -> Result<T, Refusal>) -> Result<T, Refusal> {
+        self.step(
+            |node, now| if node.health(now) == Health::Stalled { Err(Refusal::DiskFailed) } else { begin(node, now) },
+        )
+    }
+
+    /// Waits for an I/O, unless the disk stalls. Its lane then goes on with the node's other disks.
+    pub async fn wait_for<T>(&self, io: impl Future<Output = T>) -> Result<T, Refusal> {
+        let mut io = pin!(io);
         loop {
-            let result = step(&mut state.node, now);
-            if !must_wait(&result) || now >= deadline || state.closed {
-                self.settle(&mut state);
-                return result;
+            match timeout(HEARTBEAT, &mut io).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(_) => self.unless_stalled(|_, _| Ok(()))?,
+            }
+        }
+    }
+
+    /// Blocks a writer while older I/O on its range is in flight.
+    pub fn pin(&self, access: &Access) -> Result<Pin, Refusal> {
+        let (mut state, mut now) = (self.lock(), self.now());
+        let deadline = now + DISK_WAIT;
+        while now < deadline && !state.closed {
+            if let Some(pin) = state.node.pin(now, access)? {
+                return Ok(pin);
             }
             state.waiting_for_change += 1;
             state = self.changed.wait_timeout(state, deadline - now).unwrap().0;
             state.waiting_for_change -= 1;
             now = self.now();
         }
+        Err(Refusal::DiskFailed)
     }
 
-    /// Begins a read or a write, waiting a moment for a namespace that is not open.
-    pub fn begin<T>(&self, begin: impl FnMut(&mut Node, Time) -> Result<T, Refusal>) -> Result<T, Refusal> {
-        self.step_until(OPEN_WAIT, |result| matches!(result, Err(Refusal::NotOpen)), begin)
-    }
-
-    pub fn pin(&self, access: &Access) -> Result<Pin, Refusal> {
-        self.step_until(DISK_WAIT, |pin| matches!(pin, Ok(None)), |node, now| node.pin(now, access))?
-            .ok_or(Refusal::DiskFailed)
-    }
-
-    pub fn unpin(&self, pin: Pin, outcome: io::Result<()>) -> Result<(), Refusal> {
-        if let Err(error) = &outcome {
+    pub fn log_failure<T>(&self, outcome: &io::Result<T>) {
+        if let Err(error) = outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk read or write failed");
         }
-        self.step(|node, now| node.unpin(now, pin, outcome.is_ok()))
     }
 
-    /// Returns once the write is durable. A writer that finds no flush running does it itself, saving two wake-ups.
-    pub fn sync(&self, writer: Writer) -> WriteReply {
-        let mut state = self.lock();
-        let id = state.node.finish_write(writer)?;
-        state.syncing.insert(id, None);
-        state = self.flush(state);
-        if state.node.wants_flush(self.now()) {
-            self.flush_wanted.notify_one();
+    /// Returns once the write is durable. In RAM a sync takes no time, and is done here, which saves two wake-ups.
+    pub async fn sync(&self, writer: Writer) -> WriteReply {
+        let (waiter, outcome) = oneshot::channel();
+        {
+            let mut state = self.lock();
+            let id = state.node.finish_write(writer)?;
+            state.syncing.insert(id, waiter);
+            if self.file.is_in_ram() {
+                state = self.flush(state);
+            }
+            if state.node.wants_flush(self.now()) {
+                self.flush_wanted.notify_one();
+            }
         }
-        state = self.write_done.wait_timeout_while(state, DISK_WAIT, |state| state.syncing[&id].is_none()).unwrap().0;
-        state.syncing.remove(&id).flatten().unwrap_or(Err(Refusal::DiskFailed))
+        outcome.await.unwrap_or(Err(Refusal::DiskFailed))
     }
 
     fn flush<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {

@@ -1,93 +1,92 @@
-//! Takes a body from a client or from another node, and answers once it is durable.
+//! Takes a body from a client or from another node, a chunk at a time, and makes it durable.
 
-use std::{
-    collections::VecDeque,
-    io::{self, IoSliceMut, Read},
-    sync::Arc,
-    time::Instant,
-};
+use std::{collections::VecDeque, io, sync::Arc};
 
-use kvkeep_net::Stream;
+use kvkeep_net::LaneReceiver;
 use kvkeep_node::Writer;
 use kvkeep_protocol::{
-    Principal, chunk_count,
+    Principal,
     data::{ChunkHeader, Refusal, Write, WriteReply},
 };
+use tokio::sync::oneshot;
 
 use crate::{
-    admission::deadline_for,
-    body_io::{self, Direction, Pending},
-    node::{Shared, count_refusal},
+    buffer::Buffer,
+    disk_threads::{self, Direction},
+    node::Shared,
     volume::Volume,
 };
 
-/// After a refusal the rest of the body may still be on its way, so that is an error too and ends the connection.
-pub(crate) fn serve(shared: &Shared, stream: &mut Stream, write: &Write) -> io::Result<()> {
-    stream.expect(write.identity.size as usize + ChunkHeader::BYTES * chunk_count(write.identity.size) as usize);
-    let (began, peer) = (Instant::now(), stream.peer().clone());
-    let reply = store(shared, &peer, write, &[], stream);
-    match reply {
-        Ok(()) => shared.write_seconds.record(began.elapsed()),
-        Err(refusal) => count_refusal("write", refusal),
-    }
-    shared.admission.converse(stream, |stream| stream.write_frame(&reply))?;
-    reply.map_err(io::Error::other)
+/// A chunk that has been taken off its lane, and not yet checked.
+pub(crate) struct Received(ChunkHeader, Buffer);
+
+/// A write that the node has admitted. Dropping it unfinished gives it up.
+pub(crate) struct Writing {
+    shared: Arc<Shared>,
+    volume: Arc<Volume>,
+    /// Taken only to finish or give up.
+    writer: Option<Writer>,
+    in_flight: VecDeque<oneshot::Receiver<WriteReply>>,
 }
 
-/// Stores the chunks that come next on `stream`, of which `begun` has been read already.
-pub(crate) fn store(
-    shared: &Shared,
-    owner: &Principal,
-    write: &Write,
-    begun: &[u8],
-    stream: &mut Stream,
-) -> WriteReply {
-    let volume = shared.volume_for_transfer(write.grant.namespace)?;
-    let _admitted = shared.admission.write(owner)?;
-    let mut writer = volume.begin(|node, now| node.begin_write(now, owner, write))?;
-    let (deadline, mut body) = (deadline_for(chunk_count(write.identity.size)), begun.chain(stream));
-    let next_chunk = |chunk: &mut [u8]| {
-        body.get_mut().1.set_deadline(Some(shared.admission.chunk_deadline(deadline)));
-        receive_chunk(&mut body, chunk)
-    };
-    match receive(shared, volume, &mut writer, next_chunk) {
-        Ok(()) => volume.sync(writer),
-        Err(refusal) => {
-            volume.step(|node, _| node.abort_write(writer));
-            Err(refusal)
+impl Writing {
+    pub fn begin(shared: &Arc<Shared>, owner: &Principal, write: &Write) -> Result<Self, Refusal> {
+        let volume = shared.volume(write.grant.namespace)?.clone();
+        let writer = Some(volume.unless_stalled(|node, now| node.begin_write(now, owner, write))?);
+        Ok(Self { shared: shared.clone(), volume, writer, in_flight: VecDeque::new() })
+    }
+
+    fn writer(&mut self) -> &mut Writer {
+        self.writer.as_mut().expect("the write has not ended")
+    }
+
+    pub fn is_complete(&mut self) -> bool {
+        self.writer().is_complete()
+    }
+
+    /// Reads the chunk that `header` announced, whose length the caller has checked.
+    pub async fn receive(&mut self, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<Received> {
+        let mut buffer = self.shared.buffers.take().map_err(io::Error::other)?;
+        lane.body(&mut buffer[self.writer().room(&header)]).await?;
+        self.shared.receiving.pass(header.length as usize).await;
+        Ok(Received(header, buffer))
+    }
+
+    /// Checks a chunk and starts writing it, and waits until the disk has room for another.
+    pub async fn store(&mut self, Received(header, mut buffer): Received) -> WriteReply {
+        let (at, length) = self.writer().accept(&header, &mut buffer)?;
+        let (access, (done, outcome)) = (self.writer().access().clone(), oneshot::channel());
+        disk_threads::run(&self.volume, Direction::Write, move |volume| {
+            let written = volume.pin(&access).and_then(|pin| {
+                let outcome = pin.write(&volume.file.bodies(), at, &buffer[..length]);
+                volume.log_failure(&outcome);
+                volume.step(|node, now| node.unpin(now, pin, outcome.is_ok()))
+            });
+            _ = done.send(written);
+        });
+        self.in_flight.push_back(outcome);
+        self.wait_for_all_but(self.shared.depth(&self.volume) - 1).await
+    }
+
+    pub async fn wait_for_all_but(&mut self, latest: usize) -> WriteReply {
+        while self.in_flight.len() > latest {
+            let outcome = self.in_flight.pop_front().expect("it is not empty");
+            self.volume.wait_for(outcome).await?.unwrap_or(Err(Refusal::DiskFailed))?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the write is durable.
+    pub async fn finish(mut self) -> WriteReply {
+        self.wait_for_all_but(0).await?;
+        self.volume.sync(self.writer.take().expect("a write ends once")).await
+    }
+}
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        if let Some(writer) = self.writer.take().filter(|_| !self.volume.is_broken()) {
+            self.volume.step(|node, _| node.abort_write(writer));
         }
     }
-}
-
-fn receive(
-    shared: &Shared,
-    volume: &Arc<Volume>,
-    writer: &mut Writer,
-    mut next_chunk: impl FnMut(&mut [u8]) -> Result<u64, Refusal>,
-) -> WriteReply {
-    let mut writing = VecDeque::<Arc<Pending>>::new();
-    while let Some(length) = writer.next_length() {
-        let surplus = (writing.len() + 1).saturating_sub(shared.depth(volume));
-        writing.drain(..surplus).try_for_each(|pending| pending.wait().map(drop))?;
-        let mut buffer = shared.buffers.take()?;
-        let checksum = next_chunk(&mut buffer[..length])?;
-        shared.receiving.pass(length);
-        let span = writer.accept(checksum, &mut buffer)?;
-        let pending = Arc::default();
-        body_io::start(volume, writer.access(), Direction::Write, span, Ok(buffer), &pending);
-        writing.push_back(pending);
-    }
-    writing.into_iter().try_for_each(|pending| pending.wait().map(drop))
-}
-
-fn receive_chunk(body: &mut impl Read, chunk: &mut [u8]) -> Result<u64, Refusal> {
-    // A peer that was only slow may still hear this, and should reserve again.
-    let cut_short = |_| Refusal::Fenced;
-    let mut header = [0; ChunkHeader::BYTES];
-    // One call for both, but no waiting for the chunk: a source that refuses sends only the header.
-    let got = body.read_vectored(&mut [IoSliceMut::new(&mut header), IoSliceMut::new(chunk)]).map_err(cut_short)?;
-    body.read_exact(&mut header[got.min(ChunkHeader::BYTES)..]).map_err(cut_short)?;
-    let checksum = ChunkHeader::decode(header).0?;
-    body.read_exact(&mut chunk[got.saturating_sub(ChunkHeader::BYTES)..]).map_err(cut_short)?;
-    Ok(checksum)
 }

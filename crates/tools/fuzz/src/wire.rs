@@ -12,9 +12,10 @@ use kvkeep_net::{Endpoint, Role, Security};
 use kvkeep_protocol::{
     ClusterId,
     control::{FromMaster, ToMaster},
-    data::{ChunkHeader, DataRequest, WriteReply},
+    data::{FromNode, ToNode},
     frame,
 };
+use kvkeep_test_peer::{accept, block_on};
 
 use crate::{Target, mutate::encodings};
 
@@ -23,15 +24,14 @@ pub const FRAMES: Target = Target {
     name: "frames",
     seeds: || {
         let control = encodings::<ToMaster>(2000).chain(encodings::<FromMaster>(2000));
-        control.chain(encodings::<PeerMessage>(1000)).chain(encodings::<DataRequest>(50)).collect()
+        control.chain(encodings::<PeerMessage>(1000)).chain(encodings::<ToNode>(50)).collect()
     },
     run: |body| {
-        body.first_chunk().map(|header| ChunkHeader::decode(*header));
         decodes::<ToMaster>(body)
             | decodes::<FromMaster>(body)
             | decodes::<PeerMessage>(body)
-            | decodes::<DataRequest>(body)
-            | decodes::<WriteReply>(body)
+            | decodes::<ToNode>(body)
+            | decodes::<FromNode>(body)
     },
 };
 
@@ -49,13 +49,12 @@ pub const HANDSHAKE: Target = Target {
             const DATA_SERVICE: u8 = 1;
             let mut bytes = b"KVKEEP\x02\0\0".to_vec();
             frame::encode(&(DATA_SERVICE, role, Some(ClusterId::from(7))), &mut bytes);
-            frame::encode(&frame::decode::<DataRequest>(&request).unwrap(), &mut bytes);
+            // A record's length, and then the frame in it.
+            bytes.extend(((frame::PREFIX_BYTES + request.len()) as u32).to_le_bytes());
+            frame::encode(&frame::decode::<ToNode>(&request).unwrap(), &mut bytes);
             bytes
         };
-        encodings::<DataRequest>(8)
-            .zip([Role::Node, Role::Tenant("acme".into())].into_iter().cycle())
-            .map(greet)
-            .collect()
+        encodings::<ToNode>(8).zip([Role::Node, Role::Tenant("acme".into())].into_iter().cycle()).map(greet).collect()
     },
     run: |bytes| {
         static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
@@ -65,7 +64,7 @@ pub const HANDSHAKE: Target = Target {
         dialler.shutdown(Shutdown::Write).unwrap();
         let node = Endpoint::new(&Security::default(), Role::Node).unwrap();
         node.set_cluster(ClusterId::from(7));
-        node.accept_data(LISTENER.accept().unwrap().0)
-            .is_ok_and(|mut stream| stream.read_frame::<DataRequest>().is_ok())
+        let accepted = accept(&node, LISTENER.accept().unwrap().0);
+        accepted.is_ok_and(|mut lane| block_on(lane.receiver.next::<ToNode>()).is_ok())
     },
 };

@@ -10,6 +10,7 @@ use rand::{Rng, seq::IndexedRandom};
 use crate::{
     Promise,
     oracle::{Moment, Oracle, Value},
+    transfers::{Body, encode},
     world::{HostId, World},
 };
 
@@ -33,6 +34,8 @@ struct Pending {
     names: Vec<Name>,
     /// A put's sources.
     values: Vec<Rc<Value>>,
+    /// The same, as they are stored.
+    bodies: Vec<Body>,
     /// For each of a get's buffers, the object whose bytes have entered it, and where.
     filled: BTreeMap<usize, (ObjectId, BTreeMap<usize, usize>)>,
 }
@@ -65,7 +68,8 @@ impl World {
     }
 
     pub fn start_client(&mut self, host: HostId) {
-        let machine = Machine::new(Settings { min_piece_chunks: 1, ..Settings::default() }, self.rng.random());
+        let machine =
+            Machine::new(Settings { streams: self.rng.random_range(1..=4), ..Settings::default() }, self.rng.random());
         self.clients.insert(
             host,
             ClientHost { machine, calls: BTreeMap::new(), locations: Vec::new(), alarm: None, audited: Vec::new() },
@@ -139,7 +143,7 @@ impl World {
         client.machine.set_own_disk(own_disk);
         let id = client.machine.start(now, call.clone(), timeout).expect("the call is well formed");
         tracing::debug!(?id, ?call);
-        client.calls.insert(id, Pending { call, began, names, values, filled: BTreeMap::new() });
+        client.calls.insert(id, Pending { call, began, names, values, bodies: Vec::new(), filled: BTreeMap::new() });
         self.drive_client(host, |_, _| {});
     }
 
@@ -159,19 +163,32 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Send(connection, message) => self.send_up(connection, message),
+                Effect::Plan(call) => self.plan_put(host, call),
                 Effect::Start(job) => {
                     let mut body = None;
-                    if let DataRequest::Write(write) = &job.request {
-                        let value = &self.clients[&host].calls[&job.call].values[job.buffer];
-                        self.oracle.putting(write, value.clone());
-                        body = Some(value.bytes.clone());
+                    if let DataRequest::Write(write) = &job.begin.request {
+                        let pending = &self.clients[&host].calls[&job.call];
+                        self.oracle.putting(write, pending.values[job.buffer].clone());
+                        body = Some(pending.bodies[job.buffer].clone());
                     }
                     self.start_job(host, job, body);
                 }
+                Effect::Connect(node) => self.probe(host, node),
+                Effect::Disconnect(_) => {}
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }
         }
+    }
+
+    fn plan_put(&mut self, host: HostId, call: CallId) {
+        let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call)).expect("it began");
+        let footprints: Vec<_>;
+        (footprints, pending.bodies) = pending.values.iter().map(|value| encode(&value.bytes)).unzip();
+        let delay = self.up_to(Duration::from_micros(200));
+        self.step(host, delay, move |world| {
+            world.drive_client(host, |machine, now| machine.planned(now, call, &footprints))
+        });
     }
 
     fn done(&mut self, host: HostId, id: CallId, outcome: Outcome) {

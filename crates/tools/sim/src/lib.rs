@@ -13,6 +13,7 @@ mod operator;
 mod oracle;
 mod plan;
 mod recovery;
+mod serving;
 mod transfers;
 mod world;
 

@@ -6,16 +6,14 @@ use kvkeep_node::{Config, Disk, Effect, MemoryDisk, Node, WriteId};
 use kvkeep_protocol::{
     Epoch, MountGeneration, Principal, Time,
     control::ToMaster,
+    data::TransferId,
     limits::{BLOCK_BYTES, HEARTBEAT},
     mount::NodeMessage,
     probe,
 };
 use rand::Rng;
 
-use crate::{
-    transfers::TransferId,
-    world::{HostId, World, address},
-};
+use crate::world::{HostId, World, address};
 
 /// Twice what every key of both tenants and every put under way can take.
 const ROOMY_BYTES: u64 = 8 << 20;

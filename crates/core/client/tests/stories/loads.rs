@@ -1,9 +1,9 @@
 //! A load fills each buffer from one object, however its copies fail, move or stall.
 
-use kvkeep_client_core::{Status::*, *};
+use kvkeep_client_core::{Status::*, chunks::Download, *};
 use kvkeep_protocol::{
     Identity,
-    data::Refusal,
+    data::{ChunkHeader, Refusal, TransferId},
     limits::MAX_BATCH,
     objects::{Found, Reply, Request},
 };
@@ -15,7 +15,6 @@ fn a_buffer_is_never_given_a_second_value_of_its_key() {
     let mut stage = Stage::new();
     let call = stage.get(&[MIB], false);
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
-    stage.end(0, Ok(()));
     stage.end(0, Err(Failure::Refused(Refusal::Absent)));
     stage.wait_ms(1);
     stage.answer(Reply::Found(vec![hit(2, MIB, &[2])]));
@@ -30,7 +29,7 @@ fn a_read_follows_its_object_to_a_new_copy() {
     stage.end(0, Err(Failure::Refused(Refusal::Absent)));
     stage.wait_ms(1);
     stage.answer(Reply::Found(vec![hit(1, 100, &[2])]));
-    assert_eq!(stage.end(0, Ok(())).address, node(2));
+    assert_eq!(stage.end(0, Ok(())).node.unwrap(), node(2));
     assert_eq!(stage.answers(call), [Answer::hit(100)]);
 }
 
@@ -49,11 +48,11 @@ fn a_failed_or_slow_copy_gives_way_to_another() {
     let mut stage = Stage::new();
     let call = stage.get(&[100], false);
     stage.answer(Reply::Found(vec![hit(1, 100, &[1, 2, 3])]));
-    let broken = stage.end(0, Err(Failure::Broken)).address;
-    let slow = stage.running[0].address.clone();
-    stage.wait_ms(70);
+    let broken = stage.end(0, Err(Failure::Broken)).node.unwrap();
+    let slow = stage.running[0].node.clone().unwrap();
+    stage.wait_ms(100);
     assert_eq!(stage.running.len(), 1);
-    let last = stage.end(0, Ok(())).address;
+    let last = stage.end(0, Ok(())).node.unwrap();
     assert!(broken != slow && slow != last && last != broken);
     assert_eq!(stage.statuses(call), [Hit]);
 }
@@ -64,20 +63,20 @@ fn readers_spread_over_copies() {
     let first_choice = |_| {
         stage.get(&[100], false);
         stage.answer(Reply::Found(vec![hit(1, 100, &[1, 2])]));
-        stage.end(0, Ok(())).address
+        stage.end(0, Ok(())).node.unwrap()
     };
     let on_first = (0..200).map(first_choice).filter(|address| *address == node(1)).count();
     assert!((70..130).contains(&on_first), "{on_first}");
 }
 
 #[test]
-fn a_stalled_prefix_ends_as_soon_as_the_master_gives_the_node_up() {
+fn a_prefix_ends_once_its_node_is_silent_to_it_and_to_the_masters() {
     let mut stage = Stage::new();
     let call = stage.get(&[100; 3], true);
     stage.answer(Reply::Found(vec![hit(1, 100, &[1]), hit(2, 100, &[2]), hit(3, 100, &[3])]));
     stage.end(0, Ok(()));
     stage.end(1, Ok(()));
-    stage.wait_ms(65);
+    stage.wait_ms(905);
     stage.answer(Reply::Found(vec![Found::Hidden]));
     assert_eq!(stage.statuses(call), [Hit, Unavailable, Unavailable]);
 }
@@ -95,6 +94,7 @@ fn the_head_of_a_prefix_loads_while_its_tail_is_quarantined() {
         }
         stage.wait_ms(1);
     }
+    assert!(stage.now.0.as_millis() < 100);
     assert_eq!(stage.answers(call), [Answer::hit(100), Cause::NotReady.into(), Cause::NotReady.into()]);
 }
 
@@ -114,31 +114,6 @@ fn a_node_that_keeps_refusing_connections_ends_the_read_early() {
 }
 
 #[test]
-fn frozen_nodes_do_not_take_every_stream() {
-    let mut stage = Stage::new();
-    stage.get(&[MIB; 90], false);
-    stage.answer(Reply::Found((0..90).map(|index| hit(index, MIB, &[index % 3])).collect()));
-    stage.wait_ms(130);
-    stage.sent.clear();
-    let call = stage.get(&[100], false);
-    stage.answer(Reply::Found(vec![hit(1, 100, &[9])]));
-    assert_eq!(stage.running.last().unwrap().call, call);
-}
-
-#[test]
-fn a_short_prefix_passes_the_tail_of_a_long_one() {
-    let mut stage = Stage::new();
-    stage.get(&[8 * MIB; 100], true);
-    stage.answer(Reply::Found((0..100).map(|index| hit(index, 8 * MIB, &[1])).collect()));
-    assert!(stage.running.iter().map(|job| job.buffer).is_sorted());
-    stage.wait_ms(5);
-    let short = stage.get(&[100], true);
-    stage.answer(Reply::Found(vec![hit(1, 100, &[1])]));
-    stage.end(0, Ok(()));
-    assert_eq!(stage.running.last().unwrap().call, short);
-}
-
-#[test]
 fn cancelling_stops_every_job_and_keeps_what_arrived() {
     let mut stage = Stage::new();
     let call = stage.get(&[100; 2], false);
@@ -152,28 +127,39 @@ fn cancelling_stops_every_job_and_keeps_what_arrived() {
 }
 
 #[test]
-fn an_intact_chunk_of_anything_else_is_not_delivered() {
+fn only_the_objects_own_chunks_are_delivered_and_each_only_once() {
     let wanted = Identity { key: 1.into(), object: 2.into(), size: 4 };
-    let deliver = |of: Identity, index| chunks::deliver(&wanted, 0, of.checksum(index, b"body"), b"body", |_, _| ());
-    assert_eq!(deliver(wanted, 0), Ok(()));
+    let header = |of: Identity, index| ChunkHeader { index: 0, ..ChunkHeader::new(TransferId(1), &of, index, b"body") };
     for (other, index) in
         [(Identity { object: 3.into(), ..wanted }, 0), (Identity { key: 3.into(), ..wanted }, 0), (wanted, 1)]
     {
-        assert_eq!(deliver(other, index), Err(Failure::Refused(Refusal::Corrupt)));
+        let outcome = Download::new(wanted).deliver(&header(other, index), b"body", |_| panic!("delivered"));
+        assert_eq!(outcome, Err(Failure::Refused(Refusal::Corrupt)));
+    }
+    let download = Download::new(wanted);
+    assert_eq!(download.deliver(&header(wanted, 0), b"body", |_| Ok(())), Ok(true));
+    for index in [0, 1, u32::MAX] {
+        let outcome = download
+            .deliver(&ChunkHeader::new(TransferId(1), &wanted, index, b"body"), b"body", |_| panic!("delivered"));
+        assert_eq!(outcome, Err(Failure::Refused(Refusal::Malformed)));
     }
 }
 
 #[test]
-fn small_reads_from_one_node_share_streams() {
+fn a_long_call_keeps_a_batch_of_reads_under_way() {
     let mut stage = Stage::new();
-    let call = stage.get(&[MIB / 16; 100], false);
-    stage.answer(Reply::Found((0..100).map(|index| hit(index, MIB / 16, &[1])).collect()));
-    let lengths: Vec<_> = stage.running.chunk_by(|one, next| one.stream == next.stream).map(<[_]>::len).collect();
-    assert_eq!(lengths, [8; 8]);
-    for left in (57..64).rev() {
-        stage.end(0, Ok(()));
-        assert_eq!(stage.running.len(), left, "a stream is in use until its last job ends");
-    }
+    let call = stage.get(&[10; 2 * MAX_BATCH], false);
+    (0..2).for_each(|_| _ = stage.answer(Reply::Found(vec![hit(1, 10, &[1]); MAX_BATCH])));
+    assert_eq!(stage.running.len(), MAX_BATCH);
     stage.finish_all();
-    assert_eq!(stage.statuses(call), [Hit; 100]);
+    assert_eq!(stage.statuses(call), [Hit; 2 * MAX_BATCH]);
+}
+
+#[test]
+fn the_clients_own_disk_is_read_first_and_with_no_session() {
+    let mut stage = Stage::new();
+    stage.machine.set_own_disk(Some(2.into()));
+    stage.get(&[MIB], false);
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1, 2, 3])]));
+    assert_eq!((stage.running[0].node.clone(), stage.running[0].begin.request.namespace()), (None, 2.into()));
 }

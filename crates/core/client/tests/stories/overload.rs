@@ -1,105 +1,147 @@
-//! Nodes that can't keep up.
+//! Nodes that are busy, dead or out of reach, and a client with more calls than its link can carry.
 
-use kvkeep_protocol::objects::{Reply, Request};
+use kvkeep_client_core::{Status::*, *};
+use kvkeep_protocol::{
+    data::Refusal,
+    objects::{Reply, Request, Reserved},
+};
 
 use crate::stage::*;
 
-const SIZE: u64 = 100;
+const OVERLOADED: Failure = Failure::Refused(Refusal::Overloaded);
 
-/// Two reads that stay overdue, after which node 1 gets no more.
-fn clogged() -> Stage {
+fn load(stage: &mut Stage, nodes: &[u128]) -> CallId {
+    stage.sent.clear();
+    let call = stage.get(&[MIB], true);
+    stage.answer(Reply::Found(vec![hit(1, MIB, nodes)]));
+    call
+}
+
+fn unreachable_lists(stage: &Stage) -> Vec<usize> {
+    let lists = stage
+        .sent
+        .iter()
+        .filter_map(|sent| if let Request::Unreachable(disks) = &sent.request { Some(disks.len()) } else { None });
+    lists.collect()
+}
+
+#[test]
+fn a_busy_node_is_waited_for_until_the_deadline() {
     let mut stage = Stage::new();
-    for object in 0..2 {
-        load(&mut stage, object);
+    let call = load(&mut stage, &[1]);
+    stage.trickle_ms(4999);
+    assert!(stage.result(call).is_none() && stage.sent.is_empty());
+    stage.trickle_ms(1);
+    assert_eq!(stage.answers(call), [Cause::Slow.into()]);
+}
+
+#[test]
+fn a_refused_load_tries_another_copy_or_ends_at_once_and_the_primary_hears() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1, 2]);
+    assert_ne!(stage.end(0, Err(OVERLOADED)).node, stage.end(0, Err(OVERLOADED)).node);
+    assert_eq!(stage.answers(call), [Cause::from(OVERLOADED).into()]);
+    assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Slow(_))).count(), 2);
+}
+
+#[test]
+fn a_silent_session_is_replaced_once_and_then_the_node_is_reported_until_it_is_heard() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1]);
+    stage.wait_ms(905);
+    assert_eq!((&stage.disconnected[..], &stage.dialled[..]), (&[node(1)][..], &[node(1)][..]));
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+    stage.wait_ms(210);
+    assert_eq!(stage.answers(call), [Cause::Unreachable.into()]);
+    stage.wait_ms(2000);
+    assert_eq!((unreachable_lists(&stage), stage.dialled.len()), (vec![1; 3], 4));
+
+    let call = load(&mut stage, &[1]);
+    stage.wait_ms(210);
+    assert_eq!(stage.statuses(call), [Unavailable]);
+    stage.sent.clear();
+    stage.machine.heard(&node(1));
+    stage.wait_ms(5000);
+    assert_eq!((unreachable_lists(&stage), stage.machine.wake_at()), (vec![0], None));
+}
+
+#[test]
+fn a_client_that_was_itself_paused_blames_nobody() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1]);
+    stage.now = stage.now + std::time::Duration::from_secs(3);
+    stage.wait_ms(1);
+    assert!(stage.result(call).is_none() && stage.disconnected.is_empty());
+}
+
+#[test]
+fn loads_learn_to_avoid_a_slow_copy() {
+    let mut stage = Stage::new();
+    load(&mut stage, &[1]);
+    stage.trickle_ms(400);
+    stage.finish_all();
+    for _ in 0..20 {
+        load(&mut stage, &[1, 2]);
+        assert_eq!(stage.end(0, Ok(())).node, Some(node(2)));
     }
-    stage.wait_ms(60);
-    stage
-}
-
-fn load(stage: &mut Stage, object: u128) -> kvkeep_client_core::CallId {
-    stage.sent.clear();
-    let call = stage.get(&[SIZE], true);
-    stage.answer(Reply::Found(vec![hit(object, SIZE, &[1])]));
-    call
 }
 
 #[test]
-fn a_load_that_has_waited_too_long_gives_way_to_a_new_one() {
-    let mut stage = clogged();
-    let stale = load(&mut stage, 2);
-    stage.wait_ms(80);
-    let fresh = load(&mut stage, 3);
-    assert_eq!(stage.running.len(), 2);
-    stage.end(0, Ok(()));
-    assert_eq!(stage.running[1..].iter().map(|job| job.call).collect::<Vec<_>>(), [fresh, stale]);
-}
-
-#[test]
-fn the_primary_hears_once_of_each_read_that_crawls() {
-    let mut stage = clogged();
-    let reports = |stage: &Stage| stage.sent.iter().filter(|sent| matches!(sent.request, Request::Slow(_))).count();
-    assert_eq!(reports(&stage), 0);
-    stage.wait_ms(300);
-    assert_eq!(reports(&stage), 2);
-}
-
-#[test]
-fn saves_keep_few_streams_to_a_node_that_is_behind_with_loads() {
-    let mut stage = clogged();
-    stage.sent.clear();
-    let save = stage.put(&[SIZE; 10]);
-    stage.answer(Reply::Reserved(vec![granted(1, &[1]); 10]));
-    assert_eq!(stage.running.iter().filter(|job| job.call == save).count(), 2);
-}
-
-fn save(stage: &mut Stage, blocks: usize) -> kvkeep_client_core::CallId {
-    stage.sent.clear();
-    let call = stage.put(&vec![SIZE; blocks]);
-    stage.answer(Reply::Reserved((0..blocks as u128).map(|block| granted(1, &[2 + block % 4])).collect()));
-    call
-}
-
-#[test]
-fn saves_make_room_while_loads_crawl_and_take_it_back_afterwards() {
+fn a_read_does_not_keep_moving_between_two_busy_copies() {
     let mut stage = Stage::new();
-    load(&mut stage, 0);
-    stage.trickle_ms(500);
-    stage.finish_all();
-    save(&mut stage, 100);
-    assert_eq!(stage.running.len(), 1);
-    stage.trickle_ms(600);
-    (0..15).for_each(|_| _ = stage.end(0, Ok(())));
+    load(&mut stage, &[1, 2]);
+    stage.trickle_ms(4000);
+    assert!(stage.running[0].begin.id.0 <= 7, "{:?}", stage.running);
+}
+
+#[test]
+fn calls_take_turns_and_one_that_has_waited_too_long_is_refused() {
+    let mut stage = Stage::new();
+    let calls: Vec<_> = (0..18).map(|_| load(&mut stage, &[1])).collect();
     assert_eq!(stage.running.len(), 16);
-}
-
-#[test]
-fn one_frozen_node_takes_no_streams_from_saves_to_others() {
-    let mut stage = clogged();
-    stage.wait_ms(500);
-    let call = save(&mut stage, 100);
-    assert_eq!(stage.running.iter().filter(|job| job.call == call).count(), 16);
-}
-
-#[test]
-fn writes_that_crawl_become_fewer_and_a_new_save_passes_a_stale_one() {
-    let mut stage = Stage::new();
-    save(&mut stage, 20);
-    stage.trickle_ms(1700);
-    let fresh = save(&mut stage, 1);
-    (0..16).for_each(|_| _ = stage.end(0, Ok(())));
-    assert_eq!(stage.running.iter().map(|job| job.call).collect::<Vec<_>>(), [fresh]);
-}
-
-#[test]
-fn a_read_that_lost_a_packet_takes_no_streams_from_saves() {
-    const BLOCK: u64 = 512 << 10;
-    let mut stage = Stage::new();
-    stage.get(&[BLOCK; 2], true);
-    stage.answer(Reply::Found(vec![hit(1, BLOCK, &[1]), hit(2, BLOCK, &[2])]));
-    stage.trickle_ms(15);
     stage.end(0, Ok(()));
-    stage.trickle_ms(90);
-    stage.finish_all();
-    save(&mut stage, 100);
+    assert_eq!(stage.running[15].call, calls[16]);
+    stage.trickle_ms(4000);
+    let fresh = load(&mut stage, &[1]);
+    stage.end(0, Ok(()));
+    assert_eq!((stage.statuses(calls[17]), stage.running[15].call), (vec![Unavailable], fresh));
+}
+
+#[test]
+fn frozen_nodes_do_not_keep_every_turn() {
+    let mut stage = Stage::new();
+    (0..16).for_each(|number| _ = load(&mut stage, &[number % 3]));
+    let call = load(&mut stage, &[9]);
+    stage.wait_ms(200);
+    assert_eq!(stage.running.last().unwrap().call, call);
+}
+
+#[test]
+fn loads_wait_for_no_save_and_small_objects_for_nothing() {
+    let mut stage = Stage::new();
+    for _ in 0..17 {
+        stage.put(&[MIB]);
+        stage.answer(Reply::Reserved(vec![granted(1, &[1])]));
+    }
     assert_eq!(stage.running.len(), 16);
+    (0..16).for_each(|_| _ = load(&mut stage, &[1]));
+    stage.get(&[100], false);
+    stage.answer(Reply::Found(vec![hit(1, 100, &[1])]));
+    assert_eq!(stage.running.len(), 33);
+}
+
+#[test]
+fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+    stage.answer(Reply::Reserved(vec![Reserved::Exists, granted(1, &[1]), granted(1, &[1])]));
+    stage.end(0, Err(OVERLOADED));
+    stage.sent.clear();
+    stage.wait_ms(1);
+    assert!(
+        matches!(stage.answer(Reply::Reserved(vec![granted(1, &[2])])), Request::Reserve(it) if it.avoid == [1.into()])
+    );
+    stage.end(1, Err(OVERLOADED));
+    assert_eq!(stage.statuses(call), [Exists, Declined, Declined]);
+    assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Abort(_))).count(), 2);
 }

@@ -42,10 +42,10 @@ fn blocks_that_finish_together_share_a_commit_with_no_wait() {
 fn near_its_deadline_a_block_does_not_wait_for_the_others() {
     let mut stage = Stage::new();
     let put = Call::Put { keys: keys(2), sizes: vec![10; 2], prefix: false, options: <_>::default() };
-    stage.machine.start(stage.now, put, std::time::Duration::from_millis(15)).unwrap();
-    stage.collect();
+    stage.start_within(put, std::time::Duration::from_millis(15));
     reserve(&mut stage, vec![granted(1, &[1]); 2]);
     stage.end(0, Ok(()));
+    stage.wait_ms(2);
     assert!(matches!(stage.next().request, Request::Commit(one) if one.len() == 1));
 }
 
@@ -58,7 +58,7 @@ fn a_failed_or_stalled_write_starts_over_elsewhere_as_a_new_object() {
         if !stalls {
             stage.end(0, Err(Failure::Broken));
         }
-        stage.wait_ms(600);
+        stage.wait_ms(905);
         assert!(stage.running.is_empty());
         assert_eq!(stage.next().request, Request::Abort(vec![(first.key, first.object)]));
         let second = reserve(&mut stage, vec![granted(1, &[2])]);
@@ -68,14 +68,11 @@ fn a_failed_or_stalled_write_starts_over_elsewhere_as_a_new_object() {
 }
 
 #[test]
-fn a_write_that_moves_is_not_stalled() {
+fn a_write_to_a_busy_node_never_starts_over() {
     let mut stage = Stage::new();
     stage.put(&[1000 * MIB]);
     reserve(&mut stage, vec![granted(1, &[1])]);
-    for _ in 0..40 {
-        stage.wait_ms(100);
-        stage.machine.progressed(stage.now, stage.running[0].id);
-    }
+    stage.trickle_ms(4000);
     assert!(stage.sent.is_empty());
 }
 
@@ -143,13 +140,13 @@ fn a_saved_tail_names_its_place_in_the_chain() {
 }
 
 #[test]
-fn saves_keep_few_streams_while_loads_wait() {
+fn a_body_that_changes_under_a_put_ends_it_by_name() {
     let mut stage = Stage::new();
-    stage.get(&[100; 100], false);
-    stage.answer(Reply::Found((0..100).map(|index| hit(index, 100, &[index])).collect()));
-    let save = stage.put(&[10; 10]);
-    reserve(&mut stage, vec![granted(1, &[1]); 10]);
-    assert_eq!(stage.running.iter().filter(|job| job.call == save).count(), 2);
+    let call = stage.put(&[10]);
+    reserve(&mut stage, vec![granted(1, &[1, 2])]);
+    stage.end(0, Err(Failure::Changed));
+    assert!(matches!(stage.next().request, Request::Abort(_)));
+    assert_eq!(stage.answers(call), [Cause::Changed.into()]);
 }
 
 #[test]

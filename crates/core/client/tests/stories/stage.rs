@@ -17,6 +17,10 @@ pub struct Stage {
     pub now: Time,
     pub sent: Vec<Sent>,
     pub running: Vec<Job>,
+    pub dialled: Vec<Address>,
+    pub disconnected: Vec<Address>,
+    /// The sizes of each put.
+    sizes: Vec<(CallId, Vec<u64>)>,
     done: Vec<(CallId, Result<Outcome, CallError>)>,
 }
 
@@ -58,7 +62,8 @@ impl Stage {
     /// Master 0 leads epoch 1.
     pub fn new() -> Self {
         let machine = Machine::new(Settings::default(), [7; 32]);
-        let mut stage = Self { machine, now: Time::default(), sent: Vec::new(), running: Vec::new(), done: Vec::new() };
+        let (now, sent, running, dialled, disconnected, sizes, done) = Default::default();
+        let mut stage = Self { machine, now, sent, running, dialled, disconnected, sizes, done };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
         stage
     }
@@ -71,7 +76,14 @@ impl Stage {
                 }
                 Effect::Send(..) => panic!("a client sends only requests"),
                 Effect::Start(job) => self.running.push(job),
-                Effect::Stop(id) => self.running.retain(|job| job.id != id),
+                Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
+                Effect::Connect(node) => self.dialled.push(node),
+                Effect::Disconnect(node) => self.disconnected.push(node),
+                Effect::Plan(call) => {
+                    let (_, sizes) = self.sizes.iter().find(|(put, _)| *put == call).unwrap();
+                    self.machine.planned(self.now, call, &sizes.iter().copied().map(footprint).collect::<Vec<_>>());
+                    self.collect();
+                }
                 Effect::Done(call, result) => {
                     assert!(self.running.iter().all(|job| job.call != call), "a job outlived its call");
                     self.done.push((call, result));
@@ -93,7 +105,14 @@ impl Stage {
     }
 
     pub fn start(&mut self, call: Call) -> CallId {
-        let id = self.machine.start(self.now, call, Duration::from_secs(5)).unwrap();
+        self.start_within(call, Duration::from_secs(5))
+    }
+
+    pub fn start_within(&mut self, call: Call, timeout: Duration) -> CallId {
+        let id = self.machine.start(self.now, call.clone(), timeout).unwrap();
+        if let Call::Put { sizes, .. } = call {
+            self.sizes.push((id, sizes));
+        }
         self.collect();
         id
     }
@@ -125,7 +144,7 @@ impl Stage {
 
     pub fn end(&mut self, position: usize, result: Result<(), Failure>) -> Job {
         let job = self.running.remove(position);
-        self.machine.transferred(self.now, job.id, result);
+        self.machine.transferred(self.now, job.begin.id, result);
         self.collect();
         job
     }
@@ -146,10 +165,10 @@ impl Stage {
         self.now = end;
     }
 
-    /// Every transfer moves, and none ends.
+    /// Every node is heard, and no transfer ends.
     pub fn trickle_ms(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
-            self.running.iter().for_each(|job| self.machine.progressed(self.now, job.id));
+            self.running.iter().flat_map(|job| &job.node).for_each(|node| self.machine.heard(node));
             self.wait_ms(1);
         }
     }

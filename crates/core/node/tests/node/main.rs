@@ -1,7 +1,9 @@
 //! A node driven step by step, with a scripted primary and a disk in memory.
 
+mod compressed;
 mod durability;
 mod fences;
 mod format;
 mod rig;
+mod schedule;
 mod session;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_node::{BUFFER_BYTES, Config, Effect, MemoryDisk, Node, WriteId, Writer};
 use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
-    data::{Grant, GrantKey, Read, Refusal, Write, WriteReply},
+    data::{ChunkHeader, Grant, GrantKey, Read, Refusal, TransferId, Write, WriteReply},
     limits::{BLOCK_BYTES, CHUNK_BYTES},
     mount::{CopyId, Mark, NodeMessage, NodeOrder},
     *,
@@ -55,7 +55,7 @@ pub fn copy_id(write: &Write) -> CopyId {
 
 pub fn read_of(write: &Write) -> Read {
     let (identity, generation) = (write.identity, write.grant.generation);
-    Read { namespace: NAMESPACE, identity, generation, first_chunk: 0, chunks: chunk_count(identity.size) }
+    Read { namespace: NAMESPACE, identity, generation }
 }
 
 impl Rig {
@@ -189,9 +189,14 @@ impl Rig {
     pub fn write_chunk(&mut self, writer: &mut Writer, write: &Write, index: u32) -> WriteReply {
         let body = body(write);
         let chunk = body.chunks(CHUNK_BYTES).nth(index as usize).unwrap();
-        let mut buffer = vec![0xAA; BUFFER_BYTES.min(footprint(write.identity.size) as usize)];
-        buffer[..chunk.len()].copy_from_slice(chunk);
-        let (at, length) = writer.accept(write.identity.checksum(index, chunk), &mut buffer)?;
+        self.write_stored(writer, write, index, chunk)
+    }
+
+    pub fn write_stored(&mut self, writer: &mut Writer, write: &Write, index: u32, chunk: &[u8]) -> WriteReply {
+        let mut buffer = vec![0xAA; BUFFER_BYTES];
+        let header = ChunkHeader::new(TransferId(0), &write.identity, index, chunk);
+        buffer[writer.room(&header)].copy_from_slice(chunk);
+        let (at, length) = writer.accept(&header, &mut buffer)?;
         let pin = self.node.pin(self.now, writer.access())?.expect("nothing is in the way");
         let succeeded = pin.write(&self.disk, at, &buffer[..length]).is_ok();
         self.node.unpin(self.now, pin, succeeded)
@@ -216,16 +221,15 @@ impl Rig {
     }
 
     pub fn read_as(&mut self, principal: &Principal, read: &Read) -> Result<Vec<u8>, Refusal> {
-        let mut reader = self.node.begin_read(principal, read)?;
-        let (mut buffer, mut bytes) = (vec![0; BUFFER_BYTES], Vec::new());
-        for index in reader.chunks() {
+        let reader = self.node.begin_read(principal, read)?;
+        let (mut buffer, mut chunks) = (vec![0; BUFFER_BYTES], Vec::new());
+        // Last first, since lanes take them in any order.
+        for index in (0..chunk_count(read.identity.size)).rev() {
             let pin = self.node.pin(self.now, reader.access())?.unwrap();
-            let succeeded = reader.fetch(&pin, &self.disk, index, &mut buffer).is_ok();
-            self.node.unpin(self.now, pin, succeeded)?;
-            let verified = reader.verify(index, &buffer).inspect_err(|_| self.node.found_corrupt(reader.access()))?;
-            bytes.extend(verified.1);
+            let outcome = reader.read(&pin, &self.disk, index, &mut buffer);
+            chunks.insert(0, buffer[self.node.finish_read(self.now, pin, outcome)?.bytes].to_vec());
         }
-        Ok(bytes)
+        Ok(chunks.concat())
     }
 
     /// Panics on wrong bytes.

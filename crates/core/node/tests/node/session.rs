@@ -150,7 +150,7 @@ fn an_index_full_of_unreleased_copies_asks_to_report_again() {
         let write = rig.grant(block, 1);
         rig.write(&write).err().map(|refusal| (block, refusal))
     });
-    assert_eq!(refused, Some((rig.node.geometry().max_extents / 15 * 16, Refusal::Overloaded)));
+    assert_eq!(refused, Some((rig.node.geometry().max_extents / 15 * 16, Refusal::Fenced)));
     assert_ne!(only_mount(&mut rig).instance, config().instance);
     let unknown = rig.report();
     rig.order(NodeOrder::Release(unknown));

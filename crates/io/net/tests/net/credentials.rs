@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, Permissions},
-    io::{ErrorKind, Read, Write},
+    io::ErrorKind,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
@@ -84,8 +84,8 @@ fn retiring_an_authority_ends_the_connections_that_it_vouched_for() {
         Authority::open(dir.path(), YEAR).unwrap().rotate(step).unwrap();
     }
     let error = loop {
-        client.write_all(b"x").unwrap();
-        match node.read_exact(&mut [0]) {
+        block_on(async { client.sender.send(&()).await.and(client.sender.flush().await) }).unwrap();
+        match block_on(node.receiver.next::<()>()) {
             Ok(()) => thread::sleep(Duration::from_millis(50)),
             Err(error) => break error,
         }

@@ -12,8 +12,8 @@ const GREETING: &[u8] = b"KVKEEP\x02\0\0\x1b\0\0\0\x01\0\x04\0\0\0acme\x01\0\0\0
 #[test]
 fn each_end_learns_who_the_other_is() {
     let (client, node) = pair(&plain(tenant("acme")), &plain(Role::Node));
-    assert_eq!(*client.peer(), Principal::Node);
-    assert_eq!(*node.peer(), Principal::Tenant(TenantId::of("acme")));
+    assert_eq!(client.peer, Principal::Node);
+    assert_eq!(node.peer, Principal::Tenant(TenantId::of("acme")));
 }
 
 #[test]
@@ -21,7 +21,7 @@ fn a_stored_greeting_is_answered_as_it_always_was() {
     let node = plain(Role::Node);
     node.set_cluster(ClusterId::from(7));
     let (mut peer, socket) = raw_peer(GREETING);
-    assert_eq!(*node.accept_data(socket).unwrap().peer(), Principal::Tenant(TenantId::of("acme")));
+    assert_eq!(accept(&node, socket).unwrap().peer, Principal::Tenant(TenantId::of("acme")));
     let mut answer = Vec::new();
     peer.read_to_end(&mut answer).unwrap();
     assert_eq!(answer, b"KVKEEP\x02\0\0\x03\0\0\0\x01\x01\0");
@@ -30,7 +30,7 @@ fn a_stored_greeting_is_answered_as_it_always_was() {
 #[test]
 fn an_unknown_version_is_refused_by_name_at_either_end() {
     let (_peer, socket) = raw_peer(b"KVKEEP\x01\0\0");
-    assert!(rejection(plain(Role::Node).accept_data(socket)).to_string().contains("wire version 1"));
+    assert!(rejection(accept(&plain(Role::Node), socket)).to_string().contains("wire version 1"));
 
     let (listener, address) = listen();
     let newer = thread::spawn(move || {
@@ -57,7 +57,7 @@ fn another_cluster_is_refused() {
 fn garbage_and_oversized_greetings_are_refused() {
     let accept = |bytes| {
         let (_peer, socket) = raw_peer(bytes);
-        plain(Role::Node).accept_data(socket)
+        accept(&plain(Role::Node), socket)
     };
     assert_eq!(rejection(accept(b"SSH-2.0-OpenSSH\r\n")), Rejection::NotKvkeep);
     assert_eq!(fault(accept(b"KVKEEP\x02\0\0\xff\xff\xff\xff")), ErrorKind::InvalidData);
@@ -68,20 +68,23 @@ fn garbage_and_oversized_greetings_are_refused() {
 #[test]
 fn a_peer_that_never_finishes_its_greeting_is_dropped() {
     let (_peer, socket) = raw_peer(&GREETING[..15]);
-    assert_eq!(fault(plain(Role::Node).accept_data(socket)), ErrorKind::TimedOut);
+    assert_eq!(fault(accept(&plain(Role::Node), socket)), ErrorKind::TimedOut);
 }
 
 #[test]
-fn a_dialler_keeps_its_deadline_when_the_listener_is_frozen() {
+fn a_dialler_gives_up_when_the_listener_is_frozen() {
     let (_listener, address) = listen();
-    let deadline = Instant::now() + Duration::from_millis(50);
-    assert_eq!(fault(plain(Role::Node).connect_data(&address, TenantId::of("acme"), deadline)), ErrorKind::TimedOut);
+    assert_eq!(fault(dial(&plain(Role::Node), &address)), ErrorKind::TimedOut);
 }
 
 #[test]
 fn a_full_listener_says_so_and_that_is_no_mistake() {
     let (listener, address) = listen();
-    let node = thread::spawn(move || plain(Role::Node).refuse_full(listener.accept().unwrap().0));
+    let node = thread::spawn(move || {
+        let socket = listener.accept().unwrap().0;
+        socket.set_nonblocking(true).unwrap();
+        block_on(async { plain(Role::Node).refuse_full(socket.try_into().unwrap()) })
+    });
     let refusal = rejection(dial(&plain(tenant("acme")), &address));
     assert_eq!((refusal.is_mistake(), refusal), (false, Rejection::Full));
     node.join().unwrap();

@@ -2,18 +2,19 @@
 
 mod credentials;
 mod handshake;
+mod lanes;
 mod links;
-mod streams;
 
 use std::{
     io,
     net::{TcpListener, TcpStream},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use kvkeep_net::{Authority, Endpoint, Error, Holder, Rejection, Role, Security, Stream};
+use kvkeep_net::{Authority, Endpoint, Error, Holder, Lane, Rejection, Role, Security};
 use kvkeep_protocol::{Address, TenantId};
+use kvkeep_test_peer::{accept, block_on};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -44,20 +45,20 @@ fn listen() -> (TcpListener, Address) {
     (listener, address)
 }
 
-fn dial(dialler: &Endpoint, address: &Address) -> Result<Stream, Error> {
-    dialler.connect_data(address, TenantId::of("acme"), Instant::now() + PATIENCE)
+fn dial(dialler: &Endpoint, address: &Address) -> Result<Lane, Error> {
+    block_on(dialler.connect_data(address, TenantId::of("acme")))
 }
 
 /// Dials for `acme`'s objects, and gives what each end made of it.
-fn meet(dialler: &Endpoint, listener: &Endpoint) -> (Result<Stream, Error>, Result<Stream, Error>) {
+fn meet(dialler: &Endpoint, listener: &Endpoint) -> (Result<Lane, Error>, Result<Lane, Error>) {
     let (socket, address) = listen();
     thread::scope(|scope| {
-        let accepted = scope.spawn(|| listener.accept_data(socket.accept().unwrap().0));
+        let accepted = scope.spawn(|| accept(listener, socket.accept().unwrap().0));
         (dial(dialler, &address), accepted.join().unwrap())
     })
 }
 
-fn pair(dialler: &Endpoint, listener: &Endpoint) -> (Stream, Stream) {
+fn pair(dialler: &Endpoint, listener: &Endpoint) -> (Lane, Lane) {
     let (dialled, accepted) = meet(dialler, listener);
     (dialled.unwrap(), accepted.unwrap())
 }

@@ -1,16 +1,21 @@
 //! No idle, silent or malformed connection costs another anything.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::TcpStream,
-};
+use std::{fs, io::Read, net::TcpStream};
 
-use kvkeep_protocol::data::{Refusal, WriteReply};
+use kvkeep_protocol::data::{ChunkHeader, ToNode, TransferId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::tempdir;
 
 use crate::rig::*;
+
+/// A frame of exactly these bytes.
+struct Bytes(Vec<u8>);
+
+impl borsh::BorshSerialize for Bytes {
+    fn serialize<W: std::io::Write>(&self, out: &mut W) -> std::io::Result<()> {
+        out.write_all(&self.0)
+    }
+}
 
 #[test]
 fn thousands_of_idle_connections_take_no_threads_and_all_still_work() {
@@ -22,8 +27,7 @@ fn thousands_of_idle_connections_take_no_threads_and_all_still_work() {
     let write = rig.put(0, 100);
     let mut streams: Vec<_> = (0..count).map(|_| rig.connect()).collect();
     for stream in &mut streams {
-        ask_for(stream, &write);
-        assert_eq!(receive(stream, &write), Ok(()));
+        assert_eq!(read(stream, &write), Ok(()));
     }
     // The other tests' threads count too, until those end.
     wait_until(|| fs::read_dir("/proc/self/task").unwrap().count() < 200);
@@ -34,14 +38,15 @@ fn a_bad_request_ends_only_its_own_connection() {
     let dir = tempdir().unwrap();
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut bystander) = (rig.put(0, 100), rig.connect());
-    for garbage in [&[0xFF; 4][..], &[1, 0, 0, 0, 9], &[0; 4]] {
-        let mut stream = rig.connect();
-        stream.write_all(garbage).unwrap();
-        assert_eq!(stream.read_frame::<WriteReply>().unwrap(), Err(Refusal::Malformed));
-        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+    let too_long = ToNode::Chunk(ChunkHeader { transfer: TransferId(1), index: 0, length: u32::MAX, checksum: 0 });
+    for garbage in
+        [vec![], vec![9], vec![0; 5000], borsh::to_vec(&too_long).unwrap(), borsh::to_vec(&ToNode::Join(1)).unwrap()]
+    {
+        let mut peer = rig.connect();
+        peer.send(&Bytes(garbage), &[]).unwrap();
+        assert!(peer.hear().is_err());
     }
-    ask_for(&mut bystander, &write);
-    assert_eq!(receive(&mut bystander, &write), Ok(()));
+    assert_eq!(read(&mut bystander, &write), Ok(()));
 }
 
 #[test]
@@ -61,9 +66,10 @@ fn stopping_ends_transfers_and_unlocks_the_disk() {
     let dir = tempdir().unwrap();
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut idle, mut midway) = (rig.grant(0, 2 * CHUNK), rig.connect(), rig.connect());
-    midway.write_all(&on_the_wire(&write)[..1000]).unwrap();
+    let id = midway.open_write(&write).unwrap();
+    midway.send_chunk(id, &write.identity, 0, &body(&write));
     drop(rig);
-    assert!(!matches!(idle.read(&mut [0]), Ok(1)));
-    assert!(!matches!(midway.read_frame::<WriteReply>(), Ok(Ok(()))));
+    assert!(idle.hear().is_err());
+    assert!(midway.hear().is_err());
     assert_eq!(kvkeep_node_server::audit(&dir.path().join("disk")).unwrap().objects, 0);
 }

@@ -1,22 +1,22 @@
 //! A real node on real files and sockets, with the test as its primary and its clients.
 
 use std::{
-    io::{Read as _, Write as _},
     path::Path,
     sync::mpsc::{self, Receiver},
     thread,
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Endpoint, FrameSender, Role, Security, Stream};
+use kvkeep_net::{Endpoint, FrameSender, Role, Security};
 use kvkeep_node_server::{Config, DiskConfig, DiskState, Node};
 use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
-    data::{ChunkHeader, DataRequest, Grant, GrantKey, Read, Refusal, Write, WriteReply},
+    data::{DataRequest, Grant, GrantKey, Read, Refusal, TransferId, Write},
     limits::CHUNK_BYTES,
     mount::{Mark, NodeMessage, NodeOrder},
     *,
 };
+pub use kvkeep_test_peer::Peer;
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -53,33 +53,24 @@ pub fn body(write: &Write) -> Vec<u8> {
     (0..write.identity.size).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
 }
 
-/// The request and the chunks, as they go on the wire.
-pub fn on_the_wire(write: &Write) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(&DataRequest::Write(write.clone()), &mut bytes);
-    for (chunk, index) in body(write).chunks(CHUNK_BYTES).zip(0..) {
-        bytes.extend(ChunkHeader(Ok(write.identity.checksum(index, chunk))).encode());
-        bytes.extend(chunk);
-    }
-    bytes
-}
-
-pub fn ask_for(stream: &mut Stream, Write { identity, grant }: &Write) {
-    let (namespace, generation, chunks) = (grant.namespace, grant.generation, chunk_count(identity.size));
-    let read = Read { namespace, identity: *identity, generation, first_chunk: 0, chunks };
-    stream.write_frame(&DataRequest::Read(read)).unwrap();
+pub fn ask_for(peer: &mut Peer, Write { identity, grant }: &Write) -> TransferId {
+    peer.begin(DataRequest::Read(Read {
+        namespace: grant.namespace,
+        identity: *identity,
+        generation: grant.generation,
+    }))
 }
 
 /// Checks no checksum, and panics on a wrong byte.
-pub fn receive(stream: &mut Stream, write: &Write) -> Result<(), Refusal> {
-    for expected in body(write).chunks(CHUNK_BYTES) {
-        let (mut header, mut chunk) = ([0; ChunkHeader::BYTES], vec![0; expected.len()]);
-        stream.read_exact(&mut header).unwrap();
-        ChunkHeader::decode(header).0?;
-        stream.read_exact(&mut chunk).unwrap();
-        assert!(chunk == expected, "wrong bytes");
-    }
-    Ok(())
+pub fn receive(peer: &mut Peer, id: TransferId, write: &Write) -> Result<(), Refusal> {
+    let body = body(write);
+    let mut expected = body.chunks(CHUNK_BYTES);
+    peer.receive(id, write.identity.size, |_, chunk| assert!(Some(&chunk[..]) == expected.next(), "wrong bytes"))
+}
+
+pub fn read(peer: &mut Peer, write: &Write) -> Result<(), Refusal> {
+    let id = ask_for(peer, write);
+    receive(peer, id, write)
 }
 
 pub struct Rig {
@@ -136,9 +127,8 @@ impl Rig {
         std::iter::repeat_with(next).find(|message| !matches!(message, NodeMessage::Heartbeat(_))).unwrap()
     }
 
-    pub fn connect(&self) -> Stream {
-        let client = endpoint(Role::Tenant("acme".into()));
-        client.connect_data(self.node.address(), tenant(), Instant::now() + PATIENCE).unwrap()
+    pub fn connect(&self) -> Peer {
+        Peer::dial(&endpoint(Role::Tenant("acme".into())), self.node.address(), tenant()).unwrap()
     }
 
     /// A grant of two extents that meet inside a chunk and lie in the wrong order, from this offset of the data area.
@@ -162,15 +152,12 @@ impl Rig {
     }
 
     pub fn put(&mut self, offset: u64, size: u64) -> Write {
-        let (write, mut stream) = (self.grant(offset, size), self.connect());
-        stream.write_all(&on_the_wire(&write)).unwrap();
-        assert_eq!(stream.read_frame::<WriteReply>().unwrap(), Ok(()));
+        let write = self.grant(offset, size);
+        assert_eq!(self.connect().write(&write, &body(&write)), Ok(()));
         write
     }
 
     pub fn get(&self, write: &Write) -> Result<(), Refusal> {
-        let mut stream = self.connect();
-        ask_for(&mut stream, write);
-        receive(&mut stream, write)
+        read(&mut self.connect(), write)
     }
 }

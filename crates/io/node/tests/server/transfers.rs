@@ -1,9 +1,9 @@
 //! Over real sockets and files, a reader gets its object or a refusal.
 
-use std::{fs::File, io::Write as _, os::unix::fs::FileExt, thread};
+use std::{fs::File, os::unix::fs::FileExt, thread};
 
 use kvkeep_protocol::{
-    data::{Refusal, Write, WriteReply},
+    data::{Refusal, Write},
     mount::{NodeMessage, NodeOrder},
     objects::CopyAt,
 };
@@ -25,8 +25,8 @@ fn saved_objects_read_back_after_a_restart_and_pass_an_audit() {
         let stream = &mut rig.connect();
         // Five times, to be served from the disk and from the cache, and all asked for before the first answer.
         let requests = || saved.iter().cycle().take(5 * saved.len());
-        requests().for_each(|write| ask_for(stream, write));
-        requests().for_each(|write| assert_eq!(receive(stream, write), Ok(())));
+        let ids: Vec<_> = requests().map(|write| ask_for(stream, write)).collect();
+        requests().zip(ids).for_each(|(write, id)| assert_eq!(receive(stream, id, write), Ok(())));
     }
 }
 
@@ -36,9 +36,9 @@ fn many_readers_of_one_object_all_get_it() {
         let mut rig = Rig::open(&dir.path().join("disk"));
         let write = rig.put(0, 9 * CHUNK + 5);
         let mut streams: Vec<_> = (0..24).map(|_| rig.connect()).collect();
-        streams.iter_mut().for_each(|stream| ask_for(stream, &write));
+        let ids: Vec<_> = streams.iter_mut().map(|stream| ask_for(stream, &write)).collect();
         // The first readers to ask stay frozen until the last have finished.
-        streams.iter_mut().rev().for_each(|stream| assert_eq!(receive(stream, &write), Ok(())));
+        streams.iter_mut().zip(ids).rev().for_each(|(stream, id)| assert_eq!(receive(stream, id, &write), Ok(())));
     }
 }
 
@@ -47,16 +47,15 @@ fn frozen_peers_hold_no_range_and_harm_no_later_object() {
     for dir in both_kinds() {
         let mut rig = Rig::open(&dir.path().join("disk"));
         let (read, mut reader) = (rig.put(0, 64 * CHUNK), rig.connect());
-        ask_for(&mut reader, &read);
+        let reading = ask_for(&mut reader, &read);
         let (unfinished, mut writer) = (rig.grant(0, 3 * CHUNK), rig.connect());
-        let wire = on_the_wire(&unfinished);
-        let (sent, held_back) = wire.split_at(wire.len() / 2);
-        writer.write_all(sent).unwrap();
+        let writing = writer.open_write(&unfinished).unwrap();
+        writer.send_chunk(writing, &unfinished.identity, 0, &body(&unfinished));
 
         let later = rig.put(0, 64 * CHUNK);
-        let _may_be_closed = writer.write_all(held_back);
-        assert_eq!(writer.read_frame::<WriteReply>().unwrap(), Err(Refusal::Fenced));
-        assert_eq!(receive(&mut reader, &read), Err(Refusal::Absent));
+        (1..3).for_each(|index| writer.send_chunk(writing, &unfinished.identity, index, &body(&unfinished)));
+        assert_eq!(writer.verdict(), Err(Refusal::Fenced));
+        assert_eq!(receive(&mut reader, reading, &read), Err(Refusal::Absent));
         assert_eq!(rig.get(&later), Ok(()));
     }
 }
@@ -81,13 +80,8 @@ fn readers_racing_overwrites_get_their_object_or_a_miss() {
         let mut old = rig.put(0, 5 * CHUNK);
         for _ in 0..20 {
             let mut stream = rig.connect();
-            let reader = thread::spawn(move || {
-                let mut read = || {
-                    ask_for(&mut stream, &old);
-                    receive(&mut stream, &old).err()
-                };
-                std::iter::repeat_with(&mut read).flatten().next()
-            });
+            let reader =
+                thread::spawn(move || std::iter::repeat_with(|| read(&mut stream, &old).err()).flatten().next());
             old = rig.put(0, 5 * CHUNK);
             assert_eq!(reader.join().unwrap(), Some(Refusal::Absent));
         }

@@ -1,0 +1,211 @@
+//! The client's transfers. Nodes decide when each one moves, so a call's all begin at once.
+//!
+//! No node can see the client's own link, which many calls at once would share until none finished. So only a few calls
+//! move large bodies each way at a time, and the others wait here.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use kvkeep_protocol::{
+    Address, Time,
+    data::{Begin, DataRequest, Refusal, TransferId},
+    limits::{BULK_BYTES, TRANSFER_TICK},
+    probe,
+};
+
+use crate::{CallId, Effect, Failure, Job, context::Terms, nodes::Nodes};
+
+pub(crate) struct Transfers {
+    pub nodes: Nodes,
+    /// How many calls may move large bodies each way.
+    most_calls: usize,
+    all: BTreeMap<TransferId, Transfer>,
+    /// For reads and for writes.
+    directions: [Direction; 2],
+    /// Those that have ended, and whose calls have not been told.
+    ended: Vec<Ended>,
+    last_id: u64,
+    tick_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Direction {
+    /// The calls that have a turn, with how many of their transfers keep it.
+    moving: BTreeMap<CallId, usize>,
+    /// The other calls, with their first transfer's priority.
+    waiting: BTreeMap<CallId, (Reverse<u8>, Terms, Vec<TransferId>)>,
+}
+
+struct Transfer {
+    job: Job,
+    running: Option<Running>,
+    keeps_turn: bool,
+}
+
+struct Running {
+    since: Time,
+    expected: Duration,
+    backlog: u64,
+}
+
+pub(crate) struct Ended {
+    pub id: TransferId,
+    pub call: CallId,
+    pub buffer: usize,
+    pub result: Result<(), Failure>,
+}
+
+impl Transfer {
+    fn bytes(&self) -> u64 {
+        self.job.begin.request.identity().size
+    }
+
+    fn direction(&self) -> usize {
+        matches!(self.job.begin.request, DataRequest::Write(_)).into()
+    }
+
+    fn needs_turn(&self) -> bool {
+        self.job.node.is_some() && self.bytes() >= BULK_BYTES
+    }
+
+    fn leave_turn(&mut self, directions: &mut [Direction; 2]) {
+        if std::mem::take(&mut self.keeps_turn) {
+            let moving = &mut directions[self.direction()].moving;
+            moving.entry(self.job.call).and_modify(|count| *count -= 1);
+            moving.retain(|_, count| *count > 0);
+        }
+    }
+}
+
+impl Transfers {
+    pub fn new(most_calls: usize) -> Self {
+        let (nodes, all, directions, ended) = Default::default();
+        Self { nodes, most_calls, all, directions, ended, last_id: 0, tick_at: None }
+    }
+
+    /// `buffer` is the index of the call's buffer, and the bytes in those before it.
+    pub fn begin(
+        &mut self,
+        now: Time,
+        terms: &Terms,
+        (buffer, bytes_ahead): (usize, u64),
+        node: Option<Address>,
+        request: DataRequest,
+        out: &mut Vec<Effect>,
+    ) -> TransferId {
+        self.last_id += 1;
+        let (id, call, priority) = (TransferId(self.last_id), terms.id, request.priority());
+        let job = Job { call, buffer, node, begin: Begin { id, call: call.0, bytes_ahead, time_left_ms: 0, request } };
+        let transfer = Transfer { job, running: None, keeps_turn: false };
+        let (Direction { moving, waiting }, needs_turn) =
+            (&mut self.directions[transfer.direction()], transfer.needs_turn());
+        self.all.insert(id, transfer);
+        if needs_turn && !moving.contains_key(&call) && (moving.len() >= self.most_calls || !waiting.is_empty()) {
+            waiting.entry(call).or_insert((Reverse(priority), *terms, Vec::new())).2.push(id);
+        } else {
+            self.start(now, terms, id, out);
+        }
+        id
+    }
+
+    fn start(&mut self, now: Time, terms: &Terms, id: TransferId, out: &mut Vec<Effect>) {
+        let Some(transfer) = self.all.get_mut(&id) else { return };
+        let (mut running, bytes) = (Running { since: now, expected: Duration::ZERO, backlog: 0 }, transfer.bytes());
+        if let Some(node) = &transfer.job.node {
+            running.expected = self.nodes.expected(node, bytes);
+            running.backlog = self.nodes.begin(node, bytes);
+        }
+        (transfer.running, transfer.keeps_turn) = (Some(running), transfer.needs_turn());
+        if transfer.keeps_turn {
+            *self.directions[transfer.direction()].moving.entry(terms.id).or_default() += 1;
+        }
+        transfer.job.begin.time_left_ms = terms.millis_left(now);
+        out.push(Effect::Start(transfer.job.clone()));
+        self.tick_at.get_or_insert(now + TRANSFER_TICK);
+    }
+
+    /// Gives free turns to waiting calls. One that has used most of its time would only be cut short, and is refused.
+    pub fn give_turns(&mut self, now: Time, out: &mut Vec<Effect>) {
+        for direction in 0..2 {
+            while let Direction { moving, waiting } = &mut self.directions[direction]
+                && moving.len() < self.most_calls
+                && let Some((_, call)) = waiting.iter().map(|(call, (priority, ..))| (*priority, *call)).min()
+            {
+                let (_, terms, ids) = waiting.remove(&call).expect("just found");
+                for id in ids {
+                    if now - terms.began <= terms.timeout() * 2 / 3 {
+                        self.start(now, &terms, id, out);
+                    } else {
+                        probe::reached("client: a call waited too long for its turn");
+                        self.finish(now, id, Err(Failure::Refused(Refusal::Overloaded)));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether a read has taken twice as long as it should have, and as it would from `other`.
+    pub fn is_overdue(&self, now: Time, id: TransferId, other: &Address) -> bool {
+        let Some(transfer @ Transfer { running: Some(running), .. }) = self.all.get(&id) else { return false };
+        now - running.since >= TRANSFER_TICK + 2 * running.expected.max(self.nodes.expected(other, transfer.bytes()))
+    }
+
+    /// Ends a transfer that its call no longer wants.
+    pub fn stop(&mut self, now: Time, id: TransferId, out: &mut Vec<Effect>) {
+        out.extend(self.remove(now, id, false).and_then(|transfer| transfer.running).map(|_| Effect::Stop(id)));
+    }
+
+    /// Does nothing if the transfer has ended already.
+    pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
+        let Some(Transfer { job, .. }) = self.remove(now, id, result.is_ok()) else { return };
+        self.ended.push(Ended { id, call: job.call, buffer: job.buffer, result });
+    }
+
+    pub fn take_ended(&mut self) -> Vec<Ended> {
+        std::mem::take(&mut self.ended)
+    }
+
+    fn remove(&mut self, now: Time, id: TransferId, finished: bool) -> Option<Transfer> {
+        let mut transfer = self.all.remove(&id)?;
+        transfer.leave_turn(&mut self.directions);
+        if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
+            self.nodes.end(node, transfer.bytes(), running.backlog, now - running.since, finished);
+        }
+        Some(transfer)
+    }
+
+    /// Ends every transfer that is running on this node.
+    pub fn fail(&mut self, now: Time, node: &Address, failure: Failure, is_unreachable: bool, out: &mut Vec<Effect>) {
+        let running = self.all.values().filter(|it| it.running.is_some() && it.job.node.as_ref() == Some(node));
+        for (id, disk) in running.map(|it| (it.job.begin.id, it.job.begin.request.namespace())).collect::<Vec<_>>() {
+            out.push(Effect::Stop(id));
+            self.finish(now, id, Err(failure));
+            if is_unreachable {
+                self.nodes.could_not_reach(now, node, disk);
+            }
+        }
+    }
+
+    pub fn tick_at(&self) -> Option<Time> {
+        self.tick_at
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
+        if self.tick_at.is_none_or(|at| at > now) {
+            return;
+        }
+        for (node, failure) in self.nodes.tick() {
+            probe::reached("client: a node fell silent");
+            self.fail(now, &node, failure, failure == Failure::Silent, out);
+            // A machine that vanished, or a firewall that forgot the flow, leaves a session that never breaks.
+            if failure == Failure::Broken {
+                out.extend([Effect::Disconnect(node.clone()), Effect::Connect(node)]);
+            }
+        }
+        for transfer in self.all.values_mut().filter(|transfer| transfer.keeps_turn) {
+            if transfer.job.node.as_ref().is_some_and(|node| self.nodes.is_quiet(node)) {
+                transfer.leave_turn(&mut self.directions);
+            }
+        }
+        self.tick_at = (!self.all.is_empty()).then(|| now + TRANSFER_TICK);
+    }
+}

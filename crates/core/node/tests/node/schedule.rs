@@ -1,0 +1,201 @@
+//! The scheduler in front of a model link, which peers share equally and each use for their most urgent transfer.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kvkeep_node::{Decision, Scheduler};
+use kvkeep_protocol::{
+    Identity, TenantId, Time,
+    data::{Begin, DataRequest, Read, TransferId, Write},
+    limits::TRANSFER_TICK,
+};
+
+use crate::rig::Rig;
+
+const MB: u64 = 1_000_000;
+const BLOCKS: u64 = 8;
+const STEP: Duration = Duration::from_millis(1);
+
+/// Its tenant, and its number.
+type Peer = (u128, u64);
+
+#[derive(Default)]
+struct Link {
+    scheduler: Scheduler<Peer>,
+    now: Time,
+    /// Bytes a second, for the node and for peers that are slower.
+    rate: u64,
+    peer_rates: BTreeMap<Peer, u64>,
+    /// The bytes left, in each peer's order.
+    running: BTreeMap<Peer, BTreeMap<(Time, TransferId), u64>>,
+    calls: Vec<Call>,
+    moved: Vec<Peer>,
+}
+
+struct Call {
+    peer: Peer,
+    began: Time,
+    block: u64,
+    arrived: u64,
+    refused_at: Option<Time>,
+}
+
+fn tenant(peer: Peer) -> Option<TenantId> {
+    Some(peer.0.into())
+}
+
+impl Link {
+    fn new(rate: u64) -> Self {
+        Self { rate, ..Self::default() }
+    }
+
+    fn load(&mut self, peer: Peer, block: u64, timeout_ms: u32) {
+        let identity = Identity { key: 0.into(), object: 0.into(), size: block };
+        self.ask(
+            peer,
+            block,
+            timeout_ms,
+            DataRequest::Read(Read { namespace: 0.into(), identity, generation: <_>::default() }),
+        );
+    }
+
+    fn ask(&mut self, peer: Peer, block: u64, time_left_ms: u32, request: DataRequest) {
+        let call = self.calls.len() as u64;
+        self.calls.push(Call { peer, began: self.now, block, arrived: 0, refused_at: None });
+        for index in 0..BLOCKS {
+            let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
+            let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, request };
+            self.scheduler.begin(self.now, tenant(peer), &peer, &begin, block);
+        }
+    }
+
+    fn step(&mut self) {
+        for decision in self.scheduler.take_decisions() {
+            match decision {
+                Decision::Start(peer, id, due) => {
+                    self.running.entry(peer).or_default().insert((due, id), self.calls[(id.0 / BLOCKS) as usize].block);
+                }
+                Decision::Refuse(peer, id) => {
+                    self.calls[(id.0 / BLOCKS) as usize].refused_at.get_or_insert(self.now);
+                    self.running.entry(peer).or_default().retain(|(_, running), _| *running != id);
+                }
+            }
+        }
+        self.now = self.now + STEP;
+        self.running.retain(|_, transfers| !transfers.is_empty());
+        let moving = self.running.keys().filter(|peer| self.peer_rates.get(peer) != Some(&0)).count() as u64;
+        for (peer, transfers) in &mut self.running {
+            let bytes = self.peer_rates.get(peer).copied().unwrap_or(u64::MAX).min(self.rate / moving.max(1)) / 1000;
+            let mut first = transfers.first_entry().unwrap();
+            self.moved.extend((bytes > 0).then_some(*peer));
+            *first.get_mut() = first.get().saturating_sub(bytes);
+            if *first.get() == 0 {
+                let ((_, id), _) = first.remove_entry();
+                let call = &mut self.calls[(id.0 / BLOCKS) as usize];
+                call.arrived += u64::from(id.0 % BLOCKS == call.arrived);
+                self.scheduler.end(self.now, tenant(*peer), peer, id);
+            }
+        }
+        if self.now.0.as_millis().is_multiple_of(TRANSFER_TICK.as_millis()) {
+            let moved = std::mem::take(&mut self.moved);
+            self.scheduler.tick(self.now, |peer| moved.contains(peer));
+        }
+    }
+
+    fn run(&mut self, milliseconds: u64) {
+        (0..milliseconds).for_each(|_| self.step());
+    }
+
+    /// Offers `times` the link's rate from this many peers of tenant 1, for 30 s. `meanwhile` runs at each millisecond.
+    fn flood(&mut self, peers: u64, times: u64, block: u64, mut meanwhile: impl FnMut(&mut Self, u64)) {
+        let mut offered = 0;
+        for millisecond in 0..30_000 {
+            while offered * BLOCKS * block <= times * self.rate * millisecond / 1000 {
+                self.load((1, offered % peers), block, 5000);
+                offered += 1;
+            }
+            meanwhile(self, millisecond);
+            self.step();
+        }
+    }
+
+    fn usable_bytes(&self, of: impl Fn(&Call) -> bool) -> u64 {
+        self.calls.iter().filter(|call| of(call)).map(|call| call.arrived * call.block).sum()
+    }
+}
+
+#[test]
+fn nine_tenths_of_a_link_carries_whole_prefixes_at_any_overload() {
+    for (peers, times, block) in [(1, 1, 2), (1, 10, 2), (16, 3, 8), (256, 1, 2), (256, 10, 2), (256, 10, 8)] {
+        let mut link = Link::new(200 * MB);
+        link.flood(peers, times, block * MB, |_, _| {});
+        let shares = [link.usable_bytes(|_| true), link.usable_bytes(|call| call.arrived == BLOCKS)];
+        let [usable, whole] = shares.map(|bytes| bytes * 100 / (30 * link.rate));
+        assert!(
+            usable >= 90 && whole >= 75,
+            "{peers} peers at {times} times, in {block} MB: {usable}%, {whole}% whole"
+        );
+    }
+}
+
+#[test]
+fn most_of_what_cannot_finish_is_refused_at_once() {
+    let mut link = Link::new(200 * MB);
+    link.flood(64, 10, 2 * MB, |_, _| {});
+    let waits: Vec<_> = link.calls.iter().filter_map(|call| Some(call.refused_at? - call.began)).collect();
+    assert!(waits.iter().filter(|wait| **wait <= STEP).count() > waits.len() * 9 / 10);
+}
+
+#[test]
+fn a_quiet_tenant_gets_every_block_beside_a_flood() {
+    let mut link = Link::new(200 * MB);
+    link.flood(256, 10, 2 * MB, |link, millisecond| {
+        if millisecond % 2000 == 500 {
+            link.load((2, 0), 2 * MB, 2000);
+        }
+    });
+    assert!(link.calls.iter().filter(|call| call.peer.0 == 2).all(|call| call.arrived == BLOCKS));
+}
+
+#[test]
+fn a_lone_call_that_needs_most_of_its_time_is_served_whole() {
+    let mut link = Link::new(60 * MB);
+    link.load((1, 0), 32 * MB, 5000);
+    link.run(5000);
+    assert_eq!(link.calls[0].arrived, BLOCKS);
+}
+
+#[test]
+fn slow_peers_together_fill_a_fast_link() {
+    let mut link = Link::new(4000 * MB);
+    link.peer_rates.extend((0..32).map(|peer| ((1, peer), 125 * MB)));
+    link.flood(32, 1, 2 * MB, |_, _| {});
+    assert!(link.usable_bytes(|_| true) > 30 * link.rate * 9 / 10);
+}
+
+#[test]
+fn frozen_peers_hold_up_their_own_tenant_only_briefly() {
+    let mut link = Link::new(1000 * MB);
+    for peer in (0..8).map(|peer| (1, peer)) {
+        link.peer_rates.insert(peer, 0);
+        link.load(peer, 32 * MB, 60_000);
+    }
+    link.load((1, 8), 2 * MB, 60_000);
+    link.run(200);
+    assert_eq!(link.calls[8].arrived, BLOCKS);
+    link.run(60_000);
+    assert_eq!(link.scheduler.transfers(), 0);
+}
+
+#[test]
+fn the_writes_likeliest_to_be_read_go_first() {
+    let (mut link, write) = (Link::new(100 * MB), Rig::open(1 << 20).grant(0, 1));
+    for call in 0..200 {
+        let mut write: Write = write.clone();
+        write.grant.priority = (call % 10 == 9).into();
+        link.ask((1, call), 2 * MB, 5000, DataRequest::Write(write));
+        link.run(40);
+    }
+    link.run(5000);
+    assert!(link.calls.iter().skip(9).step_by(10).all(|call| call.arrived == BLOCKS));
+    assert!(link.calls.iter().filter(|call| call.arrived == 0).count() > 50);
+}

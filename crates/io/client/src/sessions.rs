@@ -1,0 +1,71 @@
+//! The client's sessions, one to a node, within its share of the process's descriptors.
+
+use std::{collections::HashMap, sync::Arc};
+
+use kvkeep_protocol::Address;
+use rustix::process::{Resource, getrlimit};
+
+use crate::session::Session;
+
+pub(crate) struct Sessions {
+    /// With how many lanes each has dialled beside its first.
+    open: HashMap<Address, (Arc<Session>, usize)>,
+    lanes: usize,
+    descriptors: usize,
+    lanes_per_node: usize,
+    last_number: u128,
+    /// Lanes for the driver to dial, and whether each is its session's first.
+    pub to_dial: Vec<(Arc<Session>, bool)>,
+}
+
+impl Sessions {
+    pub fn new(lanes_per_node: usize, random: u128) -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, last_number: random, to_dial: Vec::new() }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.open.values().map(|(session, _)| session)
+    }
+
+    /// Opens a session if there is none. Past three quarters of the descriptors, an idle one makes room.
+    pub fn to(&mut self, node: &Address) -> Arc<Session> {
+        if let Some((session, _)) = self.open.get(node) {
+            return session.clone();
+        }
+        if self.lanes >= self.descriptors / 4 * 3 {
+            self.close_idle();
+        }
+        self.last_number = self.last_number.wrapping_add(1);
+        let session = Arc::new(Session::new(node.clone(), self.last_number));
+        self.open.insert(node.clone(), (session.clone(), 0));
+        self.lanes += 1;
+        self.to_dial.push((session.clone(), true));
+        session
+    }
+
+    /// Adds lanes for large objects, up to a quarter of the descriptors. One that fails to open is not tried again.
+    pub fn widen(&mut self, node: &Address, wanted: usize) {
+        let Some((session, lanes)) = self.open.get_mut(node) else { return };
+        while *lanes < wanted.min(self.lanes_per_node) && self.lanes < self.descriptors / 4 {
+            *lanes += 1;
+            self.lanes += 1;
+            self.to_dial.push((session.clone(), false));
+        }
+    }
+
+    /// Closes the idle session with the most lanes.
+    pub fn close_idle(&mut self) {
+        let idle = self.open.values().filter(|(session, _)| session.is_idle()).max_by_key(|(_, lanes)| *lanes);
+        if let Some(node) = idle.map(|(session, _)| session.node.clone()) {
+            self.close(&node);
+        }
+    }
+
+    pub fn close(&mut self, node: &Address) {
+        if let Some((session, lanes)) = self.open.remove(node) {
+            self.lanes -= 1 + lanes;
+            session.closed.cancel();
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! One connection between a client and a node. An idle one holds a few kilobytes.
+//!
+//! After the handshake it is a stream of records: a `u32` length, that many bytes, and with credentials a tag. Frames and
+//! small bodies share records. A large body has its own, and goes between the socket and its buffer with no other copy.
+//! After any error, or a call that was dropped unfinished, a lane is of no more use.
+
+use std::{
+    io::{self, IoSlice, IoSliceMut},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{
+    Address, Principal, TenantId,
+    frame::{self, PREFIX_BYTES},
+    limits::{BULK_BYTES, CHUNK_BYTES},
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    time::timeout,
+};
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+
+use crate::{
+    Endpoint, Error, Rejection, Scratch,
+    cipher::{Cipher, TAG_BYTES},
+    error::{bad_frame, timed_out},
+    handshake::{self, Established, Service, Target},
+    socket::set_option,
+    trust::Trust,
+};
+
+/// A request to write 64 extents is under 2 KiB.
+const MAX_FRAME_BYTES: usize = 4096;
+/// A shared record is sent once it holds [`BULK_BYTES`], and nothing that long is added to one.
+const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
+/// Read beyond what is wanted, so that the next header takes no system call.
+const LOOKAHEAD_BYTES: usize = 2048;
+/// A peer that stops inside a record, or stops reading, loses its connection after this long.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// Finds peers whose machine has gone without a word, and keeps firewalls from forgetting an idle lane.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+
+pub struct Lane {
+    pub peer: Principal,
+    pub sender: LaneSender,
+    pub receiver: LaneReceiver,
+}
+
+impl Endpoint {
+    /// Dials the holder of `tenant`'s objects, which must be a node or a lender of that tenant.
+    pub async fn connect_data(&self, address: &Address, tenant: TenantId) -> Result<Lane, Error> {
+        Ok(Lane::new(self.dial(address, Target::Data(tenant)).await?)?)
+    }
+
+    /// The peer is a tenant or a node, and a lender admits no other tenant. Receive before sending.
+    pub async fn accept_data(&self, socket: TcpStream) -> Result<Lane, Error> {
+        Ok(Lane::new(self.accept(socket, Service::Data, |_| true).await?)?)
+    }
+
+    /// Tells a peer that has just been accepted that there is no room for it.
+    pub fn refuse_full(&self, socket: TcpStream) {
+        handshake::count(&Rejection::Full);
+        // Best effort: a peer that misses the reason still sees the connection close.
+        let _ = SockRef::from(&socket).send_with_flags(&handshake::preamble(handshake::FULL), libc::MSG_NOSIGNAL);
+    }
+}
+
+impl Lane {
+    /// No TLS record can be in flight, since the listener speaks last in the handshake and then waits.
+    fn new(Established { transport, peer, plaintext_bodies, trust, .. }: Established<TcpStream>) -> io::Result<Self> {
+        let (socket, [sealing, opening]) = match transport {
+            Either::Left(socket) => (socket, [None, None]),
+            Either::Right(tls) => {
+                let ciphers = Cipher::pair(&tls).map(|cipher| (!plaintext_bodies).then_some(cipher));
+                match *tls {
+                    TlsStream::Client(tls) => (tls.into_inner().0, ciphers),
+                    TlsStream::Server(tls) => (tls.into_inner().0, ciphers),
+                }
+            }
+        };
+        tune(&socket)?;
+        let (reading, writing) = socket.into_split();
+        let input = Input { socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
+        Ok(Self {
+            peer,
+            sender: LaneSender { socket: writing, cipher: sealing, shared: Vec::new() },
+            receiver: LaneReceiver { input, cipher: opening, shared: Vec::new(), used: 0, trust },
+        })
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    // What waits in the kernel can't be put in order or withdrawn, so little may.
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, CHUNK_BYTES as libc::c_int);
+    let (local, peer) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
+    let socket = SockRef::from(socket);
+    if peer == local || peer.to_canonical().is_loopback() {
+        // With no network in between, a congestion control that paces only adds stalls. Every user may choose Reno.
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
+    socket.set_tcp_keepalive(&KEEPALIVE)
+}
+
+async fn unless_stalled<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(STALL_LIMIT, step).await.map_err(|_| timed_out("the peer stalled"))?
+}
+
+pub struct LaneSender {
+    socket: OwnedWriteHalf,
+    cipher: Option<Cipher>,
+    /// The record that frames and small bodies are gathering in.
+    shared: Vec<u8>,
+}
+
+impl LaneSender {
+    pub fn is_encrypted(&self) -> bool {
+        self.cipher.is_some()
+    }
+
+    /// It may wait here until [`Self::flush`].
+    pub async fn send(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
+        self.send_with(message, &[]).await
+    }
+
+    /// Sends a message and then at most a chunk of bytes. If those are few, both may wait here until [`Self::flush`].
+    pub async fn send_with(&mut self, message: &impl BorshSerialize, body: &[u8]) -> io::Result<()> {
+        if self.shared.len() >= BULK_BYTES as usize - MAX_FRAME_BYTES - PREFIX_BYTES {
+            self.flush().await?;
+        }
+        frame::encode(message, &mut self.shared);
+        if body.len() >= BULK_BYTES as usize {
+            return self.write(body).await;
+        }
+        self.shared.extend_from_slice(body);
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        if self.shared.is_empty() { Ok(()) } else { self.write(&[]).await }
+    }
+
+    /// Writes the shared record, and then `body` as another.
+    async fn write(&mut self, body: &[u8]) -> io::Result<()> {
+        let shared = std::mem::take(&mut self.shared);
+        let records = &[&shared[..], body][..1 + usize::from(!body.is_empty())];
+        let lengths = [shared.len(), body.len()].map(|length| (length as u32).to_le_bytes());
+        let Some(cipher) = &mut self.cipher else {
+            let mut parts = [&lengths[0][..], &shared, &lengths[1], body].map(IoSlice::new);
+            return unless_stalled(write_all(&self.socket, &mut parts[..2 * records.len()])).await;
+        };
+        let (mut sealed, mut end) = (Scratch::take(), 0);
+        for (length, record) in lengths.iter().zip(records) {
+            let out = &mut sealed[end..][..length.len() + record.len() + TAG_BYTES];
+            out[..length.len()].copy_from_slice(length);
+            cipher.seal(record, &mut out[length.len()..]);
+            end += out.len();
+        }
+        unless_stalled(self.socket.write_all(&sealed[..end])).await
+    }
+}
+
+async fn write_all(socket: &OwnedWriteHalf, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
+    let socket: &TcpStream = socket.as_ref();
+    while !parts.is_empty() {
+        // Unlike `writev`, this raises no SIGPIPE, which a program that embeds the client may not be ignoring.
+        let send = || SockRef::from(socket).send_vectored_with_flags(parts, libc::MSG_NOSIGNAL);
+        let count = socket.async_io(Interest::WRITABLE, send).await?;
+        IoSlice::advance_slices(&mut parts, count);
+    }
+    Ok(())
+}
+
+pub struct LaneReceiver {
+    input: Input,
+    cipher: Option<Cipher>,
+    /// An opened record, of which `used` bytes have been handed out.
+    shared: Vec<u8>,
+    used: usize,
+    trust: Option<Trust>,
+}
+
+impl LaneReceiver {
+    /// Sets this flag whenever any bytes arrive.
+    pub fn report_to(&mut self, heard: Arc<AtomicBool>) {
+        self.input.heard = heard;
+    }
+
+    /// Waits as long as it takes for a message to begin. One that is malformed or over 4 KiB is `InvalidData`.
+    pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
+        if self.used == self.shared.len() {
+            self.shared = Vec::new();
+            self.used = 0;
+            self.input.wait().await?;
+            self.trust.as_mut().map_or(Ok(()), Trust::check)?;
+        }
+        let mut prefix = [0; PREFIX_BYTES];
+        self.body(&mut prefix).await?;
+        let mut message = vec![0; frame::body_length(prefix, MAX_FRAME_BYTES).map_err(bad_frame)?];
+        self.body(&mut message).await?;
+        frame::decode(&message).map_err(bad_frame)
+    }
+
+    /// Fills `into` with the bytes that follow a message. After an error it may hold anything.
+    pub async fn body(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        loop {
+            let count = into.len().min(self.shared.len() - self.used);
+            let (filled, rest) = into.split_at_mut(count);
+            filled.copy_from_slice(&self.shared[self.used..][..count]);
+            self.used += count;
+            if rest.is_empty() {
+                return Ok(());
+            }
+            let count = unless_stalled(self.record(rest)).await?;
+            into = &mut rest[count..];
+        }
+    }
+
+    /// Reads the next record. One that fits goes straight to the start of `into`, and then this gives its length.
+    async fn record(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let (mut length, mut tag) = ([0; 4], [0; TAG_BYTES]);
+        self.input.fill(&mut length).await?;
+        let length = frame::body_length(length, into.len().max(MAX_SHARED_BYTES)).map_err(bad_frame)?;
+        let fits = length <= into.len();
+        (self.shared, self.used) = (vec![0; if fits { 0 } else { length }], 0);
+        let record = if fits { &mut into[..length] } else { &mut self.shared };
+        self.input.fill(record).await?;
+        if let Some(cipher) = &mut self.cipher {
+            self.input.fill(&mut tag).await?;
+            cipher.open(record, &tag)?;
+        }
+        Ok(if fits { length } else { 0 })
+    }
+}
+
+struct Input {
+    socket: OwnedReadHalf,
+    /// Bytes that came with the last ones wanted, of which `used` have been handed out.
+    ahead: Vec<u8>,
+    used: usize,
+    heard: Arc<AtomicBool>,
+}
+
+impl Input {
+    async fn wait(&mut self) -> io::Result<()> {
+        if self.used == self.ahead.len() {
+            self.read(&mut []).await?;
+        }
+        Ok(())
+    }
+
+    async fn fill(&mut self, into: &mut [u8]) -> io::Result<()> {
+        let mut filled = into.len().min(self.ahead.len() - self.used);
+        into[..filled].copy_from_slice(&self.ahead[self.used..][..filled]);
+        self.used += filled;
+        while filled < into.len() {
+            filled += self.read(&mut into[filled..]).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives how much of `into` it filled, and keeps what came after that.
+    async fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.ahead.resize(LOOKAHEAD_BYTES, 0);
+        let (socket, wanted) = (self.socket.as_ref(), into.len());
+        let parts = &mut [IoSliceMut::new(into), IoSliceMut::new(&mut self.ahead)];
+        let count = socket.async_io(Interest::READABLE, || Ok(rustix::io::readv(socket, parts)?)).await?;
+        self.ahead.truncate(count.saturating_sub(wanted));
+        self.used = 0;
+        if count == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.heard.store(true, Relaxed);
+        Ok(count.min(wanted))
+    }
+}

@@ -1,0 +1,109 @@
+//! A peer on the data path that tests drive by hand, one blocking step at a time. It checks no checksum, and compresses
+//! nothing.
+
+use std::{io, sync::LazyLock, time::Duration};
+
+use borsh::BorshSerialize;
+use kvkeep_net::{Endpoint, Error, Lane, Threads};
+use kvkeep_protocol::{
+    Address, Identity, TenantId, chunk_count,
+    data::{Begin, ChunkHeader, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
+    limits::CHUNK_BYTES,
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Panics if `step` takes over a minute.
+pub fn block_on<T>(step: impl Future<Output = T>) -> T {
+    static THREADS: LazyLock<Threads> = LazyLock::new(|| Threads::start("test-peer", 1).unwrap());
+    THREADS.handle().block_on(async { tokio::time::timeout(PATIENCE, step).await.expect("waited too long") })
+}
+
+/// A node's side of the handshake.
+pub fn accept(endpoint: &Endpoint, socket: std::net::TcpStream) -> Result<Lane, Error> {
+    socket.set_nonblocking(true)?;
+    block_on(async { endpoint.accept_data(socket.try_into()?).await })
+}
+
+/// A session of one lane.
+pub struct Peer {
+    lane: Lane,
+    last_id: u64,
+}
+
+impl Peer {
+    pub fn dial(endpoint: &Endpoint, node: &Address, tenant: TenantId) -> Result<Self, Error> {
+        let mut peer = Self { lane: block_on(endpoint.connect_data(node, tenant))?, last_id: 0 };
+        peer.send(&ToNode::Join(rand::random()), &[])?;
+        Ok(peer)
+    }
+
+    pub fn send(&mut self, message: &impl BorshSerialize, body: &[u8]) -> io::Result<()> {
+        block_on(async {
+            self.lane.sender.send_with(message, body).await?;
+            self.lane.sender.flush().await
+        })
+    }
+
+    /// The next message that is not [`FromNode::Alive`], with its bytes if it is a chunk.
+    pub fn hear(&mut self) -> io::Result<(FromNode, Vec<u8>)> {
+        block_on(async {
+            loop {
+                let message = self.lane.receiver.next().await?;
+                let mut body = vec![0; if let FromNode::Chunk(header) = message { header.length as usize } else { 0 }];
+                self.lane.receiver.body(&mut body).await?;
+                if message != FromNode::Alive {
+                    return Ok((message, body));
+                }
+            }
+        })
+    }
+
+    pub fn begin(&mut self, request: DataRequest) -> TransferId {
+        self.last_id += 1;
+        let (id, time_left_ms) = (TransferId(self.last_id), PATIENCE.as_millis() as u32);
+        self.send(&ToNode::Begin(Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, request }), &[]).unwrap();
+        id
+    }
+
+    /// Gives each chunk of the only read under way, or of the oldest, to `check`, with its index.
+    pub fn receive(&mut self, id: TransferId, size: u64, mut check: impl FnMut(u32, Vec<u8>)) -> Result<(), Refusal> {
+        for _ in 0..chunk_count(size) {
+            match self.hear().unwrap() {
+                (FromNode::Chunk(header), chunk) if header.transfer == id => check(header.index, chunk),
+                (FromNode::Ended(ended, Err(refusal)), _) if ended == id => return Err(refusal),
+                (other, _) => panic!("unexpected {other:?}"),
+            }
+        }
+        self.send(&ToNode::End(id), &[]).unwrap();
+        Ok(())
+    }
+
+    /// The object's chunks, as they are stored, end to end.
+    pub fn read(&mut self, read: Read) -> Result<Vec<u8>, Refusal> {
+        let (id, mut stored) = (self.begin(DataRequest::Read(read)), Vec::new());
+        self.receive(id, read.identity.size, |_, chunk| stored.extend(chunk)).map(|()| stored)
+    }
+
+    /// Begins a write, and waits for its credit.
+    pub fn open_write(&mut self, write: &Write) -> Result<TransferId, Refusal> {
+        let id = self.begin(DataRequest::Write(write.clone()));
+        self.verdict().map(|()| id)
+    }
+
+    pub fn send_chunk(&mut self, id: TransferId, identity: &Identity, index: u32, body: &[u8]) {
+        let chunk = body.chunks(CHUNK_BYTES).nth(index as usize).unwrap();
+        self.send(&ToNode::Chunk(ChunkHeader::new(id, identity, index, chunk)), chunk).unwrap();
+    }
+
+    /// Whether the next thing that the node says is other than a refusal.
+    pub fn verdict(&mut self) -> WriteReply {
+        if let (FromNode::Ended(_, reply), _) = self.hear().unwrap() { reply } else { Ok(()) }
+    }
+
+    pub fn write(&mut self, write: &Write, body: &[u8]) -> WriteReply {
+        let id = self.open_write(write)?;
+        (0..chunk_count(write.identity.size)).for_each(|index| self.send_chunk(id, &write.identity, index, body));
+        self.verdict()
+    }
+}

@@ -1,0 +1,252 @@
+//! A node's side of the data path: the production scheduler, cache, reader and writer, one chunk and one disk I/O at a
+//! time, so that anything can happen between any two.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Reader, Scheduler, Writer};
+use kvkeep_protocol::{
+    Principal, TenantId, Time, chunk_count,
+    data::{Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
+    limits::TRANSFER_TICK,
+    probe,
+};
+use rand::Rng;
+
+use crate::{
+    Promise,
+    transfers::Body,
+    world::{HostId, World},
+};
+
+/// The scheduler is told that the largest object is this big, so that small ones fill its window.
+const SCALED_BYTES: u64 = 16 << 20;
+
+pub struct Server {
+    /// For reads and for writes.
+    schedulers: [Scheduler<HostId>; 2],
+    cache: Cache<Rc<(Vec<u8>, u64)>>,
+    served: BTreeMap<TransferId, Served>,
+    moved: [BTreeSet<HostId>; 2],
+    is_ticking: bool,
+}
+
+type Step = Box<dyn FnOnce(&mut World)>;
+
+struct Served {
+    from: HostId,
+    tenant: Option<TenantId>,
+    direction: usize,
+    /// What to do at its turn.
+    start: Option<Step>,
+}
+
+struct Writing {
+    id: TransferId,
+    from: HostId,
+    host: HostId,
+    write: Write,
+    body: Body,
+    writer: Writer,
+    next: u32,
+}
+
+fn buffer_for(footprint: u64) -> Vec<u8> {
+    vec![0xAA; BUFFER_BYTES.min(footprint as usize)]
+}
+
+impl World {
+    fn server(&mut self, host: HostId) -> &mut Server {
+        self.transfers.servers.entry(host).or_insert_with(|| {
+            let (schedulers, served, moved) = Default::default();
+            Server { schedulers, cache: Cache::new(1 << 20), served, moved, is_ticking: false }
+        })
+    }
+
+    /// A request has reached a node. `body` is the source of a write.
+    pub fn serve(&mut self, host: HostId, from: HostId, principal: Principal, begin: Begin, body: Option<Body>) {
+        let (id, tenant) = (begin.id, if let Principal::Tenant(tenant) = principal { Some(tenant) } else { None });
+        let (direction, bytes, start): (_, _, Step) = match begin.request.clone() {
+            DataRequest::Read(read) => {
+                let reader = match self.drive_node(host, |node, _| (node.begin_read(&principal, &read), node.is_open()))
+                {
+                    (Ok(reader), true) => reader,
+                    (Ok(_), false) => {
+                        return self
+                            .oracle
+                            .violate(Promise::Quarantine, format!("node {host} served a read too early"));
+                    }
+                    (Err(refusal), _) => return self.answer(id, host, Err(refusal)),
+                };
+                let bytes = reader.access().footprint();
+                (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
+            }
+            DataRequest::Write(write) => {
+                let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
+                (1, bytes, Box::new(move |world| world.give_credit(id, (from, host), &principal, write, body)))
+            }
+        };
+        let bytes = bytes * SCALED_BYTES / self.plan.max_object_bytes;
+        self.server(host).served.insert(id, Served { from, tenant, direction, start: Some(start) });
+        self.schedule_transfers(host, direction, |scheduler, now| scheduler.begin(now, tenant, &from, &begin, bytes));
+        if !std::mem::replace(&mut self.server(host).is_ticking, true) {
+            self.step(host, TRANSFER_TICK, move |world| world.tick_server(host));
+        }
+    }
+
+    fn schedule_transfers(&mut self, host: HostId, direction: usize, act: impl FnOnce(&mut Scheduler<HostId>, Time)) {
+        let now = self.clock(host);
+        let scheduler = &mut self.server(host).schedulers[direction];
+        act(scheduler, now);
+        for decision in scheduler.take_decisions() {
+            match decision {
+                Decision::Start(_, id, _) => {
+                    let start = self.server(host).served.get_mut(&id).and_then(|served| served.start.take());
+                    start.into_iter().for_each(|start| self.step(host, Duration::ZERO, start));
+                }
+                Decision::Refuse(_, id) => self.answer(id, host, Err(Refusal::Overloaded)),
+            }
+        }
+    }
+
+    fn tick_server(&mut self, host: HostId) {
+        for direction in 0..2 {
+            let moved = std::mem::take(&mut self.server(host).moved[direction]);
+            self.schedule_transfers(host, direction, |scheduler, now| scheduler.tick(now, |peer| moved.contains(peer)));
+        }
+        let peers: BTreeSet<_> = self.server(host).served.values().map(|served| served.from).collect();
+        self.server(host).is_ticking = !peers.is_empty();
+        if !peers.is_empty() {
+            self.step(host, TRANSFER_TICK, move |world| world.tick_server(host));
+        }
+        peers.into_iter().for_each(|peer| self.say_alive(host, peer));
+    }
+
+    /// The node is done with a transfer, or has heard that its peer is.
+    pub fn stop_serving(&mut self, host: HostId, id: TransferId) {
+        if let Some(Served { from, tenant, direction, .. }) = self.server(host).served.remove(&id) {
+            self.schedule_transfers(host, direction, |scheduler, now| scheduler.end(now, tenant, &from, id));
+        }
+    }
+
+    /// Whether the transfer is still being served.
+    fn moves(&mut self, host: HostId, id: TransferId) -> bool {
+        let Server { served, moved, .. } = self.server(host);
+        served.get(&id).map(|served| moved[served.direction].insert(served.from)).is_some()
+    }
+
+    /// As on several lanes, the chunks go independently and arrive in any order.
+    fn send_chunks(&mut self, id: TransferId, host: HostId, read: Read, reader: Rc<Reader>) {
+        for index in 0..chunk_count(read.identity.size) {
+            let (reader, delay) = (reader.clone(), self.network_delay() * index);
+            self.step(host, delay, move |world| world.read_chunk(id, host, read, reader, index));
+        }
+    }
+
+    fn read_chunk(&mut self, id: TransferId, host: HostId, read: Read, reader: Rc<Reader>, index: u32) {
+        let send = move |world: &mut World, chunk: Rc<(Vec<u8>, u64)>| {
+            let header = ChunkHeader { transfer: id, index, length: chunk.0.len() as u32, checksum: chunk.1 };
+            world.send_chunk(host, header, chunk.0.clone());
+        };
+        let Read { namespace, generation, identity } = read;
+        let key = ChunkKey { namespace, generation, object: identity.object, index };
+        if !self.moves(host, id) {
+            return;
+        } else if let Some(chunk) = self.server(host).cache.get(&key) {
+            probe::reached("sim: a chunk came from RAM");
+            return send(self, chunk);
+        }
+        let keep = self.server(host).cache.missed(&key) >= 4;
+        let pin = match self.drive_node(host, |node, now| node.pin(now, reader.access())) {
+            Ok(pin) => pin.expect("a reader never waits"),
+            Err(refusal) => return self.answer(id, host, Err(refusal)),
+        };
+        let delay = self.disk_delay() + self.stall() / 2;
+        self.step(host, delay, move |world| {
+            let mut buffer = buffer_for(reader.access().footprint());
+            let outcome = reader.read(&pin, &*world.disk(host), index, &mut buffer);
+            match world.drive_node(host, |node, now| node.finish_read(now, pin, outcome)) {
+                Ok(verified) => {
+                    let chunk = Rc::new((buffer[verified.bytes].to_vec(), verified.checksum));
+                    if keep {
+                        world.server(host).cache.insert(key, chunk.clone(), buffer.len() as u64);
+                    }
+                    send(world, chunk);
+                }
+                Err(refusal) => world.answer(id, host, Err(refusal)),
+            }
+        });
+    }
+
+    pub fn give_credit(
+        &mut self,
+        id: TransferId,
+        (from, host): (HostId, HostId),
+        owner: &Principal,
+        write: Write,
+        body: Body,
+    ) {
+        match self.drive_node(host, |node, now| node.begin_write(now, owner, &write)) {
+            Ok(_) if (write.grant.generation.epoch(), write.grant.mount) != self.nodes[&host].fenced => {
+                self.oracle.violate(Promise::Fenced, format!("node {host} admitted a grant from before its fence"));
+            }
+            Ok(writer) => self.await_chunk(Writing { id, from, host, write, body, writer, next: 0 }),
+            Err(refusal) => self.answer(id, host, Err(refusal)),
+        }
+    }
+
+    fn await_chunk(&mut self, mut writing: Writing) {
+        let Writing { id, from, host, .. } = writing;
+        if writing.writer.is_complete() {
+            // Registered before the node can report it done.
+            self.nodes.get_mut(&host).expect("it is up").unsynced.insert(writing.writer.id(), id);
+            if let Err(refusal) = self.drive_node(host, |node, _| node.finish_write(writing.writer)) {
+                self.answer(id, host, Err(refusal));
+            }
+            return;
+        }
+        let stall = self.stall();
+        self.send(from, self.process(host), stall, move |world| {
+            if !world.moves(host, id) || !world.transfers.is_wanted(id) {
+                probe::reached("sim: a write outlived its caller");
+                if world.rng.random_ratio(1, 3) {
+                    return world.give_up(writing, Refusal::Malformed);
+                }
+            }
+            let (chunk, mut buffer) =
+                (&writing.body[writing.next as usize], buffer_for(writing.write.grant.footprint()));
+            let header = ChunkHeader::new(id, &writing.write.identity, writing.next, chunk);
+            buffer[writing.writer.room(&header)].copy_from_slice(chunk);
+            let (at, length) = writing.writer.accept(&header, &mut buffer).expect("the chunk is intact");
+            buffer.truncate(length);
+            writing.next += 1;
+            world.write_chunk(writing, at, buffer);
+        });
+    }
+
+    fn write_chunk(&mut self, writing: Writing, at: u64, bytes: Vec<u8>) {
+        let (host, delay) = (writing.host, self.disk_delay() + self.stall() / 2);
+        match self.drive_node(host, |node, now| node.pin(now, writing.writer.access())) {
+            Ok(Some(pin)) => self.step(host, delay, move |world| {
+                let namespace = writing.write.grant.namespace;
+                pin.pieces(at, bytes.len())
+                    .for_each(|(offset, range)| world.oracle.landing(namespace, offset, range.len() as u64));
+                let written = pin.write(&*world.disk(host), at, &bytes).is_ok();
+                match world.drive_node(host, |node, now| node.unpin(now, pin, written)) {
+                    Ok(()) => world.await_chunk(writing),
+                    Err(refusal) => world.give_up(writing, refusal),
+                }
+            }),
+            Ok(None) => self.step(host, Duration::from_millis(5), move |world| world.write_chunk(writing, at, bytes)),
+            Err(refusal) => self.give_up(writing, refusal),
+        }
+    }
+
+    fn give_up(&mut self, Writing { id, host, writer, .. }: Writing, refusal: Refusal) {
+        self.drive_node(host, |node, _| node.abort_write(writer));
+        self.answer(id, host, Err(refusal));
+    }
+}
