@@ -103,6 +103,41 @@ fn a_late_mount_expiry_or_loss_changes_nothing() {
     assert_eq!((mounted.instance, mounted.is_confirmed(), catalog.objects()), (2.into(), true, 1));
 }
 
+/// An object that asked for one copy, with a second on namespace 2, and then these commands.
+fn with_second_copy(commands: impl IntoIterator<Item = Command>) -> Catalog {
+    let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
+    let (namespace, mount, object) = (2.into(), MountGeneration(2), save(1, &[5]));
+    let place = Place { namespace, mount, generation: ExtentGeneration::new(Epoch(1), 50), ..object.places[0].clone() };
+    let add = Command::AddCopy { name: name(1), object: object.identity.object, place };
+    let opening = [
+        Command::Save(object),
+        Command::Mount { namespace, instance, replaces: None, disk, owner: None },
+        Command::Reported { namespace, mount },
+    ];
+    let (before, later): (Vec<_>, _) = commands.into_iter().partition(|it| matches!(it, Command::Purge { .. }));
+    after(opening.into_iter().chain(before).chain([add]).chain(later))
+}
+
+#[test]
+fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
+    let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), 1), object: 1001.into() };
+    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![Doomed { name: name(1), copy }] };
+    assert_eq!(with_second_copy([drop(Cause::Surplus)]).records(), 1);
+    let expire = Command::Expire { namespace: 2.into(), mount: MountGeneration(2), unix_s: 1 };
+    for leaving in [expire, Command::Drain { namespace: 2.into(), on: true }] {
+        assert_eq!(with_second_copy([leaving.clone(), drop(Cause::Surplus)]).records(), 2);
+        // A version 1 log must replay as it was first applied.
+        assert_eq!(with_second_copy([leaving, drop(Cause::SurplusV1)]).records(), 1);
+    }
+}
+
+#[test]
+fn a_copy_that_commits_after_a_purge_is_refused() {
+    let catalog =
+        with_second_copy([Command::Purge { tenant: name(1).tenant, below: ExtentGeneration::new(Epoch(1), 10) }]);
+    assert_eq!((catalog.records(), catalog.is_dead(catalog.holder(name(1)).unwrap())), (1, true));
+}
+
 /// Several pages, with records of one to three extents, and holes that later ones reuse.
 fn churn() -> Vec<Command> {
     let put = |key: u64| Command::Save(save(key.into(), &[key * 3, key * 3 + 1, key * 3 + 2][..1 + key as usize % 3]));

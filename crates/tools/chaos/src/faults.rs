@@ -3,6 +3,8 @@
 //! Invariant: a round spoils at most one master's disk, and the next begins only when every master has recovered. More
 //! than that may lose history, as the masters' documentation says.
 
+mod operator;
+
 use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
 
 use anyhow::Result;
@@ -20,6 +22,7 @@ const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
 enum Undo {
     Revive(usize),
     Heal(Vec<(usize, usize)>),
+    Hasten(usize),
 }
 
 pub struct Faults<'a> {
@@ -35,9 +38,18 @@ impl<'a> Faults<'a> {
         Self { stage, recorder, rng: SmallRng::seed_from_u64(seed), copied: HashMap::new() }
     }
 
-    /// Starts from a settled cluster, and undoes every fault before it returns.
+    /// Starts from a settled cluster, and undoes every fault before it returns. An operator may be at work meanwhile.
     pub fn round(&mut self) -> Result<()> {
         let status = self.stage.settle()?;
+        match self.rng.random_range(0..16) {
+            0..2 => self.retire_a_disk(&status),
+            2 => self.purge(&status),
+            3 => self.lose_history(&status),
+            _ => self.overlap(&status),
+        }
+    }
+
+    fn overlap(&mut self, status: &ClusterStatus) -> Result<()> {
         let (primary, mut may_spoil_master, mut undos) = (self.stage.cluster.primary()?, true, Vec::new());
         self.pause(Duration::from_millis(500));
         let extents = self.stage.cluster.dump()?;
@@ -51,17 +63,22 @@ impl<'a> Faults<'a> {
         for &index in &victims[..self.rng.random_range(1..=4)] {
             let is_master = self.stage.masters().contains(&index);
             let may_spoil = is_master && may_spoil_master || self.stage.disk_holders().contains(&index);
-            match self.rng.random_range(0..22) {
+            match self.rng.random_range(0..24) {
                 0..5 => undos.push(self.freeze(index)?),
                 5..8 => undos.push(self.partition(index)?),
                 8..10 => undos.push(self.split(primary, index)?),
                 10..14 if may_spoil => {
                     may_spoil_master &= !is_master;
-                    undos.push(self.spoil(index, &status)?);
+                    undos.push(self.spoil(index, status)?);
                 }
                 14 => undos.extend(self.kill_everything()?),
                 15 => self.hand_over()?,
-                16..18 if self.stage.disk_holders().contains(&index) => self.rot(index, &status, &extents)?,
+                16..18 if self.stage.disk_holders().contains(&index) => self.rot(index, status, &extents)?,
+                18..20 => {
+                    self.note("slow the links to", index)?;
+                    self.stage.network.set_slow(index, true);
+                    undos.push(Undo::Hasten(index));
+                }
                 _ => undos.push(self.kill(index)?),
             }
             self.pause(Duration::from_millis(300));
@@ -77,6 +94,7 @@ impl<'a> Faults<'a> {
             match undo {
                 Undo::Revive(index) => self.stage.revive(index)?,
                 Undo::Heal(pairs) => self.stage.network.heal(&pairs),
+                Undo::Hasten(index) => self.stage.network.set_slow(index, false),
             }
             self.pause(gap);
         }

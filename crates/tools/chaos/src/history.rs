@@ -74,6 +74,17 @@ pub enum Event {
         namespace: NamespaceId,
         since: Micros,
     },
+    /// Up to this time, objects may have been moved off the disk.
+    Drained {
+        at: Micros,
+        namespace: NamespaceId,
+    },
+    /// Every key of the tenant was removed at some moment between these times.
+    Purged {
+        begin: Micros,
+        end: Micros,
+        tenant: String,
+    },
     Dump {
         at: Micros,
         extents: Vec<StoredExtent>,

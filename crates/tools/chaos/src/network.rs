@@ -8,6 +8,7 @@ use std::{
     net::TcpStream,
     sync::{Arc, Mutex, OnceLock},
     thread,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -24,6 +25,7 @@ pub struct Network(Arc<Mutex<State>>);
 struct State {
     pids: Vec<Option<u32>>,
     cuts: HashSet<(usize, usize)>,
+    slow: HashSet<usize>,
 }
 
 impl Network {
@@ -46,10 +48,23 @@ impl Network {
         self.0.lock().unwrap().cuts.retain(|pair| !pairs.contains(pair));
     }
 
+    /// Slows each connection to this process to about 3 MB a second, or less in small messages.
+    pub fn set_slow(&self, listener: usize, is_slow: bool) {
+        let slow = &mut self.0.lock().unwrap().slow;
+        if is_slow {
+            slow.insert(listener)
+        } else {
+            slow.remove(&listener)
+        };
+    }
+
     fn relay(&self, dialler: &TcpStream, listener: usize, target: &TcpStream) -> io::Result<()> {
         let ports = (dialler.peer_addr()?.port(), dialler.local_addr()?.port());
         let owner = OnceLock::new();
         let is_cut = |inbound: bool| {
+            if self.0.lock().unwrap().slow.contains(&listener) {
+                thread::sleep(Duration::from_millis(20));
+            }
             let state = self.0.lock().unwrap();
             if !state.cuts.iter().any(|&(from, to)| listener == if inbound { to } else { from }) {
                 return false;
@@ -87,7 +102,6 @@ mod tests {
     use std::{
         io::{Read, Write},
         net::TcpListener,
-        time::Duration,
     };
 
     use kvkeep_cluster::Port;

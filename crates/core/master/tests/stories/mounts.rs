@@ -180,3 +180,83 @@ fn a_tenant_can_not_take_over_a_nodes_disk_or_act_as_an_operator() {
     stage.send(CLIENT, ToMaster::Admin(RequestId(0), AdminRequest::Purge(tenant())));
     assert_eq!((stage.namespace(0).generation, stage.hits(0..1)), (MountGeneration(1), 1));
 }
+
+#[test]
+fn a_grown_disk_keeps_its_objects_and_offers_its_new_room() {
+    let mut stage = Stage::with_nodes(1);
+    (0..50).for_each(|key| _ = stage.put(key));
+    stage.node(0).mount.disk.geometry.data.length *= 4;
+    stage.restart_node(0.into());
+    (50..200).for_each(|key| _ = stage.put(key));
+    assert_eq!((stage.hits(0..200), stage.namespace(0).capacity), (200, 4 * BLOCKS * 4096));
+}
+
+#[test]
+fn a_disk_that_shares_a_host_and_path_with_a_new_one_is_kept_if_it_was_heard_since() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    let twin = FakeNode {
+        copies: Vec::new(),
+        mount: Mount { replaces: None, ..stage.node(0).mount.clone() },
+        link: ConnectionId(0),
+        ..*stage.node(0)
+    };
+    stage.nodes.insert(1.into(), twin);
+    stage.restart_node(1.into());
+    stage.pass_ms(400);
+    stage.node(0).beating = false;
+    stage.pass_ms(30_000);
+    assert_eq!((stage.namespace(0).state, stage.namespace(0).objects), (NamespaceState::Dormant, 1));
+}
+
+#[test]
+fn a_disk_that_never_reports_is_named_as_a_problem() {
+    let mut stage = Stage::with_nodes(1);
+    stage.node(0).reports = false;
+    stage.restart_node(0.into());
+    stage.pass_ms(11_000);
+    let problems = stage.master.status().problems;
+    assert!(problems.iter().any(|it| it.kind == "disk_not_opening" && it.message.contains("report")), "{problems:?}");
+}
+
+#[test]
+fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
+    const DISKS: u128 = 28;
+    const COPIES: usize = 150_000;
+    let (mut stage, link) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(link, Principal::Node);
+    for disk in 1..=DISKS {
+        let mount = Mount { replaces: None, path: disk.to_string(), ..stage.node(0).mount.clone() };
+        stage.send(link, ToMaster::Node(disk.into(), NodeMessage::Mount(mount)));
+    }
+    // Each turn answers all that the primary has sent, as one round trip of a slow link would.
+    let (mut reported, mut released) = (std::collections::BTreeMap::new(), 0);
+    while !stage.unobeyed.is_empty() {
+        let (mut answers, mut bytes_down) = (Vec::new(), 0);
+        for (id, order) in std::mem::take(&mut stage.unobeyed) {
+            bytes_down += borsh::object_length(&order).unwrap();
+            let answer = match order {
+                NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
+                NodeOrder::SendReport { mount, page, .. } => {
+                    let from = reported.get(&id).copied().unwrap_or(0);
+                    let to = COPIES.min(from + page as usize);
+                    reported.insert(id, to);
+                    let copy = |at| CopyId { generation: ExtentGeneration(at as u64), object: 0.into() };
+                    let copies = (from..to).map(|at| Reported { offset: 0, copy: copy(at) }).collect();
+                    NodeMessage::Report { mount, copies, last: to == COPIES }
+                }
+                NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
+                NodeOrder::Release(copies) => {
+                    released += copies.len();
+                    continue;
+                }
+                _ => continue,
+            };
+            answers.push(ToMaster::Node(id, answer));
+        }
+        assert!(borsh::object_length(&answers).unwrap() < 1_100_000 && bytes_down < 3_000_000);
+        answers.into_iter().for_each(|answer| stage.send(link, answer));
+    }
+    assert!((1..=DISKS).all(|disk| stage.namespace(disk).state == NamespaceState::Open));
+    assert_eq!(released, DISKS as usize * COPIES, "the masters know none of these copies");
+}

@@ -36,12 +36,16 @@ pub struct Stage {
     /// While set, jobs pile up in `held`.
     pub hold_jobs: bool,
     pub held: Vec<Job>,
+    /// Orders for disks that are not among `nodes`.
+    pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
     /// While set, nothing reaches the log's disk, so nothing commits.
     pub hold_log: bool,
     /// While `Some`, a snapshot waits here, as it would for a slow disk.
     pub slow_snapshots: Option<Vec<SnapshotJob>>,
     pub configure: fn(&mut Config),
     pub now: Duration,
+    /// How far the wall clock is ahead.
+    pub wall_skew_s: u32,
     unstored: Vec<kvkeep_consensus::StoreBatch>,
     log: LogStore,
     snapshots: SnapshotStore,
@@ -75,10 +79,12 @@ impl Stage {
             nodes: BTreeMap::new(),
             hold_jobs: false,
             held,
+            unobeyed: Vec::new(),
             hold_log: false,
             slow_snapshots: None,
             configure,
             now,
+            wall_skew_s: 0,
             unstored,
             log,
             snapshots,
@@ -157,7 +163,7 @@ impl Stage {
     pub fn pass_ms(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
             self.now += Duration::from_millis(10);
-            self.master.tick(Time(self.now), 1 + self.now.as_secs() as u32);
+            self.master.tick(Time(self.now), 1 + self.wall_skew_s + self.now.as_secs() as u32);
             if self.now.subsec_millis().is_multiple_of(200) {
                 for (&id, node) in self.nodes.iter().filter(|(_, node)| node.beating) {
                     self.master.receive(
@@ -217,7 +223,10 @@ impl Stage {
     }
 
     fn obey(&mut self, link: ConnectionId, id: NamespaceId, order: NodeOrder) {
-        let Some(node) = self.nodes.get_mut(&id).filter(|node| node.link == link) else { return };
+        let Some(node) = self.nodes.get_mut(&id) else { return self.unobeyed.push((id, order)) };
+        if node.link != link {
+            return;
+        }
         let answer = match order {
             NodeOrder::Fence { mark, mount, .. } => {
                 (node.mount.replaces, node.mount.seen, node.refusal) = (Some(mount), Some(mark), None);

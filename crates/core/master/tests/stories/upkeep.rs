@@ -1,6 +1,6 @@
 //! What the primary does unasked: copies, drains, quotas, expiry and eviction.
 
-use kvkeep_protocol::{admin::*, objects::*, *};
+use kvkeep_protocol::{admin::*, control::ToMaster, objects::*, *};
 
 use crate::stage::*;
 
@@ -80,6 +80,60 @@ fn an_object_past_its_time_to_live_misses_and_then_frees_its_space() {
     stage.put(0);
     stage.pass_ms(10_000);
     assert_eq!((stage.hits(0..1), stage.master.status().objects), (1, 1));
+}
+
+#[test]
+fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole_time() {
+    let mut stage = Stage::with_nodes(1);
+    let put = |stage: &mut Stage, key| {
+        let brief = Reserve { ttl_s: 30, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &brief);
+    };
+    put(&mut stage, 0);
+    // Until the log has the new time, no miss is given that another master could take back.
+    (stage.wall_skew_s, stage.hold_log) = (60, true);
+    stage.pass_ms(20);
+    assert_eq!(stage.find(0), Found::Later);
+    stage.hold_log = false;
+    stage.settle();
+    let removal = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: None });
+    assert_eq!(removal, Some(Reply::Removed(Removed::Miss)));
+
+    stage.wall_skew_s = 0;
+    stage.restart();
+    assert_eq!(stage.find(0), Found::Miss);
+    put(&mut stage, 1);
+    stage.pass_ms(30_000);
+    assert_eq!(stage.hits(1..2), 1);
+    stage.pass_ms(1100);
+    assert_eq!(stage.find(1), Found::Miss);
+}
+
+#[test]
+fn a_purge_outlives_its_primary_and_no_earlier_grant_escapes_it() {
+    for snapshot in [false, true] {
+        let mut stage = Stage::with_nodes(1);
+        (0..10).for_each(|key| _ = stage.put(key));
+        let under_way = stage.wanted(10, SMALL);
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &under_way) else { panic!() };
+        // No sweep can finish.
+        stage.hold_jobs = true;
+        stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Purge(tenant())));
+        assert_eq!((stage.commit(CLIENT, &under_way, &grants), stage.hits(0..11)), (Some(Committed::Gone), 0));
+        stage.put(0);
+        if snapshot {
+            stage.master.snapshot_now();
+        }
+        stage.pass_ms(100);
+        assert_eq!(stage.master.status().objects, 10);
+
+        stage.hold_jobs = false;
+        stage.restart();
+        assert_eq!((stage.hits(0..1), stage.hits(1..11)), (1, 0));
+        stage.pass_ms(1000);
+        let erased = stage.master.catalog().namespaces().all(|(_, it)| it.mounted.erased_below > ExtentGeneration(0));
+        assert_eq!((stage.master.status().objects, erased), (1, true));
+    }
 }
 
 #[test]

@@ -61,18 +61,19 @@ struct Life<'a> {
 
 impl Life<'_> {
     /// Repair moves copies unseen, so this asks only for enough lost disks, one of them a known home.
-    fn may_be_lost(&self, losses: &[Loss], by: Micros) -> bool {
-        let too_old = |loss: &Loss| self.put.copies == 1 && self.stored_by < loss.since;
+    fn may_be_lost(&self, losses: &[Loss], drains: &[(NamespaceId, Micros)], by: Micros) -> bool {
+        let may_be_at = |namespace| self.homes.is_empty() || self.homes.contains(&namespace);
+        let moved = drains.iter().any(|&(namespace, until)| until >= self.put.span.begin && may_be_at(namespace));
+        let too_old = |loss: &Loss| self.put.copies == 1 && !moved && self.stored_by < loss.since;
         let in_time = |loss: &&Loss| loss.span.begin <= by && loss.span.end >= self.put.span.begin && !too_old(loss);
         let mut losses = losses.iter().filter(in_time);
-        losses.clone().count() >= self.put.copies.into()
-            && (self.homes.is_empty() || losses.any(|loss| self.homes.contains(&loss.namespace)))
+        losses.clone().count() >= self.put.copies.into() && (moved || losses.any(|loss| may_be_at(loss.namespace)))
     }
 }
 
 impl KeyHistory {
     /// Without `losses` the cluster may have evicted, and misses are not judged.
-    pub fn judge(&self, key: &str, losses: Option<&[Loss]>, verdict: &mut Verdict) {
+    pub fn judge(&self, key: &str, losses: Option<&[Loss]>, drains: &[(NamespaceId, Micros)], verdict: &mut Verdict) {
         let lives = self.lives();
         for &Sighting { version, span, .. } in &self.sightings {
             let at = span.begin;
@@ -105,7 +106,7 @@ impl KeyHistory {
                 continue;
             }
             let mut holders = earlier.iter().rev().filter(|life| could_find(&life.put.span));
-            if holders.clone().any(|life| life.may_be_lost(losses, miss.end)) {
+            if holders.clone().any(|life| life.may_be_lost(losses, drains, miss.end)) {
                 verdict.misses_from_lost_disks += 1;
             } else if !holders.any(|life| life.put.version != saved.put.version && life.put.span.end >= miss.begin) {
                 let (version, stored, at) = (saved.put.version, saved.stored_by, miss.begin);

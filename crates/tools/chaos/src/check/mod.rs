@@ -47,15 +47,17 @@ struct Checker {
     keys: BTreeMap<String, KeyHistory>,
     unanswered: HashMap<u64, Event>,
     losses: Vec<Loss>,
+    drains: Vec<(NamespaceId, Micros)>,
+    purges: Vec<(String, Span)>,
     verdict: Verdict,
 }
 
 impl Checker {
     fn new(uncertainty: Duration, lost: &[NamespaceId]) -> Self {
         let losses = lost.iter().map(|&namespace| Loss { namespace, span: Span { begin: 0, end: NEVER }, since: 0 });
-        let (keys, unanswered, verdict) = Default::default();
+        let (keys, unanswered, drains, purges, verdict) = Default::default();
         let margin = uncertainty.as_micros().div_ceil(2).try_into().unwrap_or(NEVER);
-        Self { margin, keys, unanswered, losses: losses.collect(), verdict }
+        Self { margin, keys, unanswered, losses: losses.collect(), drains, purges, verdict }
     }
 
     fn span(&self, begin: Micros, end: Micros) -> Span {
@@ -79,6 +81,8 @@ impl Checker {
             Event::DiskLost { at, namespace, since } => {
                 self.losses.push(Loss { namespace, span: self.span(at, at), since: since.saturating_sub(self.margin) });
             }
+            Event::Drained { at, namespace } => self.drains.push((namespace, self.span(at, at).end)),
+            Event::Purged { begin, end, tenant } => self.purges.push((format!("{tenant}/"), self.span(begin, end))),
             Event::Dump { at, extents } => {
                 self.verdict.dumps += 1;
                 for (first, second) in overlaps(&extents) {
@@ -156,9 +160,13 @@ impl Checker {
         for (_, sent) in std::mem::take(&mut self.unanswered) {
             self.wrote(sent, NEVER, &[]);
         }
+        for (tenant, span) in &self.purges {
+            let own = self.keys.iter_mut().filter(|(key, _)| key.starts_with(tenant));
+            own.for_each(|(_, history)| history.removes.push((*span, Status::Removed)));
+        }
         let mut verdict = self.verdict;
         let losses = (!verdict.evicting).then_some(&self.losses[..]);
-        self.keys.iter().for_each(|(key, history)| history.judge(key, losses, &mut verdict));
+        self.keys.iter().for_each(|(key, history)| history.judge(key, losses, &self.drains, &mut verdict));
         if verdict.hits < min_hits.max(verdict.reads / 20) {
             verdict.broke(Rule::TooFewHits, format!("{} of {} reads hit", verdict.hits, verdict.reads));
         }
