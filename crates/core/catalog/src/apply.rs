@@ -359,7 +359,7 @@ impl Catalog {
     }
 
     fn add_copy(&mut self, name: Name, object: ObjectId, place: &Place, changes: &mut Vec<Change>) -> Option<()> {
-        let mut record = *self.holder(name).filter(|record| record.object == object && !self.is_dead(record))?;
+        let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
         let home = self.admit(name.tenant, record.identity(), place)?;
         if place.footprint() != record.footprint() || self.copies(name).any(|slot| self.namespace_of(slot) == home) {
             return None;

@@ -212,6 +212,12 @@ impl Catalog {
         record.is_dead(self.clock_unix_s, self.tenant(record.tenant).purged_below)
     }
 
+    /// Whether the record is not dead, and its namespace is not being forgotten. A key with no such record is a miss.
+    #[inline]
+    pub fn is_live(&self, slot: Slot) -> bool {
+        !self.is_dead(self.record(slot)) && !self.namespace(self.namespace_of(slot)).mounted.condemned
+    }
+
     /// The latest purge of a tenant whose objects this namespace may hold.
     pub fn last_purge(&self, mounted: &Mounted) -> ExtentGeneration {
         let of_owner = |owner| self.tenant_number(owner).map(|it| self.tenant(it).purged_below).unwrap_or_default();
@@ -301,6 +307,11 @@ impl Catalog {
             let record = self.record(slot);
             record.key == key && Some(record.tenant) == tenant
         })
+    }
+
+    /// [`Self::holder`], unless the key is a miss.
+    pub fn live_holder(&self, name: Name) -> Option<&Record> {
+        self.copies(name).find(|&slot| self.is_live(slot)).map(|slot| self.record(slot))
     }
 
     /// One record of the object that the key holds.

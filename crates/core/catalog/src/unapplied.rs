@@ -10,7 +10,7 @@ pub struct Unapplied {
     names: FxHashSet<Name>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
-    recovers: bool,
+    forgets: bool,
 }
 
 impl Unapplied {
@@ -18,7 +18,7 @@ impl Unapplied {
         match *command {
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
-            Command::Recover => self.recovers = true,
+            Command::Recover | Command::Forget { .. } => self.forgets = true,
             Command::AddCopy { name, .. } => _ = self.names.insert(name),
             _ => command.names(|name| _ = self.names.insert(name)),
         }
@@ -26,7 +26,7 @@ impl Unapplied {
 
     /// Whether the key, which now has this record, may come to hold another object, other copies or none.
     pub fn may_change(&self, name: Name, holder: Option<&Record>) -> bool {
-        self.recovers
+        self.forgets
             || self.names.contains(&name)
             || self.purged.contains(&name.tenant)
             || holder.is_some_and(|record| record.terms().expired(self.clock_unix_s))

@@ -99,14 +99,11 @@ fn each_readable(
     access: impl Fn(NamespaceNumber) -> Result<(), Found>,
     mut visit: impl FnMut(Slot),
 ) -> Result<(), Found> {
-    if copies.first().is_none_or(|&slot| catalog.is_dead(catalog.record(slot))) {
-        return Err(Found::Miss);
-    }
     // The best that any copy offers.
-    let mut best = Err(Found::Hidden);
-    for &slot in copies {
+    let mut best = Err(Found::Miss);
+    for &slot in copies.iter().filter(|&&slot| catalog.is_live(slot)) {
         let this = access(catalog.namespace_of(slot)).map(|()| visit(slot));
-        if matches!((&best, &this), (_, Ok(())) | (Err(Found::Hidden), _) | (Err(_), Err(Found::Later))) {
+        if matches!((&best, &this), (_, Ok(())) | (Err(Found::Miss | Found::Hidden), _) | (Err(_), Err(Found::Later))) {
             best = this;
         }
     }

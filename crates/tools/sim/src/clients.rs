@@ -245,7 +245,10 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
         (Status::Miss, _) => oracle.check_miss(name, began),
         (Status::Saved, _) => oracle.check_saved(&pending.values[index]),
-        (Status::Removed, _) => oracle.check_removed(name, began),
+        (Status::Removed, _) => {
+            oracle.check_hit(name, began, None);
+            oracle.check_removed(name, began);
+        }
         (Status::Busy | Status::Declined | Status::Unavailable, _) => {}
     }
 }

@@ -307,7 +307,7 @@ impl Primary {
             Read::Reserve(asked) => self.reserve(turn, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
-                let holder = turn.catalog.holder(name).filter(|record| !turn.catalog.is_dead(record));
+                let holder = turn.catalog.live_holder(name);
                 turn.out.reply(
                     caller,
                     Reply::Removed(holder.map_or(Removed::Miss, |record| Removed::Holds(record.object))),

@@ -84,8 +84,12 @@ impl Oracle {
                 self.upkeep.purged.insert(below, starts.collect());
             }
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
-            Command::Drain { namespace, on: false } | Command::Forget { namespace, .. } => {
+            Command::Drain { namespace, on: false } => _ = self.upkeep.drained.remove(&namespace),
+            Command::Forget { namespace, .. } => {
                 self.upkeep.drained.remove(&namespace);
+                let is_kept =
+                    |catalog: &Catalog, slot| !catalog.namespace(catalog.namespace_of(slot)).mounted.condemned;
+                self.end_tenures(|Self { catalog, .. }, name| !catalog.copies(name).any(|slot| is_kept(catalog, slot)));
             }
             _ => {}
         }
