@@ -4,6 +4,7 @@
 mod common;
 mod formats;
 mod isolation;
+mod late_names;
 mod limits;
 mod monitoring;
 mod routine;

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use kvkeep_cluster::{Cluster, PATIENCE, Process, damage};
-use kvkeep_protocol::limits::BLOCK_BYTES;
+use kvkeep_protocol::{admin::ClusterStatus, limits::BLOCK_BYTES};
 
 use crate::support::*;
 
@@ -283,5 +283,36 @@ fn a_node_with_several_disks_loses_only_the_one_that_was_replaced() -> Result<()
     rig.all_hit(&kept)?;
     assert_eq!(count(&lost.try_get(&rig.client)?, Status::Hit), 0);
     heals(&rig, &lost)?;
+    rig.finish()
+}
+
+#[test]
+fn a_node_serves_its_good_disk_while_anothers_folder_is_missing_and_says_so() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(1))?;
+    let (drive, away) = (cluster.dir().join("drive"), cluster.dir().join("away"));
+    std::fs::create_dir(&drive)?;
+    cluster.nodes[0].argv.extend(["--disk".into(), drive.join("kv.disk").into()]);
+    let mut rig = Rig::start(cluster)?;
+    rig.wait_for("both disks", |status| status.namespaces.iter().filter(|disk| disk.writable).count() == 2)?;
+    let old = rig.put("old", 60, &SIZES)?;
+    let disks = rig.status()?.namespaces;
+    let halves = rig.split(&old, disks[0].id)?;
+
+    rig.nodes[0].stop();
+    std::fs::rename(&drive, &away)?;
+    rig.nodes[0].start()?;
+    let status = rig.wait_for("the problem", |status| status.problems.iter().any(|it| it.kind == "disk_unusable"))?;
+    assert!(status.problems.iter().any(|problem| problem.message.contains("drive/kv.disk")));
+    rig.all_hit(if rig.disk_of(0)?.id == disks[0].id { &halves.0 } else { &halves.1 })?;
+    rig.put("new", 10, &SIZES)?;
+
+    rig.nodes[0].stop();
+    std::fs::rename(&away, &drive)?;
+    rig.nodes[0].start()?;
+    let is_whole = |status: &ClusterStatus| status.namespaces.iter().all(|disk| disk.writable);
+    rig.wait_for("both disks again", |status| {
+        is_whole(status) && status.problems.iter().all(|it| it.kind != "disk_unusable")
+    })?;
+    rig.all_hit(&old)?;
     rig.finish()
 }

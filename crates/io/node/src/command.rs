@@ -87,7 +87,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let watched = started.clone();
     let _web = kvkeep_telemetry::serve_node(&endpoint, move || {
         let node = watched.get().and_then(Weak::upgrade);
-        node.is_some_and(|node| node.disks().iter().all(|disk| disk.state == DiskState::Open))
+        node.is_some_and(|node| {
+            node.disks().iter().all(|disk| matches!(disk.state, DiskState::Open | DiskState::Stopped(_)))
+        })
     })?;
     let node = Arc::new(Node::start(Config {
         endpoint: endpoint.clone(),
@@ -101,13 +103,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bandwidth: args.bandwidth,
     })?);
     started.get_or_init(|| Arc::downgrade(&node));
-    tracing::info!(address = %node.address(), "serving");
+    tracing::info!(address = node.address().map(Address::as_str), "serving");
 
     while !interrupted.load(Relaxed) {
         let stopped: Option<Vec<_>> = node.disks().into_iter().map(why_stopped).collect();
         if let Some(error) = stopped.and_then(|mut errors| errors.pop()) {
             return Err(error.into());
         }
+        node.report_problems();
         thread::sleep(HEARTBEAT / 2);
     }
     Ok(())

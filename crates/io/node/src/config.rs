@@ -52,10 +52,11 @@ impl Config {
         }
     }
 
-    pub(crate) fn listen_address(&self) -> String {
-        self.listen.clone().unwrap_or_else(|| {
-            let towards_masters = self.masters.iter().find_map(local_ip_towards);
-            SocketAddr::new(towards_masters.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0).to_string()
+    /// `None` while the way to the masters is unknown.
+    pub(crate) fn listen_address(&self) -> Option<String> {
+        self.listen.clone().or_else(|| {
+            let routes: Vec<_> = self.masters.iter().map(|master| (master, local_ip_towards(master))).collect();
+            Some(SocketAddr::new(choose_route(&routes)?, 0).to_string())
         })
     }
 
@@ -71,4 +72,29 @@ fn local_ip_towards(master: &Address) -> Option<IpAddr> {
     let socket = UdpSocket::bind((any, 0)).ok()?;
     socket.connect(master).ok()?;
     Some(socket.local_addr().ok()?.ip())
+}
+
+/// A machine's own name often resolves to loopback, so that shows a local cluster only if no other name may yet resolve.
+fn choose_route(routes: &[(&Address, Option<IpAddr>)]) -> Option<IpAddr> {
+    let is_literal = |master: &Address| master.as_str().parse::<SocketAddr>().is_ok();
+    let all_known = routes.iter().all(|(_, ip)| ip.is_some());
+    let known =
+        routes.iter().filter_map(|&(master, ip)| ip.filter(|ip| !ip.is_loopback() || all_known || is_literal(master)));
+    known.min_by_key(IpAddr::is_loopback)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loopback_is_never_a_guess() {
+        let (name, literal) = (&Address::from("master:1"), &Address::from("127.0.0.1:1"));
+        let [local, remote] = ["127.0.0.1", "10.0.0.5"].map(|ip| ip.parse().ok());
+        assert_eq!(choose_route(&[(name, None)]), None);
+        assert_eq!(choose_route(&[(name, local), (name, None)]), None);
+        assert_eq!(choose_route(&[(name, local), (name, None), (name, remote)]), remote);
+        assert_eq!(choose_route(&[(name, local), (name, local)]), local);
+        assert_eq!(choose_route(&[(literal, local), (name, None)]), local);
+    }
 }

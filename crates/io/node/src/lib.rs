@@ -8,6 +8,7 @@ mod config;
 mod connections;
 mod copier;
 mod disk_threads;
+mod disks;
 mod error;
 mod file;
 mod fork;
@@ -22,8 +23,8 @@ mod write;
 
 pub use command::{Args, run};
 pub use config::{Config, DiskConfig};
+pub use disks::{DiskState, DiskStatus, LocalDisks, Node};
 pub use error::{DiskProblem, Error};
 pub use file::audit;
 pub use kvkeep_node::Audit;
-pub use node::{DiskState, DiskStatus, LocalDisks, Node};
 pub use read::{Chunk, Reading};

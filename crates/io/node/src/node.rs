@@ -2,38 +2,30 @@
 
 use std::{
     io, mem,
-    path::PathBuf,
+    net::TcpListener,
     process,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
     },
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Role, Threads};
-use kvkeep_node::{Disk, Stopped};
-use kvkeep_protocol::{
-    Address, ClusterId, NamespaceId, Principal, TenantId,
-    control::{Announce, FromMaster},
-    data::{Read, Refusal},
-    limits::HEARTBEAT,
-    mount::Health,
-};
+use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Threads};
+use kvkeep_protocol::{NamespaceId, control::FromMaster, data::Refusal, limits::HEARTBEAT};
 use metrics::{Histogram, counter, gauge, histogram};
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::{
-    Config, DiskConfig, DiskProblem, Error,
+    Config, Error,
     buffer::Pool,
     connections::{self, Connections},
-    copier::{self, CopyQueue},
-    file::DiskFile,
+    copier,
+    disks::{CopyOrders, DiskState, DiskStatus, status},
     fork::ParentOnly,
     pacer::Pacer,
-    read::{RamCache, Reading},
+    read::RamCache,
     session::Schedulers,
     volume::Volume,
 };
@@ -47,40 +39,10 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// After this a stop returns anyway. A thread that is stuck in the disk keeps the file locked until it comes back.
 const STOP_WAIT: Duration = Duration::from_secs(6);
 
-/// Dropping it stops the node and unlocks its disks. In a forked child it does nothing, and every disk reads as failed.
-pub struct Node {
-    address: Address,
-    namespaces: Vec<NamespaceId>,
+/// Dropping it stops the threads. In a forked child it does nothing.
+pub(crate) struct Server {
     process: u32,
     running: Option<(Arc<Shared>, MasterLinks, Thread, Threads)>,
-}
-
-/// Reads a node's disks from inside its own process, with no socket.
-#[derive(Clone)]
-pub struct LocalDisks(Weak<Shared>);
-
-impl LocalDisks {
-    pub fn read(&self, tenant: TenantId, read: &Read) -> Result<Arc<Reading>, Refusal> {
-        Reading::begin(&self.0.upgrade().ok_or(Refusal::UnknownNamespace)?, &Principal::Tenant(tenant), read)
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct DiskStatus {
-    pub path: PathBuf,
-    pub namespace: NamespaceId,
-    pub state: DiskState,
-    pub objects: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskState {
-    /// Waiting for a primary to open it.
-    Mounting,
-    Open,
-    /// Its writes fail or it does not answer. It recovers unaided.
-    Failing,
-    Stopped(Stopped),
 }
 
 pub(crate) struct Shared {
@@ -97,24 +59,13 @@ pub(crate) struct Shared {
     stopping: AtomicBool,
 }
 
-impl Node {
-    /// Locks the disks, formats any that is missing or empty, and reads their indexes. The mounts go on in the
-    /// background, so the masters need not be up.
-    pub fn start(config: Config) -> Result<Self, Error> {
-        let listen = config.listen_address();
-        let listener = config.endpoint.bind(&listen)?;
-        let bound = listener.local_addr()?;
-        let address = match (&config.advertise, listen.rsplit_once(':')) {
-            (Some(advertised), _) => advertised.clone(),
-            (None, Some((host, _))) if !bound.ip().is_unspecified() => {
-                format!("{host}:{}", bound.port()).as_str().into()
-            }
-            (None, _) => return Err(Error::NeedsAdvertise(listen)),
-        };
-
-        let (copies, copy_orders) = tokio::sync::mpsc::unbounded_channel();
-        let volumes = open_volumes(&config, &address, &copies)?;
-        let namespaces = volumes.iter().map(|volume| volume.namespace).collect();
+impl Server {
+    pub fn start(
+        config: Config,
+        listener: TcpListener,
+        volumes: Vec<Arc<Volume>>,
+        copy_orders: CopyOrders,
+    ) -> Result<Self, Error> {
         let shared = Arc::new(Shared {
             endpoint: config.endpoint.clone(),
             volumes,
@@ -143,7 +94,7 @@ impl Node {
         let heartbeat = spawn("kvkeep-beat", &shared, keep_beating)?;
         // From here on, a failure stops what has been started.
         let running = Some((shared, links, heartbeat, threads));
-        let node = Self { address, namespaces, process: process::id(), running };
+        let node = Self { process: process::id(), running };
         let shared = node.shared().expect("it was just started");
         for volume in &shared.volumes {
             spawn("kvkeep-flush", volume, |volume| volume.keep_flushing())?;
@@ -151,36 +102,12 @@ impl Node {
         Ok(node)
     }
 
-    /// The address that clients dial.
-    pub fn address(&self) -> &Address {
-        &self.address
-    }
-
-    /// One for each disk, in the order given.
-    pub fn namespaces(&self) -> &[NamespaceId] {
-        &self.namespaces
-    }
-
-    pub fn local_disks(&self) -> LocalDisks {
-        LocalDisks(self.shared().map(Arc::downgrade).unwrap_or_default())
-    }
-
-    /// Whether no disk can take a put, and waiting for a mount will not change that.
-    pub fn has_failed(&self) -> bool {
-        self.disks().iter().all(|disk| matches!(disk.state, DiskState::Failing | DiskState::Stopped(_)))
-    }
-
-    /// Never waits for a disk.
-    pub fn disks(&self) -> Vec<DiskStatus> {
-        self.shared().map_or_else(Vec::new, |shared| shared.volumes.iter().map(|volume| status(volume)).collect())
-    }
-
-    fn shared(&self) -> Option<&Arc<Shared>> {
+    pub fn shared(&self) -> Option<&Arc<Shared>> {
         self.running.as_ref().filter(|_| self.process == process::id()).map(|(shared, ..)| shared)
     }
 }
 
-impl Drop for Node {
+impl Drop for Server {
     fn drop(&mut self) {
         let Some((shared, links, heartbeat, threads)) = self.running.take() else { return };
         if self.process != process::id() {
@@ -239,67 +166,6 @@ pub(crate) fn random_id<Id: From<u128>>() -> io::Result<Id> {
     let mut bytes = [0; 16];
     getrandom(&mut bytes, GetRandomFlags::empty())?;
     Ok(u128::from_le_bytes(bytes).into())
-}
-
-/// The cluster that the masters belong to, if one of them says so soon.
-fn masters_cluster(config: &Config) -> Option<ClusterId> {
-    let (sender, announced) = mpsc::channel();
-    let sink = move |_: &LinkSender, event| {
-        if let LinkEvent::Message(_, FromMaster::Announce(Announce { cluster: Some(cluster), .. })) = event {
-            let _ = sender.send(cluster);
-        }
-    };
-    let _links = MasterLinks::start(config.endpoint.clone(), &config.masters, sink).ok()?;
-    announced.recv_timeout(Duration::from_secs(2)).ok()
-}
-
-fn open_volumes(config: &Config, address: &Address, copies: &CopyQueue) -> Result<Vec<Arc<Volume>>, Error> {
-    let open = |disk: &DiskConfig| -> Result<Volume, DiskProblem> {
-        let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
-        let size = file.metadata().size()? as f64;
-        let logic = kvkeep_node::Config {
-            instance: random_id()?,
-            address: address.clone(),
-            host: config.host_label(),
-            path: std::path::absolute(&disk.path)?.to_string_lossy().into_owned(),
-            write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
-            only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
-        };
-        let node = kvkeep_node::Node::open(&file.metadata(), logic)?;
-        let (namespace, objects, took) = (node.namespace(), node.objects(), began.elapsed());
-        tracing::info!(path = %disk.path.display(), %namespace, objects, ?took, "read the disk's index");
-        Ok(Volume::new(disk.path.clone(), file, node, copies.clone()))
-    };
-    let opened: Vec<_> = thread::scope(|scope| {
-        let opening: Vec<_> = config.disks.iter().map(|disk| scope.spawn(|| open(disk))).collect();
-        opening.into_iter().map(|thread| thread.join().expect("opening a disk does not panic")).collect()
-    });
-    let mut volumes: Vec<Arc<Volume>> = Vec::new();
-    for (volume, disk) in opened.into_iter().zip(&config.disks) {
-        let volume = volume.map_err(|problem| problem.at(&disk.path))?;
-        if volumes.iter().any(|other| other.namespace == volume.namespace) {
-            return Err(DiskProblem::Duplicate.at(&disk.path));
-        }
-        volumes.push(Arc::new(volume));
-    }
-    Ok(volumes)
-}
-
-fn status(volume: &Volume) -> DiskStatus {
-    let status = |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace, state, objects };
-    // A lender's own thread asks this, and must outlive a bug in the node.
-    if volume.is_broken() {
-        return status(DiskState::Failing, 0);
-    }
-    volume.step(|node, now| {
-        let state = match node.stopped() {
-            Some(why) => DiskState::Stopped(why),
-            None if node.health(now) != Health::Good => DiskState::Failing,
-            None if node.is_open() => DiskState::Open,
-            None => DiskState::Mounting,
-        };
-        status(state, node.objects())
-    })
 }
 
 fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {

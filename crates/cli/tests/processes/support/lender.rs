@@ -46,7 +46,7 @@ fn lend() -> Result<()> {
     let (masters, path, size, name, count): Orders = serde_json::from_str(&orders)?;
     let disk = Some(Disk::new(&path, size));
     // Each stream waits for a sync after each object, so filling a disk with tiny ones takes many.
-    let settings = Settings { streams: 128, streams_per_node: 128, ..Settings::default() };
+    let settings = Settings { streams: 128, streams_per_node: 128 };
     let client = Client::new(Config { disk, settings, ..Config::new(masters, TENANT) })?;
     Objects::new(&name, count, &[OBJECT_BYTES]).put(&client)?;
     fs::write(path.with_extension("done"), "")?;

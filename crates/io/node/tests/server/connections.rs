@@ -53,7 +53,7 @@ fn a_bad_request_ends_only_its_own_connection() {
 fn peers_that_never_speak_delay_nobody_and_are_dropped() {
     let dir = tempdir().unwrap();
     let mut rig = Rig::open(&dir.path().join("disk"));
-    let silent: Vec<_> = (0..100).map(|_| TcpStream::connect(rig.node.address().as_str()).unwrap()).collect();
+    let silent: Vec<_> = (0..100).map(|_| TcpStream::connect(rig.node.address().unwrap().as_str()).unwrap()).collect();
     rig.put(0, 100);
     for mut peer in silent {
         peer.set_read_timeout(Some(PATIENCE)).unwrap();

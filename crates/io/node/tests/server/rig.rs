@@ -128,7 +128,7 @@ impl Rig {
     }
 
     pub fn connect(&self) -> Peer {
-        Peer::dial(&endpoint(Role::Tenant("acme".into())), self.node.address(), tenant()).unwrap()
+        Peer::dial(&endpoint(Role::Tenant("acme".into())), self.node.address().unwrap(), tenant()).unwrap()
     }
 
     /// A grant of two extents that meet inside a chunk and lie in the wrong order, from this offset of the data area.
@@ -140,7 +140,7 @@ impl Rig {
         let identity = Identity { key: 1.into(), object: u128::from(self.counter).into(), size };
         let mut grant = Grant {
             namespace: self.node.namespaces()[0],
-            address: self.node.address().clone(),
+            address: self.node.address().unwrap().clone(),
             mount: MountGeneration(1),
             generation: ExtentGeneration::new(self.mark.epoch, self.counter),
             extents: [first, second].into_iter().filter(|extent| extent.length > 0).collect(),
