@@ -11,7 +11,7 @@ import threading
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from rig import KIB, PATIENCE, value, wait_for
+from rig import KIB, PATIENCE, dead_address, value, wait_for
 
 from kvkeep._local_cluster import KVKEEP
 
@@ -235,20 +235,15 @@ def test_a_slow_disk_gets_a_badge(start, stack, page):
     expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is slow")
 
 
-def test_a_disk_that_the_primary_calls_unreachable_gets_a_badge(start, page):
-    def add_problem(route):
-        view = route.fetch().json()
-        disk = view["status"]["namespaces"][0]["id"]
-        view["status"]["problems"].append({"kind": "disk_unreachable", "subject": disk, "message": "<b>Why</b>"})
-        route.fulfill(json=view)
-
-    page.route("**/status.json", add_problem)
-    page.goto(f"http://{start(nodes=2).addresses[0]}/")
-    expect(page.locator("#namespaces .badge")).to_have_text(["unreachable", "open"])
-    expect(page.locator("#problems")).to_have_text("<b>Why</b>")
+def test_an_unreachable_disk_gets_a_badge(start, stack, page):
+    cluster, nowhere = start(nodes=2), stack.enter_context(dead_address())
+    restart(cluster, cluster.nodes[0], "--advertise", nowhere)
+    client = cluster.client()
+    keep_calling(stack, 1, lambda _: client.put(random.randbytes(8), b"x"))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#namespaces tr", has_text=nowhere).locator(".badge")).to_have_text(["unreachable"])
     expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is unreachable")
     expect(page.locator("#namespace-counts")).to_have_text("1 of 2 serving")
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_long_host_label_stays_whole_and_stays_text(start, page):
