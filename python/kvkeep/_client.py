@@ -142,6 +142,10 @@ class Client:
         """Whether each key is cached and can be read now. It does not count as a use."""
         return hits(self._run(Request(Kind.EXISTS, keys, (), timeout)))
 
+    def exists_locally(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[bool]:
+        """Whether each key is cached, and this machine's local cache holds its object. It does not count as a use."""
+        return hits(self._run(Request(Kind.EXISTS_LOCALLY, keys, (), timeout)))
+
     def locate(self, key: Key, *, timeout: float | None = None) -> Location | None:
         """The first half of a get."""
         answer, location = self._native.locate(key, timeout)

@@ -39,6 +39,7 @@ class Kind:
     PUT: ClassVar[Kind]
     SAVE_PREFIX: ClassVar[Kind]
     EXISTS: ClassVar[Kind]
+    EXISTS_LOCALLY: ClassVar[Kind]
     MATCH_PREFIX: ClassVar[Kind]
     REMOVE: ClassVar[Kind]
 

@@ -372,3 +372,14 @@ def test_the_example_hits_in_a_second_process(cluster):
     assert first[0].startswith("loaded 0 of")
     assert not second[0].startswith("loaded 0 of")
     assert first[1:] == second[1:]
+
+
+def test_a_local_cache_serves_blocks_whose_disks_are_damaged(cluster, options, tmp_path):
+    near, before = options | {"local_cache": str(tmp_path / "near"), "local_cache_size": "64MB"}, cluster.objects()
+    expected = run_once(tiny_model(), near)[1]
+    assert run_once(tiny_model(), near)[0] == 384
+    cluster.damage(cluster.objects() - before)
+    loaded, logits = run_once(tiny_model(), near)
+    assert loaded == 384
+    torch.testing.assert_close(logits, expected, atol=1e-3, rtol=0)
+    assert run_once(tiny_model(), options)[0] == 0

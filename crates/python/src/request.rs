@@ -25,6 +25,7 @@ pub enum Kind {
     Put,
     SavePrefix,
     Exists,
+    ExistsLocally,
     MatchPrefix,
     Remove,
 }
@@ -66,6 +67,7 @@ impl Request<'_> {
             Kind::LoadPrefix => Operation::load_prefix(&keys, buffers.into_iter().map(sink)),
             Kind::Put => Operation::put_many(&keys, buffers.into_iter().map(source)),
             Kind::SavePrefix => Operation::save_prefix(&keys, buffers.into_iter().map(source)),
+            Kind::ExistsLocally => Operation::exists_locally(&keys),
             Kind::Exists => Operation::exists(&keys),
             Kind::MatchPrefix => Operation::match_prefix(&keys),
             Kind::Remove => Operation::remove_many(&keys),

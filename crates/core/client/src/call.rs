@@ -17,6 +17,10 @@ pub enum Call {
         keys: Vec<KeyDigest>,
         prefix: bool,
     },
+    /// As `Exists`, but gives each object's identity.
+    Identify {
+        keys: Vec<KeyDigest>,
+    },
     Locate {
         key: KeyDigest,
     },
@@ -105,6 +109,8 @@ pub enum Outcome {
     Answers(Vec<Answer>),
     /// The end of a [`Call::Locate`] that hit.
     Located(Location),
+    /// For each key, its object, or why there is none.
+    Identified(Vec<Result<Identity, Answer>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

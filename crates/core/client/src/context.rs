@@ -20,6 +20,7 @@ pub(crate) struct Context {
     pub matches: Matches,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
+    pub has_local_cache: bool,
     pub random: blake3::OutputReader,
 }
 
@@ -79,6 +80,8 @@ pub(crate) trait Task: Send {
     fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError>;
 
     fn planned(&mut self, _footprints: &[u64]) {}
+
+    fn tried_local_cache(&mut self, _: &mut Context, _buffer: usize, _loaded: bool) {}
 
     fn transferred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Result<(), Failure>) {}
 

@@ -1,7 +1,7 @@
 //! What the machine asks of its driver, and how a transfer can end.
 
 use kvkeep_protocol::{
-    Address, ConnectionId,
+    Address, ConnectionId, Identity,
     control::ToMaster,
     data::{Begin, Refusal, TransferId},
 };
@@ -18,6 +18,11 @@ pub enum Effect {
     /// Work out the [`Encoding`](crate::chunks::Encoding) of each of this put's buffers, for
     /// [`Machine::planned`](crate::Machine::planned).
     Plan(CallId),
+    /// Load these objects from the local cache into these buffers of the call, and answer each with
+    /// [`Machine::tried_local_cache`](crate::Machine::tried_local_cache). It may wait for another worker's fetch.
+    TryLocalCache(CallId, Vec<(usize, Identity)>),
+    /// From here on the local cache must not touch this buffer, and others must not wait for its object to be fetched.
+    LeaveLocalCache(CallId, usize),
     Start(Job),
     /// From here on the transfer must not touch its buffer. Its end need not be reported.
     Stop(TransferId),

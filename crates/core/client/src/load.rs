@@ -3,7 +3,7 @@
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_protocol::{
     KeyDigest, RequestId, Time,
@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Answer, CallError, Cause, Failure, Location, Outcome, Status,
+    Answer, CallError, Cause, Effect, Failure, Location, Outcome, Status,
     context::{Context, Step, Task, Terms, unexpected_reply},
     slot::Slot,
     timing::{Backoff, earliest},
@@ -26,6 +26,7 @@ const ON_TIME: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
     Existence,
+    Identity,
     Location,
     Bytes,
 }
@@ -81,11 +82,12 @@ impl Load {
         }
     }
 
-    pub fn at(terms: Terms, location: Location, capacity: u64) -> Self {
+    pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64) -> Self {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
         load.slots[0].location = Some(location);
         load.unasked_from = 1;
-        load.to_read.insert(0);
+        // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
+        if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
         load
     }
 
@@ -97,6 +99,9 @@ impl Load {
         for (index, slot) in (index..).zip(&mut self.slots[index..end]) {
             self.open -= usize::from(slot.answer.replace(answer).is_none());
             slot.read.take().into_iter().for_each(|(id, _)| cx.stop(id));
+            if mem::take(&mut slot.asked_locally) {
+                cx.effects.push(Effect::LeaveLocalCache(self.terms.id, index));
+            }
             for set in [&mut self.to_look_up, &mut self.to_read, &mut self.reading] {
                 set.remove(&index);
             }
@@ -119,7 +124,8 @@ impl Load {
             return;
         }
         let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
-        let probe = self.goal == Goal::Existence || indexes.iter().all(|index| self.slots[*index].location.is_some());
+        let probe = matches!(self.goal, Goal::Existence | Goal::Identity)
+            || indexes.iter().all(|index| self.slots[*index].location.is_some());
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32 };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
@@ -205,6 +211,10 @@ impl Load {
         {
             cx.matches.note(self.slots[self.slots.len() - 1].key, found);
         }
+        if self.goal == Goal::Identity {
+            let identify = |slot: &Slot| Some(slot.location.as_ref().map(Location::identity).ok_or(slot.answer?));
+            return Outcome::Identified(self.slots.iter().filter_map(identify).collect());
+        }
         match self.slots.first_mut().and_then(|slot| slot.location.take()) {
             Some(location) if self.goal == Goal::Location => Outcome::Located(location),
             _ => Outcome::Answers(self.slots.iter().filter_map(|slot| slot.answer).collect()),
@@ -220,14 +230,23 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
+        let mut to_try_locally = Vec::new();
         while self.unasked_from == self.slots.len()
             && self.reading.len() < MAX_BATCH
             && let Some(index) = self.to_read.pop_first()
         {
-            match self.slots[index].best_copy(cx, self.terms.salt).cloned() {
+            let slot = &mut self.slots[index];
+            if cx.has_local_cache && !mem::replace(&mut slot.asked_locally, true) {
+                to_try_locally.push((index, slot.location.as_ref().expect("it was found").identity()));
+                continue;
+            }
+            match slot.best_copy(cx, self.terms.salt).cloned() {
                 Some(copy) => self.read(cx, index, copy),
                 None => _ = self.to_look_up.insert(index),
             }
+        }
+        if !to_try_locally.is_empty() {
+            cx.effects.push(Effect::TryLocalCache(self.terms.id, to_try_locally));
         }
         if self.watch_at.is_some_and(|at| at <= cx.now) {
             self.watch_at = Some(cx.now + TRANSFER_TICK);
@@ -268,6 +287,17 @@ impl Task for Load {
             }
         }
         Ok(())
+    }
+
+    fn tried_local_cache(&mut self, cx: &mut Context, index: usize, loaded: bool) {
+        let Slot { answer: None, location: Some(Location { size, .. }), .. } = self.slots[index] else { return };
+        if loaded {
+            metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(size);
+            self.settle(cx, index, Answer::hit(size));
+        } else {
+            metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(size);
+            self.to_read.insert(index);
+        }
     }
 
     fn transferred(&mut self, cx: &mut Context, id: TransferId, index: usize, result: Result<(), Failure>) {

@@ -64,6 +64,7 @@ impl Machine {
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,
+            has_local_cache: false,
             random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
         };
         Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None }
@@ -72,6 +73,11 @@ impl Machine {
     /// Names the disk that this client lends, which then takes its puts.
     pub fn set_own_disk(&mut self, namespace: Option<NamespaceId>) {
         self.cx.own_disk = namespace;
+    }
+
+    /// Has every load try the machine's cache before it reads from a node.
+    pub fn use_local_cache(&mut self) {
+        self.cx.has_local_cache = true;
     }
 
     pub fn start(&mut self, now: Time, call: Call, timeout: Duration) -> Result<CallId, CallError> {
@@ -85,11 +91,12 @@ impl Machine {
         let terms = Terms { id, began: now, deadline: now + timeout, salt: u64::from_le_bytes(salt) };
         let task: Box<dyn Task> = match call {
             Call::Exists { keys, prefix } => Box::new(Load::new(terms, Goal::Existence, prefix, keys, &[])),
+            Call::Identify { keys } => Box::new(Load::new(terms, Goal::Identity, false, keys, &[])),
             Call::Locate { key } => Box::new(Load::new(terms, Goal::Location, false, vec![key], &[])),
             Call::Get { keys, capacities, prefix } => {
                 Box::new(Load::new(terms, Goal::Bytes, prefix, keys, &capacities))
             }
-            Call::Read { location, capacity } => Box::new(Load::at(terms, location, capacity)),
+            Call::Read { location, capacity } => Box::new(Load::at(&self.cx, terms, location, capacity)),
             Call::Put { keys, sizes, prefix, options } => {
                 self.cx.effects.push(Effect::Plan(id));
                 Box::new(Save::new(terms, &keys, &sizes, prefix, options))
@@ -159,6 +166,14 @@ impl Machine {
         self.cx.now = now;
         let Some(active) = self.calls.get_mut(&call) else { return };
         active.task.planned(footprints);
+        self.advance(call);
+    }
+
+    /// Answers an [`Effect::TryLocalCache`] for one buffer, which the local cache will not touch again.
+    pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffer: usize, loaded: bool) {
+        self.cx.now = now;
+        let Some(active) = self.calls.get_mut(&call) else { return };
+        active.task.tried_local_cache(&mut self.cx, buffer, loaded);
         self.advance(call);
     }
 

@@ -22,6 +22,8 @@ pub(crate) struct Slot {
     pub answer: Option<Answer>,
     /// Set once. Only its copies change.
     pub location: Option<Location>,
+    /// The local cache has been asked for it. It is not read from a node before the answer.
+    pub asked_locally: bool,
     pub read: Option<(TransferId, CopyAt)>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,

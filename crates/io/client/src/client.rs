@@ -166,6 +166,11 @@ impl Client {
         Ok(self.run(Operation::exists(keys))?.answers?.iter().map(Answer::is_hit).collect())
     }
 
+    /// Whether each key is cached, and this machine's local cache holds its object. It does not count as a use.
+    pub fn exists_locally(&self, keys: &[impl AsRef<[u8]>]) -> Result<Vec<bool>, Error> {
+        Ok(self.run(Operation::exists_locally(keys))?.answers?.iter().map(Answer::is_hit).collect())
+    }
+
     pub fn locate(&self, key: impl AsRef<[u8]>) -> Result<Option<Location>, Error> {
         let Completion { answers, location, .. } = self.run(Operation::locate(key))?;
         answers.map(|_| location)

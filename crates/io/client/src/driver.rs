@@ -15,13 +15,14 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings,
+    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings, Status,
     chunks::{Download, Encoding},
 };
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
-    NamespaceId, TenantId, Time, chunk_count,
+    ConnectionId, NamespaceId, TenantId, Time, chunk_count,
+    control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
 };
 use rustix::{
@@ -34,6 +35,7 @@ use crate::{
     Completion, Config, Error,
     buffer::{Buffer, Owner, Spans},
     gate::Gate,
+    local_cache::{Block, Keeper, Local},
     planning::{Planning, Progress},
     session::Session,
     sessions::Sessions,
@@ -58,6 +60,7 @@ pub(crate) struct Driver {
 struct State {
     machine: Machine,
     own_disk: Option<OwnDisk>,
+    local: Option<Arc<Local>>,
     links: LinkSender,
     calls: HashMap<CallId, Pending>,
     /// With its session, unless it reads the lent disk.
@@ -73,15 +76,22 @@ struct Pending {
     planning: Option<Arc<Planning>>,
     /// One for each buffer of a put, once it is planned.
     encodings: Vec<Arc<Encoding>>,
+    /// The buffers of a load for which the local cache has been tried.
+    blocks: HashMap<usize, Arc<Block>>,
     on_done: OnDone,
 }
 
 /// What effects leave for after the lock is released: wake-ups, callbacks and work.
 #[derive(Default)]
 struct Deferred {
+    /// These alone go before the lock is released, which keeps their order.
+    to_send: Vec<(ConnectionId, ToMaster)>,
     to_flush: Vec<Arc<Session>>,
     to_plan: Vec<(CallId, Arc<Planning>)>,
     local_reads: Vec<(Arc<Transfer>, Read)>,
+    to_try_locally: Vec<(Arc<Local>, CallId, Vec<Arc<Block>>)>,
+    /// Dropping one may write to the local cache's folder.
+    left: Vec<Arc<Block>>,
     done: Vec<(CallId, Pending, Result<Outcome, CallError>)>,
 }
 
@@ -104,11 +114,16 @@ impl Driver {
         for bytes in [&mut seed[..], &mut session] {
             getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
         }
-        let machine = Machine::new(config.settings, seed);
+        let mut machine = Machine::new(config.settings, seed);
+        let local = config.local_cache.as_ref().map(|cache| Local::open(cache, config)).transpose()?;
+        if local.is_some() {
+            machine.use_local_cache();
+        }
         let driver = Arc::new(Self {
             state: Mutex::new(State {
                 machine,
                 own_disk: None,
+                local,
                 links: LinkSender::default(),
                 calls: HashMap::new(),
                 transfers: HashMap::new(),
@@ -153,7 +168,9 @@ impl Driver {
         }
         state.check_own_disk();
         let id = state.machine.start(self.now(), call, timeout)?;
-        state.calls.insert(id, Pending { buffers, planning: None, encodings: Vec::new(), on_done });
+        state
+            .calls
+            .insert(id, Pending { buffers, planning: None, encodings: Vec::new(), blocks: HashMap::new(), on_done });
         self.carry_out(state);
         Ok(id)
     }
@@ -173,7 +190,9 @@ impl Driver {
         state.closed = true;
         state.machine.cancel_all(self.now());
         self.alarm_moved.notify_one();
+        let local = state.local.take();
         self.carry_out(state);
+        drop(local);
     }
 
     fn heard(self: &Arc<Self>, links: &LinkSender, event: LinkEvent) {
@@ -222,6 +241,9 @@ impl Driver {
         for effect in state.machine.take_effects() {
             state.apply(effect, &mut deferred);
         }
+        // A link that is down is reported as such, and the machine then resends.
+        state.links.send_all(&deferred.to_send);
+        let local = state.local.clone().filter(|_| !deferred.done.is_empty());
         let (wake_at, to_dial) = (state.machine.wake_at(), mem::take(&mut state.sessions.to_dial));
         if wake_at.is_some_and(|at| state.alarm.is_none_or(|alarm| at < alarm)) {
             state.alarm = wake_at;
@@ -229,7 +251,8 @@ impl Driver {
         }
         drop(state);
         deferred.to_flush.iter().for_each(|session| session.flush());
-        deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result));
+        drop(deferred.left);
+        deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result, local.as_deref()));
         for (session, is_first) in to_dial {
             let driver = self.clone();
             self.threads
@@ -237,6 +260,14 @@ impl Driver {
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
+        for (local, call, blocks) in deferred.to_try_locally {
+            let driver = self.clone();
+            local.load(blocks, move |buffer, loaded| {
+                let mut state = driver.lock();
+                state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
+                driver.carry_out(state);
+            });
+        }
     }
 
     fn plan(self: &Arc<Self>, call: CallId, planning: Arc<Planning>) {
@@ -339,8 +370,7 @@ impl State {
 
     fn apply(&mut self, effect: Effect, deferred: &mut Deferred) {
         match effect {
-            // A link that is down is reported as such, and the machine then resends.
-            Effect::Send(connection, message) => _ = self.links.send(connection, &message),
+            Effect::Send(connection, message) => deferred.to_send.push((connection, message)),
             Effect::Plan(call) => {
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
                 #[allow(unsafe_code)]
@@ -348,6 +378,22 @@ impl State {
                 let open = |(spans, _): &(Arc<Spans>, _)| (unsafe { Gate::open(spans.clone()) }, spans.len() as u64);
                 let planning = Arc::new(Planning::new(pending.buffers.iter().map(open).collect()));
                 deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
+            }
+            Effect::TryLocalCache(call, objects) => {
+                let pending = self.calls.get_mut(&call).expect("the call is not done");
+                let blocks = objects.into_iter().map(|(buffer, identity)| {
+                    #[allow(unsafe_code)]
+                    // SAFETY: the memory is a sink's, and is valid until the call is done. Before that the machine leaves
+                    // the block, which closes the gate. It starts a read only after an answer, which closes it too.
+                    let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
+                    pending.blocks.entry(buffer).insert_entry(Block::new(buffer, identity, gate)).get().clone()
+                });
+                let blocks = blocks.collect();
+                deferred.to_try_locally.extend(self.local.clone().map(|local| (local, call, blocks)));
+            }
+            Effect::LeaveLocalCache(call, buffer) => {
+                let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
+                deferred.left.extend(block.inspect(|block| block.gate.close()));
             }
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
@@ -372,7 +418,11 @@ impl State {
         // of its end, both of which close the gate. It runs one read at a time into a buffer, a `Download` gives each
         // range once, and an `Operation` pairs reads only with sinks.
         let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
-        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body });
+        let keeper = match body {
+            Body::Read(_) => pending.blocks.get(&buffer).map(|block| block.keeper.clone()),
+            Body::Write(_) => self.local.as_deref().map(Keeper::for_save),
+        };
+        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body, keeper });
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
@@ -396,7 +446,7 @@ impl State {
 }
 
 impl Pending {
-    fn complete(self, call: CallId, result: Result<Outcome, CallError>) {
+    fn complete(self, call: CallId, result: Result<Outcome, CallError>, local: Option<&Local>) {
         let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Vector(vector) => Some(vector),
             Owner::Caller | Owner::Shared(_) => None,
@@ -404,6 +454,16 @@ impl Pending {
         let (answers, location) = match result {
             Ok(Outcome::Answers(answers)) => (Ok(answers), None),
             Ok(Outcome::Located(location)) => (Ok(vec![Answer::hit(location.size)]), Some(location)),
+            Ok(Outcome::Identified(objects)) => {
+                let answer = |object| match object {
+                    Ok(identity) if local.is_some_and(|local| local.cache.holds(&identity)) => {
+                        Answer::hit(identity.size)
+                    }
+                    Ok(_) => Status::Miss.into(),
+                    Err(answer) => answer,
+                };
+                (Ok(objects.into_iter().map(answer).collect()), None)
+            }
             Err(error) => (Err(error.into()), None),
         };
         (self.on_done)(Completion { ticket: call.into(), answers, location, buffers: vectors.collect() });

@@ -28,6 +28,10 @@ impl Gate {
         self.0.write().unwrap().take();
     }
 
+    pub fn is_open(&self) -> bool {
+        self.0.read().unwrap().is_some()
+    }
+
     /// Fails if the gate is closed, by when nobody waits for the outcome.
     fn with<T>(&self, action: impl FnOnce(&Spans) -> Result<T, Failure>) -> Result<T, Failure> {
         self.0.read().unwrap().as_deref().map_or(Err(Failure::Broken), action)

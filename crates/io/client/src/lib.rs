@@ -19,6 +19,7 @@ mod config;
 mod driver;
 mod error;
 mod gate;
+mod local_cache;
 mod operation;
 mod planning;
 mod queue;

@@ -17,6 +17,7 @@ pub struct Operation<'a> {
 
 enum Kind {
     Exists { prefix: bool },
+    ExistsLocally,
     Locate,
     Get { prefix: bool },
     Read(Location),
@@ -39,6 +40,10 @@ impl<'a> Operation<'a> {
 
     pub fn exists(keys: &[impl AsRef<[u8]>]) -> Self {
         Self::new(Kind::Exists { prefix: false }, keys, Vec::new())
+    }
+
+    pub fn exists_locally(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::ExistsLocally, keys, Vec::new())
     }
 
     pub fn match_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -82,6 +87,7 @@ impl<'a> Operation<'a> {
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
         let call = match self.kind {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
+            Kind::ExistsLocally => Call::Identify { keys },
             Kind::Locate => Call::Locate { key: keys[0] },
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
             Kind::Read(location) => Call::Read { location, capacity: sizes[0] },

@@ -17,7 +17,7 @@ use kvkeep_protocol::{
     limits::BULK_BYTES,
 };
 
-use crate::gate::Gate;
+use crate::{gate::Gate, local_cache::Keeper};
 
 pub(crate) struct Transfer {
     pub id: TransferId,
@@ -25,6 +25,8 @@ pub(crate) struct Transfer {
     pub priority: u8,
     pub gate: Gate,
     pub body: Body,
+    /// Puts its chunks in the local cache too.
+    pub keeper: Option<Arc<Keeper>>,
 }
 
 pub(crate) enum Body {
@@ -40,7 +42,8 @@ impl Transfer {
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
-        let is_whole = download.deliver(header, stored, |range| self.gate.decode(range, stored));
+        let is_whole = download
+            .deliver(header, stored, |range| self.gate.decode(range, stored).inspect(|()| self.keep(header, stored)));
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()
     }
 
@@ -50,7 +53,13 @@ impl Transfer {
         let Body::Write(encoding) = &self.body else { return Err(Failure::Refused(Refusal::Malformed)) };
         let range = chunks::range(self.identity.size, index);
         let length = self.gate.read(range, |chunk| encoding.encode(index, chunk, staging))?;
-        Ok(ChunkHeader::new(self.id, &self.identity, index, &staging[..length]))
+        let header = ChunkHeader::new(self.id, &self.identity, index, &staging[..length]);
+        self.keep(&header, &staging[..length]);
+        Ok(header)
+    }
+
+    fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
+        self.keeper.iter().for_each(|keeper| keeper.keep(&self.identity, header, stored));
     }
 
     /// Takes chunks from the client's own disk, while `next` names any. Several tasks may share one read.

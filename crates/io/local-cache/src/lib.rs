@@ -89,6 +89,14 @@ impl LocalCache {
         Ok(cache)
     }
 
+    /// Whether [`Self::get`] would find the object. That does not count as reuse.
+    pub fn holds(&self, identity: &Identity) -> bool {
+        let name = self.name(identity);
+        let segment =
+            self.shared.with(|state| state.log.catch_up().map(|()| Some(state.log.ledger.get(&name)?.segment)));
+        segment.flatten().is_some_and(|segment| segment != Segment::Claimed)
+    }
+
     /// The object, if the cache holds it. That counts as reuse.
     pub fn get(&self, identity: &Identity) -> Option<Hit> {
         let name = self.name(identity);
@@ -102,7 +110,7 @@ impl LocalCache {
         })?
     }
 
-    /// Settles who fetches an object that was missing, or makes room for one that is being saved. A hit here does not
+    /// Settles who fetches an object that was missing. A hit here does not
     /// count as reuse: workers that load one prefix together say no more about its future than one would.
     ///
     /// A caller that `can_wait` for room leaves half of it to what has just been filled, which others are about to read.
@@ -137,6 +145,11 @@ impl LocalCache {
             }
         });
         claim.unwrap_or(Claim::Refused)
+    }
+
+    /// [`Self::claim`], for a caller that already has the object or will fetch it whatever the answer.
+    pub fn fill(&self, identity: &Identity) -> Option<Fill> {
+        if let Claim::Fill(fill) = self.claim(identity, false) { Some(fill) } else { None }
     }
 
     fn name(&self, identity: &Identity) -> Name {

@@ -66,10 +66,6 @@ fn load(cache: &LocalCache, identity: &Identity) -> bool {
     false
 }
 
-fn fill(cache: &LocalCache, identity: &Identity) -> Option<Fill> {
-    if let Claim::Fill(fill) = cache.claim(identity, false) { Some(fill) } else { None }
-}
-
 /// By lengths or by blocks, whichever is more.
 fn bytes_in(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).unwrap().filter_map(|entry| entry.unwrap().metadata().ok());
@@ -107,12 +103,12 @@ fn tenants_share_the_room_and_no_object() {
 fn one_claims_and_the_others_wait_until_it_finishes_or_gives_up() {
     let folder = tempdir().unwrap();
     let (first, second, wanted) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB), object(1, MIB));
-    let given_up = fill(&first, &wanted).unwrap();
+    let given_up = first.fill(&wanted).unwrap();
     let stored = &chunks(&wanted)[0];
     (0..4).for_each(|_| given_up.write(0, stored, wanted.checksum(0, stored)));
     assert!(matches!([&first, &second].map(|cache| cache.claim(&wanted, false)), [Claim::Later, Claim::Later]));
     drop(given_up);
-    let fill = fill(&second, &wanted).unwrap();
+    let fill = second.fill(&wanted).unwrap();
     assert!(first.get(&wanted).is_none());
     write(&fill, &wanted);
     assert!(load(&first, &wanted));
@@ -123,7 +119,7 @@ fn a_silent_sharer_is_relieved_and_then_writes_nothing() {
     let folder = tempdir().unwrap();
     let (first, second) = (open(folder.path(), 2 * MIB), open(folder.path(), 2 * MIB));
     let (wanted, other) = (object(1, MIB), object(2, MIB));
-    let late = fill(&first, &wanted).unwrap();
+    let late = first.fill(&wanted).unwrap();
     assert!(matches!(second.claim(&other, false), Claim::Refused), "claims are not evicted");
     // Its pulse stops with it.
     drop(first);
@@ -140,7 +136,7 @@ fn what_is_reused_outlasts_a_scan() {
     let hits = |numbers: std::ops::Range<u64>| numbers.filter(|number| load(&cache, &object(2 * number, MIB))).count();
     assert_eq!([hits(0..20), hits(0..20), hits(100..400), hits(0..20)], [0, 20, 0, 20]);
     // A long prefix claims all that it can at once.
-    let claims: Vec<_> = (400..500).filter_map(|number| fill(&cache, &object(2 * number, MIB))).collect();
+    let claims: Vec<_> = (400..500).filter_map(|number| cache.fill(&object(2 * number, MIB))).collect();
     assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true), Claim::Later));
     drop(claims);
     assert_eq!(hits(0..20), 20);

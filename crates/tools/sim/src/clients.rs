@@ -1,9 +1,13 @@
 //! Drives the production client [`Machine`] with every kind of call, and brings each answer to the oracle.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use kvkeep_catalog::Name;
-use kvkeep_client_core::{Answer, Call, CallId, Effect, Job, Location, Machine, Outcome, PutOptions, Settings, Status};
+use kvkeep_client_core::{Answer, Call, CallId, Effect, Location, Machine, Outcome, PutOptions, Settings, Status};
 use kvkeep_protocol::{KeyDigest, ObjectId, TenantId, Time, data::DataRequest, probe};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -38,17 +42,32 @@ struct Pending {
     bodies: Vec<Body>,
     /// For each of a get's buffers, the object whose bytes have entered it, and where.
     filled: BTreeMap<usize, (ObjectId, BTreeMap<usize, usize>)>,
+    /// The buffers that the local cache may still fill.
+    open_locally: BTreeSet<usize>,
 }
 
 impl ClientHost {
     /// Bytes enter a destination buffer.
-    pub fn fill(&mut self, oracle: &mut Oracle, job: &Job, object: ObjectId, offset: usize, bytes: &[u8]) {
-        let Some(pending) = self.calls.get_mut(&job.call) else {
+    pub fn fill(
+        &mut self,
+        oracle: &mut Oracle,
+        (call, buffer): (CallId, usize),
+        object: ObjectId,
+        offset: usize,
+        bytes: &[u8],
+    ) {
+        let Some(pending) = self.calls.get_mut(&call) else {
             return oracle.violate(Promise::OwnBytes, "a buffer was touched after its call had returned".into());
         };
-        let (first, ranges) = pending.filled.entry(job.buffer).or_insert((object, BTreeMap::new()));
+        let (first, ranges) = pending.filled.entry(buffer).or_insert((object, BTreeMap::new()));
         ranges.insert(offset, bytes.len());
-        oracle.entering(pending.names[job.buffer], *first, offset, bytes);
+        oracle.entering(pending.names[buffer], *first, offset, bytes);
+    }
+
+    /// The key of a buffer that the local cache may still fill, and when its call began.
+    pub fn wanted_locally(&self, call: CallId, buffer: usize) -> Option<(Name, Moment)> {
+        let pending = self.calls.get(&call).filter(|pending| pending.open_locally.contains(&buffer))?;
+        Some((pending.names[buffer], pending.began))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -68,8 +87,11 @@ impl World {
     }
 
     pub fn start_client(&mut self, host: HostId) {
-        let machine =
+        let mut machine =
             Machine::new(Settings { streams: self.rng.random_range(1..=4), ..Settings::default() }, self.rng.random());
+        if self.plan.local_cache {
+            machine.use_local_cache();
+        }
         self.clients.insert(
             host,
             ClientHost { machine, calls: BTreeMap::new(), locations: Vec::new(), alarm: None, audited: Vec::new() },
@@ -122,9 +144,11 @@ impl World {
 
     pub fn call(&mut self, host: HostId, call: Call, timeout: Duration) {
         let keys = match &call {
-            Call::Exists { keys, .. } | Call::Get { keys, .. } | Call::Put { keys, .. } | Call::Remove { keys } => {
-                keys.clone()
-            }
+            Call::Exists { keys, .. }
+            | Call::Identify { keys }
+            | Call::Get { keys, .. }
+            | Call::Put { keys, .. }
+            | Call::Remove { keys } => keys.clone(),
             Call::Locate { key } | Call::Read { location: Location { key, .. }, .. } => vec![*key],
         };
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
@@ -143,7 +167,18 @@ impl World {
         client.machine.set_own_disk(own_disk);
         let id = client.machine.start(now, call.clone(), timeout).expect("the call is well formed");
         tracing::debug!(?id, ?call);
-        client.calls.insert(id, Pending { call, began, names, values, bodies: Vec::new(), filled: BTreeMap::new() });
+        client.calls.insert(
+            id,
+            Pending {
+                call,
+                began,
+                names,
+                values,
+                bodies: Vec::new(),
+                filled: BTreeMap::new(),
+                open_locally: BTreeSet::new(),
+            },
+        );
         self.drive_client(host, |_, _| {});
     }
 
@@ -164,12 +199,24 @@ impl World {
             match effect {
                 Effect::Send(connection, message) => self.send_up(connection, message),
                 Effect::Plan(call) => self.plan_put(host, call),
+                Effect::TryLocalCache(call, objects) => {
+                    for (buffer, identity) in objects {
+                        let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
+                        pending.expect("it began").open_locally.insert(buffer);
+                        self.try_local_cache(host, (call, buffer), identity);
+                    }
+                }
+                Effect::LeaveLocalCache(call, buffer) => {
+                    let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
+                    pending.expect("it has not ended").open_locally.remove(&buffer);
+                }
                 Effect::Start(job) => {
                     let mut body = None;
                     if let DataRequest::Write(write) = &job.begin.request {
                         let pending = &self.clients[&host].calls[&job.call];
                         self.oracle.putting(write, pending.values[job.buffer].clone());
                         body = Some(pending.bodies[job.buffer].clone());
+                        self.local_cache.insert(write.identity.object, pending.bodies[job.buffer].clone());
                     }
                     self.start_job(host, job, body);
                 }
@@ -195,8 +242,10 @@ impl World {
         tracing::debug!(?id, ?outcome);
         let client = self.clients.get_mut(&host).expect("it is up");
         let pending = client.calls.remove(&id).expect("a call ends once");
+        assert!(pending.open_locally.is_empty(), "the local cache may touch a buffer after its call");
         let answers = match outcome {
             Outcome::Answers(answers) => answers,
+            Outcome::Identified(_) => unreachable!("no call here asks for that"),
             Outcome::Located(location) => {
                 self.oracle.check_hit(pending.names[0], pending.began, Some(location.object));
                 client.locations.insert(0, location);

@@ -7,6 +7,7 @@
 mod clients;
 mod faults;
 mod links;
+mod local_cache;
 mod masters;
 mod nodes;
 mod operator;

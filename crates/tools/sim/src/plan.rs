@@ -18,6 +18,8 @@ pub struct Plan {
     pub clients: usize,
     /// Whether the last node is the first client's lent disk.
     pub lender: bool,
+    /// Whether the clients share a cache on their machine.
+    pub local_cache: bool,
     /// A few objects' worth, so that every range is reused constantly.
     pub disk_bytes: u64,
     /// The first disk is then large enough for every key, and each put asks for one copy. Nothing need be evicted.
@@ -78,6 +80,7 @@ impl Plan {
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
             wall_skew_s: any(rng, &[0, 2, 60]),
             report_page: any(rng, &[2, 8, 16_384]),
+            local_cache: rng.random_ratio(1, 4),
         };
         Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
     }

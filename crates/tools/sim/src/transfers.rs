@@ -215,7 +215,13 @@ impl World {
                         probe::reached("sim: decoded a compressed chunk");
                     }
                     let client = self.clients.get_mut(&from.host).expect("it is up");
-                    client.fill(&mut self.oracle, job, job.begin.request.identity().object, range.start, &bytes);
+                    client.fill(
+                        &mut self.oracle,
+                        (job.call, job.buffer),
+                        job.begin.request.identity().object,
+                        range.start,
+                        &bytes,
+                    );
                 }
                 Purpose::Fetch { chunks, .. } => _ = chunks.insert(header.index, stored.clone()),
                 Purpose::Store(_) => unreachable!("a write receives no chunks"),

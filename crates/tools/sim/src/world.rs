@@ -9,12 +9,18 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, Time};
+use kvkeep_protocol::{Address, ObjectId, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    Plan, clients::ClientHost, links::Links, masters::MasterHost, nodes::NodeHost, oracle::Oracle, transfers::Transfers,
+    Plan,
+    clients::ClientHost,
+    links::Links,
+    masters::MasterHost,
+    nodes::NodeHost,
+    oracle::Oracle,
+    transfers::{Body, Transfers},
 };
 
 /// Masters come first, then disks, then a spare host for a cloned disk, then clients. The disks of one node start, stop
@@ -59,6 +65,8 @@ pub struct World {
     pub clients: BTreeMap<HostId, ClientHost>,
     pub links: Links,
     pub transfers: Transfers,
+    /// Every object that a client has begun to write.
+    pub local_cache: BTreeMap<ObjectId, Body>,
     pub oracle: Oracle,
     /// False once the faults have stopped.
     pub stormy: bool,
@@ -92,6 +100,7 @@ impl World {
             clients: BTreeMap::new(),
             links: Links::default(),
             transfers: Transfers::default(),
+            local_cache: BTreeMap::new(),
             oracle: Oracle::new(),
             stormy: true,
             bad_master: None,

@@ -75,6 +75,7 @@ impl Stage {
                     self.sent.push(Sent { master: master.0, id, request })
                 }
                 Effect::Send(..) => panic!("a client sends only requests"),
+                Effect::TryLocalCache(..) | Effect::LeaveLocalCache(..) => panic!("it has no local cache"),
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Connect(node) => self.dialled.push(node),

@@ -1,0 +1,53 @@
+# How do a machine's workers share a cache, when any of them may freeze?
+
+**Chosen:** a data file of pages, and a log of events that each worker replays into its own copy of the index.
+[The local cache](../docs/local-cache.md) describes it.
+
+## The problem
+
+Eight workers need one index, one size limit and one fetch for each object. Any may be killed or frozen at any instruction,
+and the files may be cut short or deleted. One fact makes that cheap: each chunk's checksum is bound to the object's id, so
+the index has to be useful, not right.
+
+## Options
+
+Only the last was built. The others fail a requirement on paper.
+
+| Design | Why not |
+|---|---|
+| An index in shared memory, under a robust mutex | A frozen holder blocks everyone. A file that is cut short kills whoever has it mapped. |
+| The same without locks | The same `SIGBUS`, and a killed writer leaks its pages. |
+| One worker or a daemon serves the others | It may be the frozen one, and a daemon is one more thing to deploy. |
+| A file for each object | The size limit needs a shared count anyway. A frozen reader keeps a deleted file's memory. Each fill allocates and clears pages. |
+| A set-associative file of chunks | Fixed slots waste what compression gained, and objects are lost piecemeal. |
+| **A log of appends** | The kernel orders them, and no one holds anything. The size is bounded by construction, and the policy is an ordinary state machine. |
+
+The log costs a copy of the index in each process, and a few system calls for each object.
+
+A worker that waits for another's fetch needs to know that it is running. A file lock shows a death but not a freeze. Progress
+in bytes makes every worker fetch just when the nodes are busy and slow. So a worker with claims appends a pulse.
+
+## What to keep
+
+The share of the cluster's hits that are local, on the public conversation trace, from a model of the policies alone with an
+unlimited cluster. The trace has 182,790 blocks.
+
+| Blocks in each cache | Machines | LRU | Segmented, 80% protected | And remembering twice as many names |
+|---|---|---|---|---|
+| 1,000 | 4, at random | 14.0% | 13.8% | 16.5% |
+| 1,000 | 4, with affinity | 23.6% | 22.0% | 38.9% |
+| 4,000 | 4, at random | 29.8% | 27.4% | 28.4% |
+| 4,000 | 4, with affinity | 71.2% | 51.9% | 68.2% |
+| 12,000 | 4, at random | 45.2% | 45.1% | 45.5% |
+| 12,000 | 4, with affinity | 96.5% | 92.7% | 92.9% |
+| 12,000 | 16, at random | 25.7% | 25.7% | 25.7% |
+
+Routing matters far more than the policy. Protection alone costs up to 19 points against LRU, and the memory of evicted names
+wins nearly all of that back. We protect 75%. Protecting whatever is fetched from the cluster, which has been reused by
+definition, gained up to 4 points, but one scan would then flush the cache.
+
+## Wrong guess
+
+Claims can't be evicted, or those who wait for them would fetch again. At first nothing bounded them, so one long prefix claimed
+the whole cache and flushed the protected objects, while a scan of single objects did not. Now claims take only unprotected
+room, and the rest of the prefix waits for its own head.

@@ -1,0 +1,231 @@
+"""Workers that share a folder. A proxy before the only node counts what crosses the link."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from rig import KIB, MIB, PATIENCE, marked, states, value, wait_for
+
+from kvkeep import Client, ConfigError, Status
+
+BLOCK = 2 * MIB
+KEYS = [f"block-{number}" for number in range(8)]
+
+WORKER = """
+import sys
+from test_local_cache import *
+with Client(sys.argv[1], "acme", PATIENCE, local_cache=sys.argv[2], local_cache_size=64 * MIB) as client:
+    print("ready", flush=True)
+    sys.stdin.readline()
+    load(client, KEYS)
+"""
+
+
+def state(key, size=BLOCK, version=0):
+    """Normal values in bfloat16."""
+    normal = np.random.default_rng(list(value(key, 8, version))).standard_normal(size // 2, np.float32)
+    return (normal.view(np.uint32) >> 16).astype(np.uint16).tobytes()
+
+
+def save(client, keys):
+    assert client.save_prefix(keys, [state(key) for key in keys]) == [Status.SAVED] * len(keys)
+
+
+def load(client, keys):
+    buffers = [marked(BLOCK) for _ in keys]
+    slices = [[memoryview(buffer)[:100_001], memoryview(buffer)[100_001:]] for buffer in buffers]
+    assert client.load_prefix(keys, slices) == len(keys)
+    assert all(buffer == state(key) for key, buffer in zip(keys, buffers, strict=True))
+
+
+class Machine:
+    def __init__(self, cluster, folder, stack):
+        self.cluster, self.folder, self.stack = cluster, Path(folder, "made", "here"), stack
+        self.proxy = cluster.proxy(cluster.nodes[0])
+        self.remote = cluster.client()
+
+    def client(self, size=64 * MIB, **options):
+        return self.cluster.client(local_cache=self.folder, local_cache_size=size, **options)
+
+    def fetched(self, action):
+        """How many blocks' worth of bytes the node sent meanwhile."""
+        with self.proxy.hold("replies", after=sys.maxsize) as counter:
+            action()
+        return sum(counter.passed.values()) / BLOCK
+
+    def workers(self, count):
+        """Processes that load the prefix once their input is closed."""
+        argv = [sys.executable, "-c", WORKER, ",".join(self.cluster.addresses), self.folder]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "cwd": Path(__file__).parent}
+        workers = [self.stack.enter_context(subprocess.Popen(argv, **pipes)) for _ in range(count)]
+        for worker in workers:
+            self.stack.callback(worker.kill)
+            assert worker.stdout.readline() == b"ready\n"
+        return workers
+
+    def bytes_held(self):
+        return sum(max(file.stat().st_size, file.stat().st_blocks * 512) for file in self.folder.iterdir())
+
+
+@pytest.fixture
+def machine(start, folder, stack):
+    return Machine(start(nodes=1, disk_size="384MiB"), folder, stack)
+
+
+def test_what_one_loads_or_saves_the_others_read_without_the_network(machine):
+    first, second = machine.client(), machine.client()
+    save(machine.remote, KEYS[:4])
+    save(first, KEYS[4:])
+    assert second.exists_locally([*KEYS, "absent"]) == [False] * 4 + [True] * 4 + [False]
+    assert not any(machine.remote.exists_locally(KEYS))
+    assert 4 / 1.5 < machine.fetched(lambda: load(second, KEYS)) < 4 / 1.4
+    first.close()
+    with machine.proxy.hold("replies", after=0):
+        load(machine.client(), KEYS)
+        assert second.get(KEYS[0]) == state(KEYS[0])
+
+
+@pytest.mark.parametrize("size", [1, 4097, 256 * KIB, 256 * KIB + 1, 20 * MIB + 3])
+def test_objects_of_any_size_are_shared(machine, size):
+    first, second = machine.client(), machine.client()
+    assert first.put("saved", value("saved", size), copies=1) == Status.SAVED
+    assert machine.remote.put("loaded", value("loaded", size)) == Status.SAVED
+    assert first.get("loaded") == value("loaded", size)
+    with machine.proxy.hold("replies", after=0):
+        assert all(second.get(key) == value(key, size) for key in ("saved", "loaded"))
+
+
+def test_eight_workers_that_miss_together_make_one_fetch(machine):
+    save(machine.remote, KEYS)
+    workers = machine.workers(8)
+
+    def run():
+        for worker in workers:
+            worker.stdin.close()
+        assert [worker.wait(PATIENCE) for worker in workers] == [0] * 8
+
+    # On a busy machine a stalled worker may be relieved, which costs a second fetch. Unshared, it would be 5.4.
+    assert machine.fetched(run) / len(KEYS) < 1.5
+
+
+@pytest.mark.parametrize("fault", ["SIGKILL", "SIGSTOP"])
+def test_a_worker_that_stops_in_mid_fetch_holds_up_no_one(machine, fault):
+    save(machine.remote, KEYS)
+    (victim,) = machine.workers(1)
+    with machine.proxy.hold("replies", after=300 * KIB) as hold:
+        victim.stdin.close()
+        hold.wait()
+        victim.send_signal(getattr(signal, fault))
+        wait_for(lambda: states(victim.pid) <= {"T", "Z"}, "the worker to stop")
+    other = machine.client()
+    load(other, KEYS)
+    if fault == "SIGSTOP":
+        victim.send_signal(signal.SIGCONT)
+        assert victim.wait(PATIENCE) == 0
+    load(other, KEYS)
+    assert machine.fetched(lambda: load(other, KEYS)) == 0
+
+
+def test_a_load_that_gives_up_leaves_its_blocks_to_those_that_wait(machine):
+    save(machine.remote, KEYS)
+    hurried, patient = machine.client(), machine.client()
+    with machine.proxy.hold("replies", after=300 * KIB):
+        assert hurried.load_prefix(KEYS, [marked(BLOCK) for _ in KEYS], timeout=0.3) == 0
+    load(patient, KEYS)
+
+
+def test_a_removed_or_replaced_value_is_never_served(machine):
+    near, buffer = machine.client(), marked(BLOCK)
+    for version in range(6):
+        writer = (near, machine.remote)[version % 2]
+        assert writer.put("key", state("key", version=version)) == Status.SAVED
+        assert near.put("key", state("refused")) == Status.EXISTS
+        assert [near.get("key") for _ in range(2)] == [state("key", version=version)] * 2
+        location = near.locate("key")
+        assert machine.remote.remove("key") == Status.REMOVED
+        assert near.get("key") is None
+        assert near.exists_locally(["key"]) == [False]
+        assert near.load_prefix(["key"], [buffer]) == 0
+        assert near.read_into(location, buffer).status == Status.MISS
+        assert buffer == marked(BLOCK)
+
+
+def test_tenants_share_no_object(machine):
+    ours, theirs, buffer = machine.client(), machine.client(tenant="globex"), marked(BLOCK)
+    save(ours, ["key"])
+    assert theirs.get("key") is None
+    assert theirs.read_into(ours.locate("key"), buffer).status == Status.MISS
+    assert buffer == marked(BLOCK)
+
+
+def scribble(path):
+    with path.open("r+b") as file:
+        for offset in range(0, path.stat().st_size, 1009):
+            os.pwrite(file.fileno(), random.randbytes(1), offset)
+
+
+DAMAGE = {
+    "wiped": shutil.rmtree,
+    "emptied": lambda folder: [os.truncate(path, 0) for path in folder.iterdir()],
+    "cut": lambda folder: [os.truncate(path, path.stat().st_size // 2) for path in folder.iterdir()],
+    "scribbled": lambda folder: [scribble(path) for path in folder.iterdir()],
+    "bodies scribbled": lambda folder: scribble(folder / "data-v1"),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_damage_costs_a_fetch_and_heals(machine, damage):
+    old = machine.client()
+    save(old, KEYS)
+    DAMAGE[damage](machine.folder)
+    assert machine.fetched(lambda: load(old, KEYS)) > 0
+    # A newcomer that can't read the index starts an empty one.
+    new = machine.client()
+    load(new, KEYS)
+    assert machine.fetched(lambda: [load(client, KEYS) for client in (old, new)]) == 0
+
+
+def test_it_stays_within_its_size_and_keeps_what_is_reused_through_a_scan(machine):
+    near, scan = machine.client(24 * MIB), [f"scan-{number}" for number in range(64)]
+    save(machine.remote, KEYS + scan[:32])
+    load(near, KEYS)
+    load(near, KEYS)
+    for loaded, saved in zip(scan[:32], scan[32:], strict=True):
+        load(near, [loaded])
+        save(near, [saved])
+        assert machine.bytes_held() <= 24 * MIB
+    assert machine.fetched(lambda: load(near, KEYS)) == 0
+    load(near, scan)
+    assert machine.bytes_held() <= 24 * MIB
+
+
+def test_a_local_hit_keeps_the_object_in_the_cluster(start, folder, stack):
+    machine = Machine(start(nodes=1, disk_size="32MiB"), folder, stack)
+    near = machine.client()
+    save(near, ["hot"])
+    for number in range(100):
+        assert machine.fetched(lambda: load(near, ["hot"])) == 0
+        machine.remote.put(f"cold-{number}", value(number, MIB))
+        time.sleep(0.02)
+    assert not all(machine.remote.exists([f"cold-{number}" for number in range(100)]))
+
+
+def test_bad_settings_are_named(folder):
+    Path(folder, "file").touch()
+    for options, named in [
+        ({"local_cache": folder}, "local_cache_size"),
+        ({"local_cache_size": MIB}, "local_cache"),
+        ({"local_cache": folder, "local_cache_size": 1000}, "1 MiB"),
+        ({"local_cache": folder, "local_cache_size": "lots"}, "local_cache_size"),
+        ({"local_cache": "", "local_cache_size": MIB}, "local cache"),
+        ({"local_cache": f"{folder}/file", "local_cache_size": MIB}, "file"),
+    ]:
+        with pytest.raises(ConfigError, match=named):
+            Client("127.0.0.1:1", **options)
