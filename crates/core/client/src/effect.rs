@@ -28,6 +28,8 @@ pub enum Effect {
     Stop(TransferId),
     /// Open a session to this node, unless one is open or opening.
     Connect(Address),
+    /// This many lanes of the node's session should now carry large objects.
+    Width(Address, usize),
     /// Close this node's session, without reporting that.
     Disconnect(Address),
     /// Every transfer of the call has ended or been stopped.

@@ -191,7 +191,7 @@ impl Machine {
     /// A transfer has ended, and will not touch its buffer again.
     pub fn transferred(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
         self.cx.now = now;
-        self.cx.transfers.finish(now, id, result);
+        self.cx.transfers.finish(now, id, result, &mut self.cx.effects);
     }
 
     pub fn wake_at(&self) -> Option<Time> {

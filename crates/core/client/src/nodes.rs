@@ -10,7 +10,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, NamespaceId, Time,
-    limits::{MAX_BATCH, SILENT_AFTER, TRANSFER_TICK},
+    limits::{BULK_BYTES, MAX_BATCH, SILENT_AFTER, TRANSFER_TICK},
 };
 
 use crate::Failure;
@@ -20,8 +20,38 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// A node that can't be reached is dialled this often, until nothing has wanted it for [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
-/// What a round trip costs, in bytes, so that small transfers don't make a node look slow.
-const ROUND_TRIP_BYTES: u64 = 1 << 20;
+/// What one lane is expected to carry, in bytes a second, which is under half of what a core can. More lanes than a
+/// node's rate needs would only overflow the queues on its link, and a lane that carries more earns another.
+const LANE_RATE: f64 = 1e9;
+
+/// The one estimate for a node: the bytes of large objects that it has moved lately, and the time in which it had any
+/// to move.
+#[derive(Clone, Copy)]
+struct Rate {
+    bytes: f64,
+    seconds: f64,
+}
+
+impl Default for Rate {
+    fn default() -> Self {
+        Self { bytes: LANE_RATE / 1e3, seconds: 1e-3 }
+    }
+}
+
+impl Rate {
+    const MEMORY: Self = Self { bytes: 128e6, seconds: 0.5 };
+
+    fn per_second(self) -> f64 {
+        self.bytes / self.seconds
+    }
+
+    fn add(&mut self, bytes: u64, took: Duration) {
+        let kept = (Self::MEMORY.bytes / self.bytes).min(Self::MEMORY.seconds / self.seconds).min(1.0);
+        // However long a node stalls, its rate stays above zero.
+        self.bytes = (self.bytes * kept + bytes as f64).max(BULK_BYTES as f64);
+        self.seconds = self.seconds * kept + took.as_secs_f64();
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Nodes {
@@ -33,20 +63,17 @@ pub(crate) struct Nodes {
     has_reported: bool,
 }
 
+#[derive(Default)]
 struct Node {
-    /// Of the transfers under way.
+    /// The transfers under way, and the bytes of the large ones.
+    transfers: usize,
     bytes: u64,
-    /// The one estimate: seconds for each byte, its own or ahead of it, that a transfer has taken lately.
-    pace: f64,
+    rate: Rate,
+    /// When the rate last took account of time.
+    counted_to: Time,
     quiet_for: Duration,
     /// It fell silent, and has not been heard since.
     is_silent: bool,
-}
-
-impl Default for Node {
-    fn default() -> Self {
-        Self { bytes: 0, pace: 1e-9, quiet_for: Duration::ZERO, is_silent: false }
-    }
 }
 
 impl Nodes {
@@ -56,29 +83,37 @@ impl Nodes {
         let node = self.nodes.get(address).unwrap_or(&unknown);
         let is_absent = node.is_silent || self.unreachable.contains_key(address);
         let doubt = if is_absent { SILENT_AFTER } else { Duration::ZERO };
-        doubt + Duration::from_secs_f64(node.pace * (ROUND_TRIP_BYTES + node.bytes + bytes) as f64)
+        doubt + Duration::from_secs_f64((node.bytes + bytes) as f64 / node.rate.per_second())
+    }
+
+    /// How many lanes should carry large objects.
+    pub fn width(&self, address: &Address) -> usize {
+        self.nodes.get(address).map_or(1, |node| (node.rate.per_second() / LANE_RATE).ceil() as usize)
     }
 
     pub fn is_quiet(&self, address: &Address) -> bool {
         self.nodes.get(address).is_some_and(|node| node.quiet_for >= QUIET_AFTER)
     }
 
-    /// Gives the bytes that the transfer must wait for, its own included.
-    pub fn begin(&mut self, address: &Address, bytes: u64) -> u64 {
+    pub fn begin(&mut self, now: Time, address: &Address, bytes: u64) {
         let node = self.nodes.entry(address.clone()).or_default();
-        if node.bytes == 0 {
+        if node.transfers == 0 {
             node.quiet_for = Duration::ZERO;
         }
-        node.bytes += bytes;
-        node.bytes
+        if node.bytes == 0 {
+            node.counted_to = now;
+        }
+        node.transfers += 1;
+        node.bytes += if bytes >= BULK_BYTES { bytes } else { 0 };
     }
 
-    /// A transfer that did not finish shows only that the node is no faster than that.
-    pub fn end(&mut self, address: &Address, bytes: u64, backlog: u64, took: Duration, finished: bool) {
+    pub fn end(&mut self, now: Time, address: &Address, bytes: u64, finished: bool) {
         let node = self.nodes.get_mut(address).expect("it began");
-        node.bytes -= bytes;
-        let pace = took.as_secs_f64() / (ROUND_TRIP_BYTES + backlog) as f64;
-        node.pace = if finished { (3.0 * node.pace + pace) / 4.0 } else { node.pace.max(pace) };
+        node.transfers -= 1;
+        if bytes >= BULK_BYTES {
+            node.bytes -= bytes;
+            node.rate.add(if finished { bytes } else { 0 }, now - std::mem::replace(&mut node.counted_to, now));
+        }
     }
 
     pub fn heard(&mut self, address: &Address) {
@@ -101,7 +136,7 @@ impl Nodes {
     /// Gives the nodes whose transfers must be given up, and how those end.
     pub fn tick(&mut self) -> Vec<(Address, Failure)> {
         let mut silent = Vec::new();
-        for (address, node) in self.nodes.iter_mut().filter(|(_, node)| node.bytes > 0) {
+        for (address, node) in self.nodes.iter_mut().filter(|(_, node)| node.transfers > 0) {
             node.quiet_for += TRANSFER_TICK;
             if node.quiet_for >= if node.is_silent { QUIET_AFTER } else { SILENT_AFTER } {
                 let was_silent = std::mem::replace(&mut node.is_silent, true);

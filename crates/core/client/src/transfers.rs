@@ -44,7 +44,6 @@ struct Transfer {
 struct Running {
     since: Time,
     expected: Duration,
-    backlog: u64,
 }
 
 pub(crate) struct Ended {
@@ -65,6 +64,11 @@ impl Transfer {
 
     fn needs_turn(&self) -> bool {
         self.job.node.is_some() && self.bytes() >= BULK_BYTES
+    }
+
+    fn width(&self, nodes: &Nodes) -> Option<Effect> {
+        let node = self.job.node.as_ref().filter(|_| self.needs_turn())?;
+        Some(Effect::Width(node.clone(), nodes.width(node)))
     }
 
     fn leave_turn(&mut self, directions: &mut [Direction; 2]) {
@@ -109,10 +113,10 @@ impl Transfers {
 
     fn start(&mut self, now: Time, terms: &Terms, id: TransferId, out: &mut Vec<Effect>) {
         let Some(transfer) = self.all.get_mut(&id) else { return };
-        let (mut running, bytes) = (Running { since: now, expected: Duration::ZERO, backlog: 0 }, transfer.bytes());
+        let (mut running, bytes) = (Running { since: now, expected: Duration::ZERO }, transfer.bytes());
         if let Some(node) = &transfer.job.node {
             running.expected = self.nodes.expected(node, bytes);
-            running.backlog = self.nodes.begin(node, bytes);
+            self.nodes.begin(now, node, bytes);
         }
         (transfer.running, transfer.keeps_turn) = (Some(running), transfer.needs_turn());
         if transfer.keeps_turn {
@@ -120,6 +124,7 @@ impl Transfers {
         }
         transfer.job.begin.time_left_ms = terms.millis_left(now);
         out.push(Effect::Start(transfer.job.clone()));
+        out.extend(transfer.width(&self.nodes));
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
     }
 
@@ -136,7 +141,7 @@ impl Transfers {
                         self.start(now, &terms, id, out);
                     } else {
                         probe::reached("client: a call waited too long for its turn");
-                        self.finish(now, id, Err(Failure::Refused(Refusal::Overloaded)));
+                        self.finish(now, id, Err(Failure::Refused(Refusal::Overloaded)), out);
                     }
                 }
             }
@@ -155,9 +160,10 @@ impl Transfers {
     }
 
     /// Does nothing if the transfer has ended already.
-    pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
-        let Some(Transfer { job, .. }) = self.remove(now, id, result.is_ok()) else { return };
-        self.ended.push(Ended { id, call: job.call, buffer: job.buffer, result });
+    pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>, out: &mut Vec<Effect>) {
+        let Some(transfer) = self.remove(now, id, result.is_ok()) else { return };
+        out.extend(transfer.width(&self.nodes));
+        self.ended.push(Ended { id, call: transfer.job.call, buffer: transfer.job.buffer, result });
     }
 
     pub fn take_ended(&mut self) -> Vec<Ended> {
@@ -167,8 +173,8 @@ impl Transfers {
     fn remove(&mut self, now: Time, id: TransferId, finished: bool) -> Option<Transfer> {
         let mut transfer = self.all.remove(&id)?;
         transfer.leave_turn(&mut self.directions);
-        if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
-            self.nodes.end(node, transfer.bytes(), running.backlog, now - running.since, finished);
+        if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
+            self.nodes.end(now, node, transfer.bytes(), finished);
         }
         Some(transfer)
     }
@@ -178,7 +184,7 @@ impl Transfers {
         let running = self.all.values().filter(|it| it.running.is_some() && it.job.node.as_ref() == Some(node));
         for (id, disk) in running.map(|it| (it.job.begin.id, it.job.begin.request.namespace())).collect::<Vec<_>>() {
             out.push(Effect::Stop(id));
-            self.finish(now, id, Err(failure));
+            self.finish(now, id, Err(failure), out);
             if is_unreachable {
                 self.nodes.could_not_reach(now, node, disk);
             }

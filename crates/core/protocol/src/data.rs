@@ -1,11 +1,10 @@
 //! The data path, between a client and a node.
 //!
-//! A **session** is the connections, or lanes, of one client to one node, and carries many transfers at once. The client
-//! sends [`ToNode::Begin`] and [`ToNode::End`] on its first lane. Anything else may take any lane, and the loss of one
-//! lane ends the session.
+//! A **session** is the connections, or lanes, of one client to one node, and carries many transfers at once. Chunks
+//! may take any lane, and every other message takes lane 0. The loss of one lane ends the session.
 //!
 //! ```text
-//! read    client: Begin ─▶ node, at its turn: Chunk, on all lanes ─▶ client: End
+//! read    client: Begin ─▶ node, at its turn: Chunk, on any lanes ─▶ client: End
 //! write   client: Begin ─▶ node, at its turn: Credit ─▶ client: Chunk, in order on one lane ─▶ node, once durable: Ended
 //! ```
 //!
@@ -25,7 +24,12 @@ pub struct TransferId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToNode {
     /// The first message of every lane. A peer's lanes that give the same random number are one session.
-    Join(u128),
+    Join {
+        session: u128,
+        lane: u8,
+    },
+    /// From now on, chunks of reads may take this many lanes, from lane 0 up. At first they take one.
+    Width(u8),
     Begin(Begin),
     /// Its bytes follow the frame.
     Chunk(ChunkHeader),

@@ -253,10 +253,10 @@ impl Driver {
         deferred.to_flush.iter().for_each(|session| session.flush());
         drop(deferred.left);
         deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result, local.as_deref()));
-        for (session, is_first) in to_dial {
+        for (session, number) in to_dial {
             let driver = self.clone();
             self.threads
-                .spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, is_first)).await });
+                .spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, number)).await });
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
@@ -317,16 +317,16 @@ impl Driver {
     }
 
     /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
-    async fn run_lane(self: &Arc<Self>, session: &Session, is_first: bool) {
+    async fn run_lane(self: &Arc<Self>, session: &Session, number: u8) {
         let node = &session.node;
         let was_open = match Box::pin(self.endpoint.connect_data(node, self.tenant)).await {
             Ok(lane) => {
                 self.on_session(session, |state| state.machine.heard(node));
-                let Err(error) = session.run(lane, is_first, &|id, outcome| self.transferred(id, outcome)).await;
+                let Err(error) = session.run(lane, number, &|id, outcome| self.transferred(id, outcome)).await;
                 tracing::debug!(%node, %error, "a connection to a node ended");
                 true
             }
-            Err(_) if !is_first => return,
+            Err(_) if number > 0 => return,
             // The process is out of descriptors, which is no fault of the node's.
             Err(kvkeep_net::Error::Io(error)) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
                 self.lock().sessions.close_idle();
@@ -398,6 +398,7 @@ impl State {
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
             Effect::Connect(node) => drop(self.sessions.to(&node)),
+            Effect::Width(node, width) => self.sessions.widen(&node, width),
             Effect::Disconnect(node) => self.sessions.close(&node),
             Effect::Done(call, result) => {
                 let pending = self.calls.remove(&call).expect("a call is done once");
@@ -428,7 +429,7 @@ impl State {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
             (None, DataRequest::Write(_)) => unreachable!("a write always goes through a session"),
             (Some(session), _) => {
-                self.sessions.widen(&session.node, session.begin(transfer.clone(), begin));
+                session.begin(transfer.clone(), begin);
                 deferred.flush(session.clone());
             }
         }

@@ -1,13 +1,14 @@
 //! The connections, or lanes, to one node, and the transfers on them.
 //!
-//! The first lane carries every request, and all that a client of small objects ever sends. Large objects earn more lanes,
-//! so that several cores can move them. Lanes stay open.
+//! Lane 0 carries every request, and all that a client of small objects ever sends. Large objects take as many lanes as
+//! the session's width, so that several cores can move them. Lanes stay open.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
     convert::Infallible,
     io, mem,
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool},
 };
 
@@ -23,9 +24,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::transfer::{Body, Transfer};
 
-/// The bytes of reads that earn one more lane.
-const BYTES_PER_LANE: u64 = 1 << 20;
-
 /// Told of each transfer that ends, unless it was stopped first.
 pub(crate) type OnEnd<'a> = &'a (dyn Fn(TransferId, Result<(), Failure>) + Sync);
 
@@ -36,8 +34,6 @@ pub(crate) struct Session {
     pub node: Address,
     number: u128,
     state: Mutex<State>,
-    /// For the first lane, and for the others: there may be something to send.
-    work: [Notify; 2],
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
     pub heard: Arc<AtomicBool>,
@@ -49,31 +45,33 @@ struct State {
     unsent: Vec<ToNode>,
     /// Small and large writes that have credit and no lane yet.
     credited: [Writes; 2],
-    /// How many lanes the transfers could keep busy.
-    demand: usize,
-    has_bulk_lane: bool,
+    /// Each open lane's signal that there may be something for it to send.
+    lanes: BTreeMap<u8, Arc<Notify>>,
+    width: u8,
 }
 
 impl State {
-    /// Large writes keep off the first lane if they can, since requests would wait behind them.
-    fn writes_for(&mut self, is_first: bool) -> &mut Writes {
-        let takes_bulk = !is_first || !self.has_bulk_lane && self.credited[0].is_empty();
-        &mut self.credited[usize::from(takes_bulk)]
+    /// Large writes keep off lane 0 if they can, since requests would wait behind them.
+    fn bulk_lanes(&self) -> RangeInclusive<u8> {
+        let lanes = 1..=self.width.max(1);
+        if self.lanes.range(lanes.clone()).next().is_some() { lanes } else { 0..=0 }
     }
-}
 
-fn lanes_for(transfer: &Transfer) -> usize {
-    match transfer.body {
-        _ if !transfer.is_bulk() => 0,
-        Body::Read(_) => transfer.identity.size.div_ceil(BYTES_PER_LANE) as usize,
-        Body::Write(_) => 1,
+    fn next_write(&mut self, lane: u8) -> Option<Arc<Transfer>> {
+        let may_take = [lane == 0, self.bulk_lanes().contains(&lane)];
+        let mut queues = self.credited.iter_mut().zip(may_take).filter(|(_, may)| *may);
+        queues.find_map(|(writes, _)| Some(writes.pop_first()?.1))
+    }
+
+    fn wake(&self, lanes: RangeInclusive<u8>) {
+        self.lanes.range(lanes).for_each(|(_, work)| work.notify_one());
     }
 }
 
 impl Session {
     pub fn new(node: Address, number: u128) -> Self {
-        let (state, work, closed, heard) = Default::default();
-        Self { node, number, state, work, closed, heard }
+        let (state, closed, heard) = Default::default();
+        Self { node, number, state, closed, heard }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -84,13 +82,20 @@ impl Session {
         self.state().transfers.is_empty()
     }
 
-    /// Gives how many lanes the session could use beside its first. Nothing is sent until [`Self::flush`].
-    pub fn begin(&self, transfer: Arc<Transfer>, begin: Begin) -> usize {
+    /// Nothing is sent until [`Self::flush`].
+    pub fn begin(&self, transfer: Arc<Transfer>, begin: Begin) {
         let mut state = self.state();
-        state.demand += lanes_for(&transfer);
         state.transfers.insert(transfer.id, transfer);
         state.unsent.push(ToNode::Begin(begin));
-        if state.demand > 1 { state.demand } else { 0 }
+    }
+
+    /// How many lanes large objects may take, each way.
+    pub fn set_width(&self, width: u8) {
+        let mut state = self.state();
+        if mem::replace(&mut state.width, width) != width {
+            state.unsent.push(ToNode::Width(width));
+            state.wake(0..=width);
+        }
     }
 
     /// Tells the node, unless it was the node that ended the transfer. Nothing is sent until [`Self::flush`].
@@ -102,25 +107,23 @@ impl Session {
     }
 
     pub fn flush(&self) {
-        self.work[0].notify_one();
+        self.state().wake(0..=0);
     }
 
     fn forget(state: &mut State, id: TransferId) -> bool {
         let Some(transfer) = state.transfers.remove(&id) else { return false };
-        state.demand -= lanes_for(&transfer);
         state.credited[usize::from(transfer.is_bulk())].remove(&(Reverse(transfer.priority), id));
         true
     }
 
     /// Moves one lane's bytes, until it breaks.
-    pub async fn run(&self, mut lane: Lane, is_first: bool, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+    pub async fn run(&self, mut lane: Lane, number: u8, on_end: OnEnd<'_>) -> io::Result<Infallible> {
         lane.receiver.report_to(self.heard.clone());
-        lane.sender.send(&ToNode::Join(self.number)).await?;
-        self.state().has_bulk_lane |= !is_first;
+        lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
         tokio::select! {
             biased;
             ended = self.receive(&mut lane.receiver, on_end) => ended,
-            ended = self.send(&mut lane.sender, is_first, on_end) => ended,
+            ended = self.send(&mut lane.sender, number, on_end) => ended,
         }
     }
 
@@ -160,27 +163,23 @@ impl Session {
         let Some(transfer) = state.transfers.get(&id).cloned() else { return };
         let is_bulk = transfer.is_bulk();
         state.credited[usize::from(is_bulk)].insert((Reverse(transfer.priority), id), transfer);
-        let lanes = &self.work[usize::from(is_bulk && state.has_bulk_lane)];
-        drop(state);
-        lanes.notify_one();
+        state.wake(if is_bulk { state.bulk_lanes() } else { 0..=0 });
     }
 
-    async fn send(&self, lane: &mut LaneSender, is_first: bool, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+    async fn send(&self, lane: &mut LaneSender, number: u8, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+        let work = self.state().lanes.entry(number).or_default().clone();
         let mut writing: Option<(Arc<Transfer>, u32)> = None;
         loop {
-            if is_first {
+            if number == 0 {
                 let unsent = mem::take(&mut self.state().unsent);
                 for message in unsent {
                     lane.send(&message).await?;
                 }
             }
-            let next = writing.take().or_else(|| Some((self.state().writes_for(is_first).pop_first()?.1, 0)));
+            let next = writing.take().or_else(|| Some((self.state().next_write(number)?, 0)));
             let Some((transfer, index)) = next else {
                 lane.flush().await?;
-                let woken = self.work[usize::from(!is_first)].notified();
-                if self.state().writes_for(is_first).is_empty() {
-                    woken.await;
-                }
+                work.notified().await;
                 continue;
             };
             let mut staging = Scratch::take();

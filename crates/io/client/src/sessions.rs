@@ -9,13 +9,13 @@ use crate::session::Session;
 
 pub(crate) struct Sessions {
     /// With how many lanes each has dialled beside its first.
-    open: HashMap<Address, (Arc<Session>, usize)>,
+    open: HashMap<Address, (Arc<Session>, u8)>,
     lanes: usize,
     descriptors: usize,
     lanes_per_node: usize,
     last_number: u128,
-    /// Lanes for the driver to dial, and whether each is its session's first.
-    pub to_dial: Vec<(Arc<Session>, bool)>,
+    /// Lanes for the driver to dial, with their numbers.
+    pub to_dial: Vec<(Arc<Session>, u8)>,
 }
 
 impl Sessions {
@@ -40,17 +40,19 @@ impl Sessions {
         let session = Arc::new(Session::new(node.clone(), self.last_number));
         self.open.insert(node.clone(), (session.clone(), 0));
         self.lanes += 1;
-        self.to_dial.push((session.clone(), true));
+        self.to_dial.push((session.clone(), 0));
         session
     }
 
     /// Adds lanes for large objects, up to a quarter of the descriptors. One that fails to open is not tried again.
-    pub fn widen(&mut self, node: &Address, wanted: usize) {
+    pub fn widen(&mut self, node: &Address, width: usize) {
         let Some((session, lanes)) = self.open.get_mut(node) else { return };
-        while *lanes < wanted.min(self.lanes_per_node) && self.lanes < self.descriptors / 4 {
+        let width = width.min(self.lanes_per_node).try_into().unwrap_or(u8::MAX);
+        session.set_width(width);
+        while *lanes < width && self.lanes < self.descriptors / 4 {
             *lanes += 1;
             self.lanes += 1;
-            self.to_dial.push((session.clone(), false));
+            self.to_dial.push((session.clone(), *lanes));
         }
     }
 
@@ -64,7 +66,7 @@ impl Sessions {
 
     pub fn close(&mut self, node: &Address) {
         if let Some((session, lanes)) = self.open.remove(node) {
-            self.lanes -= 1 + lanes;
+            self.lanes -= 1 + usize::from(lanes);
             session.closed.cancel();
         }
     }

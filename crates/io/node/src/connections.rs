@@ -25,7 +25,7 @@ use crate::{
     session::{Session, SessionName, tick_schedulers},
 };
 
-/// Eight lanes for each of 8,000 clients.
+/// Nine lanes for each of 7,000 clients.
 const MAX_CONNECTIONS: usize = 65_536;
 /// Near the limit of connections, a session that has been idle this long makes room for others.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
@@ -98,11 +98,13 @@ pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<Tcp
 async fn serve(Place(shared, joined): &mut Place, socket: TcpStream) -> Result<(), Error> {
     let mut lane = Box::pin(shared.endpoint.accept_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
-    let ToNode::Join(number) = first else { return Err(malformed("a lane began without joining").into()) };
+    let ToNode::Join { session: number, lane: index } = first else {
+        return Err(malformed("a lane began without joining").into());
+    };
     let name = (if let Principal::Tenant(tenant) = lane.peer { Some(tenant) } else { None }, number);
     let new = || Arc::new(Session::new(shared.clone(), name, lane.peer.clone()));
     let session = joined.insert(shared.connections.sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
-    Ok(lane::run(shared, session, &mut lane).await?)
+    Ok(lane::run(shared, session, &mut lane, index).await?)
 }
 
 pub(crate) async fn keep_ticking(shared: Arc<Shared>) {

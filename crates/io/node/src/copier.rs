@@ -65,7 +65,7 @@ async fn fetch(
     let mut lane = timeout(SOURCE_WAIT, shared.endpoint.connect_data(&source.address, *tenant)).await??;
     let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
     let (request, time_left_ms) = (DataRequest::Read(read), MAX_RESERVATION.as_millis() as u32);
-    lane.sender.send(&ToNode::Join(random_id()?)).await?;
+    lane.sender.send(&ToNode::Join { session: random_id()?, lane: 0 }).await?;
     lane.sender
         .send(&ToNode::Begin(Begin { id: TransferId(0), call: 0, bytes_ahead: 0, time_left_ms, request }))
         .await?;

@@ -12,12 +12,12 @@ use kvkeep_protocol::{
 
 use crate::{disk_threads::Direction, node::Shared, session::Session};
 
-pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane) -> io::Result<()> {
+pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane, index: u8) -> io::Result<()> {
     tokio::select! {
         biased;
         () = session.closed.cancelled() => Ok(()),
         Err(error) = receive(session, &mut lane.receiver) => Err(error),
-        Err(error) = send(shared, session, &mut lane.sender) => Err(error),
+        Err(error) = send(shared, session, &mut lane.sender, index) => Err(error),
     }
 }
 
@@ -32,9 +32,10 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver) -> io::Result<
             ToNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
                 receive_chunk(session, header, lane).await?
             }
+            ToNode::Width(width) => session.set_width(width),
             ToNode::End(id) => session.end(id, None),
             ToNode::Chunk(_) => return Err(malformed("a chunk is too long")),
-            ToNode::Join(_) => return Err(malformed("a lane joined twice")),
+            ToNode::Join { .. } => return Err(malformed("a lane joined twice")),
         }
     }
 }
@@ -65,13 +66,13 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
     Ok(())
 }
 
-async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender) -> io::Result<Infallible> {
-    let mut ahead = FuturesOrdered::new();
+async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
+    let (work, mut ahead) = (session.join(number), FuturesOrdered::new());
     loop {
-        for message in session.take_unsent() {
+        for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
             lane.send(&message).await?;
         }
-        while let Some((id, reading, index)) = session.claim_chunk(ahead.len()) {
+        while let Some((id, reading, index)) = session.claim_chunk(number, ahead.len()) {
             ahead.push_back(async move {
                 let chunk = reading.chunk(index).await;
                 shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
@@ -82,13 +83,9 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender) ->
             Some(ready) => ready,
             None => {
                 lane.flush().await?;
-                let woken = session.work.notified();
-                if session.has_work(ahead.len()) {
-                    continue;
-                }
                 tokio::select! {
                     Some(ready) = ahead.next() => ready,
-                    () = woken => continue,
+                    () = work.notified() => continue,
                 }
             }
         };

@@ -79,8 +79,6 @@ pub(crate) struct Session {
     pub name: SessionName,
     peer: Principal,
     state: Mutex<State>,
-    /// There may be something for a lane to send.
-    pub work: Notify,
     pub closed: CancellationToken,
     /// For each direction, whether a chunk has moved since the last tick.
     moved: [AtomicBool; 2],
@@ -91,7 +89,17 @@ struct State {
     /// The reads that have started, by when they are due, with the next chunk of each.
     sending: BTreeMap<(Time, TransferId), (Arc<Reading>, u32)>,
     unsent: Vec<FromNode>,
+    /// Each lane's signal that there may be something for it to send.
+    lanes: BTreeMap<u8, Arc<Notify>>,
+    /// The lanes below this one may carry chunks.
+    width: u8,
     last_busy: Instant,
+}
+
+impl State {
+    fn wake(&self, lanes: u8) {
+        self.lanes.range(..lanes).for_each(|(_, work)| work.notify_one());
+    }
 }
 
 enum Transfer {
@@ -104,17 +112,9 @@ enum Transfer {
 
 impl Session {
     pub fn new(shared: Arc<Shared>, name: SessionName, peer: Principal) -> Self {
-        let (transfers, sending, unsent) = Default::default();
-        let state = Mutex::new(State { transfers, sending, unsent, last_busy: Instant::now() });
-        Self {
-            shared,
-            name,
-            peer,
-            state,
-            work: Notify::new(),
-            closed: CancellationToken::new(),
-            moved: Default::default(),
-        }
+        let (transfers, sending, unsent, lanes) = Default::default();
+        let state = Mutex::new(State { transfers, sending, unsent, lanes, width: 1, last_busy: Instant::now() });
+        Self { shared, name, peer, state, closed: CancellationToken::new(), moved: Default::default() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -126,8 +126,17 @@ impl Session {
         if state.unsent.len() > MAX_UNSENT {
             self.closed.cancel();
         }
-        drop(state);
-        self.work.notify_one();
+        state.wake(1);
+    }
+
+    pub fn join(&self, lane: u8) -> Arc<Notify> {
+        self.state().lanes.entry(lane).or_default().clone()
+    }
+
+    pub fn set_width(&self, width: u8) {
+        let mut state = self.state();
+        state.width = width.max(1);
+        state.wake(state.width);
     }
 
     pub fn begin(self: &Arc<Self>, begin: &Begin) -> io::Result<()> {
@@ -161,8 +170,7 @@ impl Session {
                 *started = Some(due);
                 sending.insert((due, id), (reading.clone(), 0));
                 let is_bulk = reading.footprint() >= BULK_BYTES;
-                drop(state);
-                if is_bulk { self.work.notify_waiters() } else { self.work.notify_one() }
+                state.wake(if is_bulk { state.width } else { 1 });
             }
             Some(transfer @ &mut Transfer::WaitingWrite(_, began)) => {
                 let Transfer::WaitingWrite(write, _) = mem::replace(transfer, Transfer::Write(None, began)) else {
@@ -244,20 +252,16 @@ impl Session {
     }
 
     /// The next chunk of the most urgent read, for a lane that has `ahead` chunks on their way from the disks.
-    pub fn claim_chunk(&self, ahead: usize) -> Option<(TransferId, Arc<Reading>, u32)> {
+    pub fn claim_chunk(&self, lane: u8, ahead: usize) -> Option<(TransferId, Arc<Reading>, u32)> {
         let mut state = self.state();
-        let mut first = state.sending.first_entry().filter(|first| ahead < first.get().0.depth())?;
+        let may_carry = lane < state.width;
+        let mut first = state.sending.first_entry().filter(|first| may_carry && ahead < first.get().0.depth())?;
         let (id, (reading, index)) = (first.key().1, first.get().clone());
         first.get_mut().1 += 1;
         if index + 1 == reading.chunks() {
             first.remove();
         }
         Some((id, reading, index))
-    }
-
-    pub fn has_work(&self, ahead: usize) -> bool {
-        let state = self.state();
-        !state.unsent.is_empty() || state.sending.values().next().is_some_and(|(reading, _)| ahead < reading.depth())
     }
 
     /// Tells a peer with transfers that the node is alive. Gives how long the session has had none.

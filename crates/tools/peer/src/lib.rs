@@ -34,7 +34,7 @@ pub struct Peer {
 impl Peer {
     pub fn dial(endpoint: &Endpoint, node: &Address, tenant: TenantId) -> Result<Self, Error> {
         let mut peer = Self { lane: block_on(endpoint.connect_data(node, tenant))?, last_id: 0 };
-        peer.send(&ToNode::Join(rand::random()), &[])?;
+        peer.send(&ToNode::Join { session: rand::random(), lane: 0 }, &[])?;
         Ok(peer)
     }
 

@@ -87,6 +87,22 @@ fn loads_learn_to_avoid_a_slow_copy() {
 }
 
 #[test]
+fn a_fast_node_earns_more_lanes_and_a_slow_link_keeps_one() {
+    let mut stage = Stage::new();
+    let mut width_after = |milliseconds| {
+        for _ in 0..20 {
+            stage.sent.clear();
+            stage.get(&[50 * MIB], true);
+            stage.answer(Reply::Found(vec![hit(1, 50 * MIB, &[1])]));
+            stage.trickle_ms(milliseconds);
+            stage.finish_all();
+        }
+        stage.width
+    };
+    assert_eq!([400, 12, 400].map(&mut width_after), [1, 5, 1]);
+}
+
+#[test]
 fn a_read_does_not_keep_moving_between_two_busy_copies() {
     let mut stage = Stage::new();
     load(&mut stage, &[1, 2]);

@@ -17,6 +17,7 @@ pub struct Stage {
     pub now: Time,
     pub sent: Vec<Sent>,
     pub running: Vec<Job>,
+    pub width: usize,
     pub dialled: Vec<Address>,
     pub disconnected: Vec<Address>,
     /// The sizes of each put.
@@ -63,7 +64,7 @@ impl Stage {
     pub fn new() -> Self {
         let machine = Machine::new(Settings::default(), [7; 32]);
         let (now, sent, running, dialled, disconnected, sizes, done) = Default::default();
-        let mut stage = Self { machine, now, sent, running, dialled, disconnected, sizes, done };
+        let mut stage = Self { machine, now, sent, running, width: 0, dialled, disconnected, sizes, done };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
         stage
     }
@@ -79,6 +80,7 @@ impl Stage {
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Connect(node) => self.dialled.push(node),
+                Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),
                 Effect::Plan(call) => {
                     let (_, sizes) = self.sizes.iter().find(|(put, _)| *put == call).unwrap();

@@ -39,9 +39,13 @@ fn a_bad_request_ends_only_its_own_connection() {
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut bystander) = (rig.put(0, 100), rig.connect());
     let too_long = ToNode::Chunk(ChunkHeader { transfer: TransferId(1), index: 0, length: u32::MAX, checksum: 0 });
-    for garbage in
-        [vec![], vec![9], vec![0; 5000], borsh::to_vec(&too_long).unwrap(), borsh::to_vec(&ToNode::Join(1)).unwrap()]
-    {
+    for garbage in [
+        vec![],
+        vec![9],
+        vec![0; 5000],
+        borsh::to_vec(&too_long).unwrap(),
+        borsh::to_vec(&ToNode::Join { session: 1, lane: 0 }).unwrap(),
+    ] {
         let mut peer = rig.connect();
         peer.send(&Bytes(garbage), &[]).unwrap();
         assert!(peer.hear().is_err());
