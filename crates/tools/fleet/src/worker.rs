@@ -24,7 +24,7 @@ pub const FILLING: usize = 256;
 /// Saves that one call checks.
 const CHECKED_SAVES: usize = 32;
 /// A client's own descriptors, beside one for each master and node.
-const DESCRIPTORS: usize = 6;
+const DESCRIPTORS: usize = 9;
 
 pub struct Worker {
     pub(crate) clients: Vec<Client>,
@@ -45,7 +45,10 @@ pub struct Checked {
 
 impl Worker {
     /// One client for each of `configs`.
-    pub(crate) fn new(configs: Vec<Config>, ledger: Ledger) -> Result<Self> {
+    pub(crate) fn new(mut configs: Vec<Config>, ledger: Ledger) -> Result<Self> {
+        // Each would have a machine to itself, so here they share its cores.
+        let streams = rayon::current_num_threads().div_ceil(configs.len());
+        configs.iter_mut().for_each(|config| config.settings.streams = streams.min(config.settings.streams));
         let mut worker =
             Self { clients: Vec::new(), ledger: Arc::new(Mutex::new(ledger)), working_set: u64::MAX, configs };
         worker.restart()?;
