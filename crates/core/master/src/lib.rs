@@ -17,6 +17,7 @@ mod office;
 mod primary;
 mod requests;
 mod retention;
+mod saving;
 mod secrets;
 mod slow_disks;
 mod snapshot;

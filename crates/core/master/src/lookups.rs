@@ -6,12 +6,10 @@
 //! Invariant: whatever a master has said to a peer or a client is published here before the message leaves.
 
 use std::{
-    collections::HashSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Command, Name, Slot};
 use kvkeep_consensus::{Bytes, Consensus};
 use kvkeep_namespace::{Directory, look_up_on_standby};
@@ -24,15 +22,12 @@ use kvkeep_protocol::{
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::finder::Finder;
+use crate::{finder::Finder, saving::Saving};
 
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 15;
-
-/// The keys that have a put under way.
-pub(crate) type Saving = Arc<Mutex<HashSet<Name, FixedState>>>;
 
 /// A handle on a master's applied state, for the threads that serve its connections.
 #[derive(Clone)]
@@ -159,9 +154,7 @@ impl Applied {
             match (found.last(), &self.role) {
                 (Some(Found::Hit(_)), _) => continue,
                 _ if !lookup.prefix => continue,
-                (Some(Found::Miss), Role::Primary { saving, .. })
-                    if !lookup.probe && saving.lock().contains(&name(key)) =>
-                {
+                (Some(Found::Miss), Role::Primary { saving, .. }) if !lookup.probe && saving.has(name(key)) => {
                     found.push(Found::EXPECTED[1].clone());
                 }
                 _ => {}

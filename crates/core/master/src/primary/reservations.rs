@@ -4,9 +4,8 @@
 //! or the range: no abort, disconnect or deadline does.
 
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
+    collections::{HashMap, hash_map::Entry},
     mem,
-    sync::Arc,
 };
 
 use foldhash::fast::FixedState;
@@ -17,11 +16,11 @@ use kvkeep_protocol::{
     probe,
 };
 
-use parking_lot::Mutex;
-
 use super::barriers::Barriers;
-use crate::lookups::Saving;
-use crate::turn::{Caller, Turn};
+use crate::{
+    saving::Saving,
+    turn::{Caller, Turn},
+};
 
 pub(super) struct Reservation {
     /// What its commit will propose.
@@ -69,7 +68,7 @@ pub(super) struct Reservations {
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        let saving = Arc::new(Mutex::new(HashSet::with_hasher(FixedState::with_seed(hash_seed))));
+        let saving = Saving::new(hash_seed);
         Self { saving, by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)), commits: Barriers::default() }
     }
 
@@ -82,7 +81,7 @@ impl Reservations {
     }
 
     pub fn insert(&mut self, reservation: Reservation) {
-        self.saving.lock().insert(reservation.name());
+        self.saving.set(reservation.name(), true);
         let earlier = self.by_name.insert(reservation.name(), Box::new(reservation));
         assert!(earlier.is_none(), "reserved one key twice");
     }
@@ -122,7 +121,7 @@ impl Reservations {
     fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
         (held.get().save.identity.object == object && held.get().proposed == proposed).then(|| {
-            self.saving.lock().remove(&name);
+            self.saving.set(name, false);
             held.remove()
         })
     }
@@ -133,7 +132,7 @@ impl Reservations {
         let lapsed = self.by_name.extract_if(|_, held| !held.proposed && over(held));
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
-            self.saving.lock().remove(&name);
+            self.saving.set(name, false);
             *held
         };
         lapsed.map(take).collect()
