@@ -20,7 +20,6 @@ use crate::{
     Kind::{Get, Lookup, Put},
     Stream, Tally, Traffic, disk_bytes,
     report::Report,
-    worker::FILLING,
 };
 
 const PEAK_PUTS: f64 = 80_000.0;
@@ -228,7 +227,7 @@ impl<'a> Run<'a> {
 
     fn puts(&mut self) -> Result<()> {
         let lookups = Stream::prefixes(Lookup, LOOKUPS_BESIDE_PUTS * self.args.load);
-        let best = self.timed("busy_", &[lookups, Stream::flat_out(Put, FILLING)])?.rate(Put);
+        let best = self.timed("busy_", &[lookups, Stream::flat_out(Put, self.fleet.worker.in_flight)])?.rate(Put);
         for times in [2, 4] {
             let tally =
                 self.timed(&format!("overload_{times}x_"), &[lookups, Stream::prefixes(Put, best * f64::from(times))])?;

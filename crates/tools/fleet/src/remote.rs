@@ -14,7 +14,7 @@ use kvkeep_protocol::Address;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
 
-use crate::{Kind, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report, worker::FILLING};
+use crate::{Kind, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
 
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]
@@ -64,6 +64,9 @@ pub struct LoadArgs {
     /// Also save prefixes as fast as they are taken.
     #[arg(long)]
     saturate: bool,
+    /// Prefixes under way during --fill and --saturate. A few hundred over all workers keep the primary busy.
+    #[arg(long, default_value_t = 32, value_parser = count())]
+    in_flight: usize,
     /// Read only this many of the newest keys. By default, all.
     #[arg(long, value_name = "KEYS")]
     working_set: Option<u64>,
@@ -105,6 +108,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
     };
     let mut worker = Worker::new((0..args.clients).map(config).collect(), Ledger::read(&args.ledger, args.worker)?)?;
     worker.working_set = args.working_set.unwrap_or(u64::MAX);
+    worker.in_flight = args.in_flight;
     worker.wait_connected()?;
     let (mut report, mut tally, mut lost) = (Report::new(args.json), Tally::default(), 0);
 
@@ -127,7 +131,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
         let split =
             |(kind, rate)| [Stream::lone(kind, rate * args.lone), Stream::prefixes(kind, rate * (1.0 - args.lone))];
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
-        streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, FILLING)));
+        streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
         let offered = worker.offer_for(&streams, duration);
         worker.ledger.lock().write(&args.ledger)?;
         tally = offered?;

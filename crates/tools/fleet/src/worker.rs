@@ -19,8 +19,6 @@ use crate::{
     traffic::wrong_bytes,
 };
 
-/// Prefixes that a fill keeps in flight: enough to keep the primary busy through each round trip.
-pub const FILLING: usize = 256;
 /// Saves that one call checks.
 const CHECKED_SAVES: usize = 32;
 /// A client's own descriptors, beside one for each master and node.
@@ -31,6 +29,8 @@ pub struct Worker {
     pub(crate) ledger: Arc<Mutex<Ledger>>,
     /// Reads are of this many of the newest keys.
     pub working_set: u64,
+    /// Prefixes that a fill keeps under way.
+    pub in_flight: usize,
     configs: Vec<Config>,
 }
 
@@ -49,8 +49,13 @@ impl Worker {
         // Each would have a machine to itself, so here they share its cores.
         let streams = rayon::current_num_threads().div_ceil(configs.len());
         configs.iter_mut().for_each(|config| config.settings.streams = streams.min(config.settings.streams));
-        let mut worker =
-            Self { clients: Vec::new(), ledger: Arc::new(Mutex::new(ledger)), working_set: u64::MAX, configs };
+        let mut worker = Self {
+            clients: Vec::new(),
+            ledger: Arc::new(Mutex::new(ledger)),
+            working_set: u64::MAX,
+            in_flight: 256,
+            configs,
+        };
         worker.restart()?;
         Ok(worker)
     }
@@ -94,7 +99,7 @@ impl Worker {
 
     /// Saves at least this many new keys, in prefixes, as fast as they are taken.
     pub fn fill(&self, keys: u64) -> Result<Tally> {
-        let traffic = Traffic::start(self, &[Stream::flat_out(Kind::Put, FILLING)], keys);
+        let traffic = Traffic::start(self, &[Stream::flat_out(Kind::Put, self.in_flight)], keys);
         let (mut saved, mut progressed) = (0, Instant::now());
         while saved < keys && !traffic.has_failed() {
             sleep(Duration::from_millis(20));
