@@ -4,6 +4,7 @@ mod baselines;
 mod cache;
 mod curve;
 mod model;
+mod puts;
 mod space;
 mod speed;
 
@@ -59,9 +60,13 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u32).range(1..=MAX_EXTENTS as i64))]
     max_extents: u32,
     /// Time each operation with this many records stored, in place of hit rates
-    #[arg(long, alias = "puts", value_name = "RECORDS", value_parser = value_parser!(u32).range(10_000..=1_000_000_000))]
+    #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(10_000..=1_000_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day"])]
     speed: Option<u32>,
+    /// Time a put that evicts in a whole master with this many records, in place of hit rates
+    #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=500_000_000))]
+    #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
+    puts: Option<u32>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -80,6 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(records) = args.speed {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
+    }
+    if let Some(records) = args.puts {
+        return print(out, args.json, &puts::measure(records, args.seed)?, puts::print);
     }
     let requests = match &args.trace {
         // Only a write budget goes by the clock.

@@ -1,0 +1,213 @@
+//! What a put that evicts costs the primary's own thread: one real master with 400 full disks, and no I/O.
+//!
+//! Invariant: only the master's calls are timed, by the CPU time of this thread.
+
+use std::{
+    io::{self, Write},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
+use kvkeep_master::{Config, Effect, Master};
+use kvkeep_protocol::{
+    ConnectionId, Extent, Geometry, Identity, KeyDigest, NamespaceId, Principal, RequestId, TenantId, Time,
+    control::{FromMaster, ToMaster},
+    footprint,
+    limits::HEARTBEAT,
+    mount::{Disk, Health, Mount, NodeMessage, NodeOrder},
+    objects::{Link, Reply, Request, Reserve, Reserved, Wanted, Written},
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+
+const DISKS: u128 = 400;
+const CLIENT: ConnectionId = ConnectionId(1);
+const NODES: ConnectionId = ConnectionId(2);
+/// A millisecond of puts at 400,000 a second.
+const BATCH: usize = 384;
+/// Blocks of one size compress to between 60% and 80% of it.
+const BLOCK_BYTES: u64 = 16 << 20;
+const MOST_TIMED_PUTS: u64 = 3_000_000;
+
+#[derive(Serialize)]
+pub struct Row {
+    chain: usize,
+    put_ns: f64,
+    slowest_batch_ms: f64,
+    records: u64,
+    /// Of the disks' bytes.
+    fill: f64,
+}
+
+struct Bench {
+    master: Master,
+    log: LogStore,
+    snapshots: SnapshotStore,
+    rng: SmallRng,
+    now: Duration,
+    inbox: Vec<(ConnectionId, ToMaster)>,
+    /// The objects of this batch's reserves, by request.
+    asked: Vec<Vec<Identity>>,
+    granted: u64,
+    busy: Duration,
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")
+}
+
+pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
+    let row = |chain| {
+        let mut bench = Bench::new(records.into(), seed)?;
+        // A whole turnover after the fill, so that the disks have aged.
+        bench.run(2 * u64::from(records), chain)?;
+        let (busy, granted) = (bench.busy, bench.granted);
+        let slowest = bench.run(MOST_TIMED_PUTS.min(records.into()), chain)?;
+        let status = bench.master.status();
+        Ok(Row {
+            chain,
+            put_ns: (bench.busy - busy).as_nanos() as f64 / (bench.granted - granted) as f64,
+            slowest_batch_ms: slowest.as_secs_f64() * 1e3,
+            records: status.objects,
+            fill: crate::share(status.used, status.namespaces.iter().map(|disk| disk.capacity).sum()),
+        })
+    };
+    [32, 1].into_iter().map(row).collect()
+}
+
+impl Bench {
+    fn new(records: u64, seed: u64) -> anyhow::Result<Self> {
+        let (opened, mut rng) =
+            (kvkeep_consensus::open(Arc::new(MemoryFolder::default()))?, SmallRng::seed_from_u64(seed));
+        let config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
+        let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
+        master.connected(CLIENT, Principal::Tenant(TenantId::default()));
+        master.connected(NODES, Principal::Node);
+        let (now, inbox, asked, granted, busy) = Default::default();
+        let mut bench =
+            Self { master, log: opened.log, snapshots: opened.snapshots, rng, now, inbox, asked, granted, busy };
+        while bench.master.announced().leads.is_none() {
+            bench.step()?;
+        }
+        let length = footprint(records / DISKS as u64 * BLOCK_BYTES * 70 / 96);
+        for id in 0..DISKS {
+            let geometry = Geometry { data: Extent { offset: 0, length }, max_extents: Geometry::MOST_EXTENTS };
+            let disk = Disk {
+                address: format!("node-{id}:1").as_str().into(),
+                host: id.to_string(),
+                geometry,
+                write_budget: None,
+            };
+            let mount = Mount {
+                instance: id.into(),
+                replaces: None,
+                disk,
+                seen: None,
+                path: "disk".into(),
+                problems: Vec::new(),
+            };
+            bench.tell_as_node(id.into(), NodeMessage::Mount(mount));
+        }
+        (0..1000).try_for_each(|_| bench.step())?;
+        Ok(bench)
+    }
+
+    /// Gives the slowest batch.
+    fn run(&mut self, puts: u64, chain: usize) -> io::Result<Duration> {
+        let (until, mut slowest) = (self.granted + puts, Duration::ZERO);
+        while self.granted < until {
+            self.asked.clear();
+            (0..BATCH / chain).for_each(|_| self.reserve(chain));
+            let before = self.busy;
+            self.step()?;
+            slowest = slowest.max(self.busy - before);
+        }
+        Ok(slowest)
+    }
+
+    fn reserve(&mut self, chain: usize) {
+        let (rng, mut parent) = (&mut self.rng, None);
+        let block = |depth: usize| {
+            let identity =
+                Identity { key: KeyDigest(rng.random()), object: rng.random::<u128>().into(), size: BLOCK_BYTES };
+            let link = Link { parent: parent.replace(identity.key), depth: depth as u16, is_last: depth + 1 == chain };
+            let footprint = footprint(rng.random_range(BLOCK_BYTES * 6 / 10..BLOCK_BYTES * 8 / 10));
+            Wanted { identity, footprint, link: Some(link).filter(|_| chain > 1) }
+        };
+        let objects: Vec<_> = (0..chain).map(block).collect();
+        let id = RequestId(self.asked.len() as u64);
+        self.asked.push(objects.iter().map(|wanted| wanted.identity).collect());
+        let reserve =
+            Reserve { objects, copies: 1, own_disk: None, avoid: Vec::new(), hold_ms: 50, ttl_s: 0, pin: false };
+        self.inbox.push((CLIENT, ToMaster::Request(id, Request::Reserve(reserve))));
+    }
+
+    fn tell_as_node(&mut self, id: NamespaceId, message: NodeMessage) {
+        self.inbox.push((NODES, ToMaster::Node(id, message)));
+    }
+
+    /// A millisecond: one flush, whose answers arrive in the next.
+    fn step(&mut self) -> io::Result<()> {
+        self.now += Duration::from_millis(1);
+        let (now, millis) = (Time(self.now), self.now.as_millis());
+        if millis.is_multiple_of(HEARTBEAT.as_millis()) {
+            (0..DISKS).for_each(|id| self.tell_as_node(id.into(), NodeMessage::Heartbeat(Health::Good)));
+        }
+        let began = cpu_time();
+        if millis.is_multiple_of(10) {
+            self.master.tick(now, 1);
+        }
+        mem::take(&mut self.inbox).into_iter().for_each(|(from, message)| self.master.receive(now, from, message));
+        let effects: Vec<_> = self.master.flush(now)?.collect();
+        self.busy += cpu_time() - began;
+        for effect in effects {
+            match effect {
+                Effect::Store(batch) => self.master.stored(now, self.log.write(&[batch])?),
+                Effect::Run(job) => self.master.finished(now, job.run()),
+                Effect::WriteSnapshot(job) => self.master.snapshot_written(job.run(&self.snapshots)),
+                Effect::Send(_, FromMaster::Node(id, order)) => self.obey(id, order),
+                Effect::Send(_, FromMaster::Reply(id, Reply::Reserved(answers))) => self.commit(id, answers),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, id: NamespaceId, order: NodeOrder) {
+        let answer = match order {
+            NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
+            NodeOrder::SendReport { mount, .. } => NodeMessage::Report { mount, copies: Vec::new(), last: true },
+            NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
+            _ => return,
+        };
+        self.tell_as_node(id, answer);
+    }
+
+    fn commit(&mut self, id: RequestId, answers: Vec<Reserved>) {
+        let written = |(&identity, answer)| match answer {
+            Reserved::Granted(grants) => Some(Written::new(identity, &grants[0])),
+            _ => None,
+        };
+        let written: Vec<_> = self.asked[id.0 as usize].iter().zip(answers).filter_map(written).collect();
+        self.granted += written.len() as u64;
+        self.inbox.push((CLIENT, ToMaster::Request(id, Request::Commit(written))));
+    }
+}
+
+pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
+    writeln!(out, "chain  ns a put  slowest batch, ms    records    fill")?;
+    rows.iter().try_for_each(|Row { chain, put_ns, slowest_batch_ms, records, fill }| {
+        writeln!(out, "{chain:>5} {put_ns:>9.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%", 100.0 * fill)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_timed_put_finds_the_disks_full() {
+        assert!(super::measure(100_000, 1).unwrap().iter().all(|row| row.fill > 0.94));
+    }
+}
