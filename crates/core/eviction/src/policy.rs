@@ -272,7 +272,9 @@ impl Policy {
     fn offer(&mut self, now: Time, hint: &Hint) {
         self.advance(now);
         self.model.saw_offer(hint.rank.history());
-        if let Some(ghost) = self.ghosts.take(&hint.key) {
+        if !hint.rank.history().fresh
+            && let Some(ghost) = self.ghosts.take(&hint.key)
+        {
             self.model.saw_reuse(ghost.history, self.age(ghost.used), weight(ghost.history, GHOST_WEIGHT));
         }
     }

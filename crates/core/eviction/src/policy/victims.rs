@@ -15,7 +15,6 @@ use crate::{
 
 /// One choice takes the rest of a chain with it, so where chains are long it can afford a larger sample.
 const LOOKS_PER_VICTIM: f32 = 16.0;
-const MIN_SAMPLE: usize = 32;
 const MAX_SAMPLE: usize = 128;
 /// In the bits of a float, a sixteenth of a doubling. Blocks of one save differ by less, being a few ticks apart.
 const CLEARLY_MORE: u32 = 1 << 19;
@@ -199,7 +198,7 @@ impl Policy {
     fn sample(&mut self, queues: &[Queue], list: List) -> Vec<(Slot, Entry)> {
         let lists = queues.iter().map(|&queue| self.table.list(queue, list));
         let total: usize = lists.clone().map(<[Slot]>::len).sum();
-        let count = ((self.victims_per_choice * LOOKS_PER_VICTIM) as usize).clamp(MIN_SAMPLE, MAX_SAMPLE).min(total);
+        let count = ((self.victims_per_choice * LOOKS_PER_VICTIM) as usize).min(MAX_SAMPLE).min(total);
         // One from each equal part, so that the positions ascend.
         let part_start = |part: usize| (part * total / count) as u32;
         let mut positions =

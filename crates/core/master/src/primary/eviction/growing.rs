@@ -20,12 +20,14 @@ pub(in crate::primary) struct Growing {
     /// An abort leaves its entry here, since the client usually starts that block over.
     successors: Awaited,
     parents: Awaited,
+    /// The last block stored, which is usually the next one's parent.
+    newest: Option<KeyDigest>,
 }
 
 impl Growing {
     pub(super) fn new(hash_seed: u64) -> Self {
         let empty = HashMap::with_hasher(FixedState::with_seed(hash_seed));
-        Self { successors: empty.clone(), parents: empty }
+        Self { successors: empty.clone(), parents: empty, newest: None }
     }
 
     pub fn expect(&mut self, parent: KeyDigest, successor: KeyDigest, deadline: Time) {
@@ -42,6 +44,7 @@ impl Growing {
     pub fn stored(&mut self, catalog: &Catalog, parent: Name) {
         if let Some((successor, deadline)) = self.successors.remove(&parent.key)
             && self.parents.len() < MAX_ENTRIES
+            && self.newest.replace(successor) != Some(parent.key)
             && catalog.holder(parent).is_none()
         {
             self.parents.insert(successor, (parent.key, deadline));
