@@ -24,7 +24,7 @@ fn chain(name: impl std::fmt::Display, length: usize) -> Vec<String> {
 
 /// Saves the chain's last `count` blocks.
 fn save(client: &Client, keys: &[String], count: usize, size: usize) -> Result<Vec<kvkeep::Answer>> {
-    let body = Value::new(b"incompressible", 0).to_vec(size);
+    let body = Value::new(b"block", 0).to_vec(size);
     Ok(client.with_timeout(PATIENCE).save_prefix(keys, vec![&body[..]; count])?)
 }
 

@@ -76,6 +76,9 @@ impl Master {
 
     fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
         self.lookups.read().catalog.warm_for(commands, &mut self.ahead);
+        if let Office::Primary(primary) = &self.office {
+            primary.warm_releases(&self.ahead.leaving);
+        }
         let lookups = self.lookups.clone();
         let applied = &mut *lookups.write();
         commands.iter().for_each(|command| self.apply(now, &mut applied.catalog, position, command));

@@ -16,7 +16,7 @@ fn key(length: u32, start: u32) -> u64 {
     !(u64::from(length) << 32 | u64::from(start))
 }
 
-pub fn hole_of((key, ()): (u64, ())) -> Run {
+fn hole_of((key, ()): (u64, ())) -> Run {
     let (length, start) = ((!key >> 32) as u32, !key as u32);
     Run { start, end: start + length }
 }
@@ -59,11 +59,6 @@ impl ByLength {
         if self.lists(hole) {
             searches.push(&self.listed, key(hole.length(), hole.start));
         }
-    }
-
-    #[inline]
-    pub fn look_for_fit<'a>(&'a self, length: u32, searches: &mut Searches<'a, u64, ()>) {
-        searches.push(&self.listed, key(length, 0));
     }
 
     /// The hole may be empty.

@@ -1,32 +1,21 @@
-//! The extent allocator of one namespace.
+//! The extent allocator of one namespace. It gives each object the hole that fits it best.
 //!
-//! A disk with room to spare is written in sequence, from a stretch set aside for that, which takes no search. Any other
-//! gives each object the hole that fits it best.
-//!
-//! Invariant: the holes and the stretch are exactly the blocks inside the bounds that no record and no grant holds. The
-//! only constructor takes the records, so a free map that has not seen them cannot exist.
-
-use std::{mem, ptr};
+//! Invariant: the holes are exactly the blocks inside the bounds that no record and no grant holds. The only constructor
+//! takes the records, so a free map that has not seen them cannot exist.
 
 use kvkeep_protocol::{
     Extent,
-    limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS, MAX_OBJECT_BYTES},
+    limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
     prefetch,
 };
 use smallvec::SmallVec;
 
 use crate::{
-    by_length::{ByLength, hole_of},
+    by_length::ByLength,
     runs::{Run, Runs},
     tree::{LOCKSTEP, Searches},
 };
 
-const MAX_OBJECT_BLOCKS: u32 = (MAX_OBJECT_BYTES / BLOCK_BYTES) as u32;
-const STRETCH_BLOCKS: u32 = 4 * MAX_OBJECT_BLOCKS;
-/// A stretch is a small part of this, so setting one aside keeps no put waiting.
-const ROOMY_BLOCKS: u32 = 16 * STRETCH_BLOCKS;
-/// While the mean hole is this long, the longest few hold any object.
-const ROOMY_HOLE_BLOCKS: u64 = MAX_OBJECT_BLOCKS as u64 / MAX_EXTENTS as u64;
 /// Up to this many, no hole is a sliver.
 const FEW_HOLES: u32 = 1024;
 /// Bounds on the holes that one call sweeps, at about 50 ns each.
@@ -50,12 +39,9 @@ pub struct Conflict {
 #[derive(Clone, Debug)]
 pub struct FreeMap {
     bounds: Run,
-    /// Free, but in no hole. It is empty unless the disk was roomy after the last take.
-    stretch: Run,
     holes: Runs,
     by_length: ByLength,
     hole_count: u32,
-    /// Of the holes alone.
     hole_blocks: u32,
 }
 
@@ -104,7 +90,6 @@ impl FreeMap {
         let hole_blocks = holes.iter().map(|hole| hole.length()).sum();
         Ok(Self {
             bounds: Run::of(bounds),
-            stretch: Run::default(),
             holes: Runs::of_sorted(&holes),
             by_length: ByLength::of(&holes, sliver_floor(hole_blocks, holes.len() as u32)),
             hole_count: holes.len() as u32,
@@ -119,13 +104,13 @@ impl FreeMap {
 
     #[inline]
     pub fn free_bytes(&self) -> u64 {
-        u64::from(self.hole_blocks + self.stretch.length()) * BLOCK_BYTES
+        u64::from(self.hole_blocks) * BLOCK_BYTES
     }
 
     pub fn free_bytes_within(&self, extent: Extent) -> u64 {
         let range = Run::of(extent);
         let inside = self.holes.iter_from(range.start).take_while(|hole| hole.start < range.end);
-        let holes = inside.chain(self.holes.last_before(range.start)).chain([self.stretch]);
+        let holes = inside.chain(self.holes.last_before(range.start));
         let overlaps = holes.map(|hole| hole.end.min(range.end).saturating_sub(hole.start.max(range.start)));
         u64::from(overlaps.sum::<u32>()) * BLOCK_BYTES
     }
@@ -134,7 +119,7 @@ impl FreeMap {
     #[inline]
     pub fn can_take(&self, bytes: u64, max_extents: usize) -> bool {
         let wanted = bytes.div_ceil(BLOCK_BYTES);
-        let longest = self.by_length.longest().max(self.stretch.length());
+        let longest = self.by_length.longest();
         wanted > 0 && max_extents > 0 && (wanted <= longest.into() || self.can_gather(wanted, max_extents))
     }
 
@@ -156,41 +141,16 @@ impl FreeMap {
         if !self.can_take(bytes, max_extents) {
             return None;
         }
-        let wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
-        if wanted <= self.stretch.length() && self.is_roomy() {
-            return Some(SmallVec::from_buf([self.stretch.cut(wanted).extent()]));
-        }
-        Some(self.take_from_holes(wanted))
-    }
-
-    /// Writing in sequence scatters long-lived records, which is harmless only while the gaps between them are wide.
-    #[inline]
-    fn is_roomy(&self) -> bool {
-        self.hole_blocks >= ROOMY_BLOCKS.max(self.bounds.length() / 2)
-            && u64::from(self.hole_blocks) >= u64::from(self.hole_count) * ROOMY_HOLE_BLOCKS
-    }
-
-    fn take_from_holes(&mut self, mut wanted: u32) -> SmallVec<[Extent; 1]> {
-        let (mut extents, blocks_before) = (SmallVec::new(), self.hole_blocks);
-        // The disk is no longer roomy, but `can_take` may have counted on the stretch.
-        if wanted <= self.stretch.length() {
-            extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
-        }
-        // It becomes a hole last. Merging could unlist a neighbour that `can_take` has counted.
-        let left_over = mem::take(&mut self.stretch);
-        if wanted > 0 && wanted <= self.by_length.longest() && self.is_roomy() {
-            self.stretch = self.carve(wanted.max(STRETCH_BLOCKS));
-            extents.push(self.stretch.cut(mem::take(&mut wanted)).extent());
-        }
+        let (blocks, mut extents) = (bytes.div_ceil(BLOCK_BYTES) as u32, SmallVec::new());
+        let mut wanted = blocks;
         while wanted > 0 {
             let taken = self.carve(wanted);
             wanted -= taken.length();
             extents.push(taken.extent());
         }
         extents.sort_unstable();
-        self.add_hole(left_over);
-        self.follow(blocks_before.saturating_sub(self.hole_blocks));
-        extents
+        self.follow(blocks);
+        Some(extents)
     }
 
     /// Keeps the floor in step with the holes, of which `taken` blocks have just gone.
@@ -220,21 +180,13 @@ impl FreeMap {
     pub fn release(&mut self, extent: Extent) {
         assert!(extent.fits(self.bounds.extent()), "released {extent:?}, outside {:?}", self.bounds.extent());
         let freed = Run::of(extent);
-        assert!(freed.end.min(self.stretch.end) <= freed.start.max(self.stretch.start), "released {extent:?} twice");
-        self.add_hole(freed);
-        self.follow(0);
-    }
-
-    fn add_hole(&mut self, freed: Run) {
-        if freed.length() == 0 {
-            return;
-        }
         let Some(hole) = self.holes.add(freed) else { panic!("released {:?} twice", freed.extent()) };
         self.by_length.remove(Run { start: hole.start, end: freed.start });
         self.by_length.remove(Run { start: freed.end, end: hole.end });
         self.by_length.add(hole);
         self.hole_count = self.hole_count + 1 - u32::from(hole.start < freed.start) - u32::from(freed.end < hole.end);
         self.hole_blocks += freed.length();
+        self.follow(0);
     }
 
     #[inline]
@@ -243,35 +195,6 @@ impl FreeMap {
         prefetch(&self.holes);
         prefetch(&self.by_length);
         prefetch(&self.hole_blocks);
-    }
-
-    /// Reads ahead for takes of these sizes, so that their cache misses overlap.
-    pub fn warm_takes(takes: &[(&Self, u64)]) {
-        for takes in takes.chunks(LOCKSTEP) {
-            takes.iter().for_each(|(map, _)| map.prefetch());
-            let (mut fits, mut searching) = (Searches::new(), SmallVec::<[_; LOCKSTEP]>::new());
-            for &(map, bytes) in takes {
-                let wanted = bytes.div_ceil(BLOCK_BYTES) as u32;
-                if wanted > map.stretch.length() {
-                    map.by_length.look_for_fit(wanted, &mut fits);
-                    searching.push((map, wanted));
-                }
-            }
-            fits.run();
-            let (mut by_start, mut by_length) = (Searches::new(), Searches::new());
-            let mut repeats = 0;
-            for (at, (&(map, wanted), mut found)) in searching.iter().zip(fits.found()).enumerate() {
-                // Each of several puts of one size takes the next hole.
-                let same = |before: usize| ptr::eq(searching[before].0, map) && searching[before].1 == wanted;
-                repeats = if at.checked_sub(1).is_some_and(same) { repeats + 1 } else { 0 };
-                if let Some(mut rest) = found.nth(repeats).map(hole_of) {
-                    map.holes.look_ahead(rest.cut(wanted), &mut by_start);
-                    map.by_length.look_ahead(rest, &mut by_length);
-                }
-            }
-            by_start.run();
-            by_length.run();
-        }
     }
 
     /// Reads ahead for these releases, so that their cache misses overlap.
@@ -305,12 +228,7 @@ impl FreeMap {
 /// Maps are equal if the same blocks are free.
 impl PartialEq for FreeMap {
     fn eq(&self, other: &Self) -> bool {
-        let [ours, theirs] = [self, other].map(|map| {
-            let mut map = map.clone();
-            map.add_hole(map.stretch);
-            map.holes
-        });
-        self.bounds == other.bounds && ours.iter_from(0).eq(theirs.iter_from(0))
+        self.bounds == other.bounds && self.holes.iter_from(0).eq(other.holes.iter_from(0))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Disks with enough room to be written in sequence, or enough holes to pass over slivers, against a map of what is held.
+//! Disks with enough holes to pass over slivers, against a map of what is held.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +29,6 @@ impl Disk {
     }
 
     fn put(&mut self, bytes: u64) -> usize {
-        FreeMap::warm_takes(&[(&self.map, bytes), (&self.map, bytes)]);
         let extents = self.map.take(bytes, MAX_EXTENTS).expect("there is room");
         assert_eq!(extents.iter().map(|extent| extent.length).sum::<u64>(), bytes.next_multiple_of(BLOCK_BYTES));
         for &extent in &extents {
@@ -67,7 +66,7 @@ impl Disk {
 }
 
 #[test]
-fn a_disk_that_was_written_in_sequence_fills_up_and_empties() {
+fn a_large_disk_fills_up_and_empties() {
     let mut disk = Disk::new(512 * GIB);
     assert_eq!(disk.churn(100_000, 25, 2 * MIB, 40 * MIB), 1.0);
     assert_eq!(disk.put(MAX_OBJECT_BYTES), 1);
@@ -105,14 +104,6 @@ fn slivers_come_back_into_use_when_objects_shrink() {
 }
 
 #[test]
-#[should_panic(expected = "twice")]
-fn releasing_part_of_the_stretch_stops_the_process() {
-    let mut disk = Disk::new(512 * GIB);
-    disk.put(MIB);
-    disk.map.release(Extent { length: 2 * MIB, ..disk.held[0] });
-}
-
-#[test]
 fn reading_ahead_accepts_nonsense() {
     let mut disk = Disk::new(GIB);
     disk.churn(5000, 90, 1, MIB);
@@ -121,7 +112,6 @@ fn reading_ahead_accepts_nonsense() {
     for (offset, length) in numbers.into_iter().flat_map(|offset| numbers.map(|length| (offset, length))) {
         Occupied::warm(&[(&occupied, Extent { offset, length }); 300]);
         FreeMap::warm_releases(&[(&disk.map, Extent { offset, length }); 300]);
-        FreeMap::warm_takes(&[(&disk.map, length); 300]);
     }
     disk.churn(1, 90, 1, MIB);
 }

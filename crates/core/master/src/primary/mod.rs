@@ -25,12 +25,13 @@ use kvkeep_catalog::{Catalog, Cause, Change, Command, Doomed, Gone, Mounted, Mov
 use kvkeep_consensus::ReadTicket;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Address, ConnectionId, Epoch, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
+    Address, ConnectionId, Epoch, Extent, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
     mount::{Health, NodeMessage},
     objects::{Removed, Reply, Request, Reserve, Reserved},
     probe::{self, Guard},
 };
+use kvkeep_space::FreeMap;
 
 use self::{
     admin::Admin,
@@ -209,6 +210,12 @@ impl Primary {
     fn abandon(&mut self, reservation: &Reservation) {
         self.declined.abandoned(reservation);
         grants::end(reservation, &mut self.namespaces, &mut self.evictions, false);
+    }
+
+    /// Reads ahead in the free maps, for ranges that the log is about to free.
+    pub fn warm_releases(&self, leaving: &[(NamespaceNumber, Extent)]) {
+        let map = |&(number, extent): &_| Some((self.namespaces.get(number)?.serving()?.free_map(), extent));
+        FreeMap::warm_releases(&leaving.iter().filter_map(map).collect::<Vec<_>>());
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
