@@ -50,7 +50,9 @@ struct Bench {
     now: Duration,
     inbox: Vec<(ConnectionId, ToMaster)>,
     /// The objects of this batch's reserves, by request.
-    asked: Vec<Vec<Identity>>,
+    asked: Vec<Vec<Wanted>>,
+    /// Those that were told to wait, to be asked for again.
+    waiting: Vec<Vec<Wanted>>,
     granted: u64,
     busy: Duration,
 }
@@ -86,9 +88,19 @@ impl Bench {
         let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
         master.connected(CLIENT, Principal::Tenant(TenantId::default()));
         master.connected(NODES, Principal::Node);
-        let (now, inbox, asked, granted, busy) = Default::default();
-        let mut bench =
-            Self { master, log: opened.log, snapshots: opened.snapshots, rng, now, inbox, asked, granted, busy };
+        let (now, inbox, asked, waiting, granted, busy) = Default::default();
+        let mut bench = Self {
+            master,
+            log: opened.log,
+            snapshots: opened.snapshots,
+            rng,
+            now,
+            inbox,
+            asked,
+            waiting,
+            granted,
+            busy,
+        };
         while bench.master.announced().leads.is_none() {
             bench.step()?;
         }
@@ -120,7 +132,8 @@ impl Bench {
         let (until, mut slowest) = (self.granted + puts, Duration::ZERO);
         while self.granted < until {
             self.asked.clear();
-            (0..BATCH / chain).for_each(|_| self.reserve(chain));
+            mem::take(&mut self.waiting).into_iter().for_each(|objects| self.reserve(objects));
+            (self.asked.len()..BATCH / chain).for_each(|_| self.save(chain));
             let before = self.busy;
             self.step()?;
             slowest = slowest.max(self.busy - before);
@@ -128,7 +141,7 @@ impl Bench {
         Ok(slowest)
     }
 
-    fn reserve(&mut self, chain: usize) {
+    fn save(&mut self, chain: usize) {
         let (rng, mut parent) = (&mut self.rng, None);
         let block = |depth: usize| {
             let identity =
@@ -137,9 +150,13 @@ impl Bench {
             let footprint = footprint(rng.random_range(BLOCK_BYTES * 6 / 10..BLOCK_BYTES * 8 / 10));
             Wanted { identity, footprint, link: Some(link).filter(|_| chain > 1) }
         };
-        let objects: Vec<_> = (0..chain).map(block).collect();
+        let objects = (0..chain).map(block).collect();
+        self.reserve(objects);
+    }
+
+    fn reserve(&mut self, objects: Vec<Wanted>) {
         let id = RequestId(self.asked.len() as u64);
-        self.asked.push(objects.iter().map(|wanted| wanted.identity).collect());
+        self.asked.push(objects.clone());
         let reserve =
             Reserve { objects, copies: 1, own_disk: None, avoid: Vec::new(), hold_ms: 50, ttl_s: 0, pin: false };
         self.inbox.push((CLIENT, ToMaster::Request(id, Request::Reserve(reserve))));
@@ -187,11 +204,15 @@ impl Bench {
     }
 
     fn commit(&mut self, id: RequestId, answers: Vec<Reserved>) {
-        let written = |(&identity, answer)| match answer {
-            Reserved::Granted(grants) => Some(Written::new(identity, &grants[0])),
-            _ => None,
-        };
-        let written: Vec<_> = self.asked[id.0 as usize].iter().zip(answers).filter_map(written).collect();
+        let (mut written, mut waiting) = (Vec::new(), Vec::new());
+        for (&wanted, answer) in self.asked[id.0 as usize].iter().zip(answers) {
+            match answer {
+                Reserved::Granted(grants) => written.push(Written::new(wanted.identity, &grants[0])),
+                Reserved::Later => waiting.push(wanted),
+                _ => {}
+            }
+        }
+        self.waiting.extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
         self.granted += written.len() as u64;
         self.inbox.push((CLIENT, ToMaster::Request(id, Request::Commit(written))));
     }

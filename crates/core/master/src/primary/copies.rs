@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, Doomed, Name, NamespaceNumber, Place, Slot, TenantNumber};
+use kvkeep_catalog::{Cause, Command, Doomed, Mounted, Name, NamespaceNumber, Place, Slot, TenantNumber};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ObjectId, Time,
@@ -28,6 +28,7 @@ use super::{
 use crate::turn::Turn;
 
 const CONCURRENT_COPIES: usize = 32;
+const CONCURRENT_HOT_COPIES: usize = 4;
 const COPY_DEADLINE: Duration = Duration::from_secs(30);
 const CHECKS_PER_FLUSH: usize = 256;
 /// Past this, a key waits for the next audit.
@@ -178,9 +179,14 @@ impl Copies {
 
         let need = Need { name, bytes, writer: None, beside: &lasting, avoid: &[], prefer: Prefer::Apart(&[]) };
         let (home, charged) = if lasting.len() >= required {
+            if self.under_way.len() >= CONCURRENT_HOT_COPIES {
+                return Err(Reserved::Later);
+            }
+            let is_idle = |mounted: &Mounted| !self.heat.is_busy(&mounted.disk.address);
             let quota = evictions.quota(catalog, tenant, bytes);
             let has_room = quota.is_none_or(|(_, has_room)| has_room);
-            let home = has_room.then(|| placement.place_in_free_room(turn, namespaces, evictions, &need)).flatten();
+            let home =
+                has_room.then(|| placement.place_in_free_room(turn, namespaces, evictions, &need, is_idle)).flatten();
             let Some(home) = home else { return Ok(()) };
             (home, quota.map(|(number, _)| number))
         } else {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use kvkeep_catalog::Name;
-use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId, Time, limits::MAX_COPIES};
+use kvkeep_protocol::{Address, KeyDigest, NamespaceId, TenantId, Time, limits::MAX_COPIES};
 
 use crate::turn::Turn;
 
@@ -12,6 +12,7 @@ const WINDOW: Duration = Duration::from_secs(1);
 const COOLING_WINDOWS: u8 = 10;
 /// More than this many, for each copy, make an object hot.
 const LATE_READS_PER_S: u64 = 4;
+const BUSY_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Hot {
@@ -24,11 +25,13 @@ struct Hot {
 pub(super) struct Heat {
     hot: BTreeMap<Name, Hot>,
     window_start: Time,
+    /// The nodes whose reads have been late, and when the last was.
+    late: BTreeMap<Address, Time>,
 }
 
 impl Heat {
     pub fn new(now: Time) -> Self {
-        Self { hot: BTreeMap::new(), window_start: now }
+        Self { hot: BTreeMap::new(), window_start: now, late: BTreeMap::new() }
     }
 
     /// Zero unless the object is hot.
@@ -37,10 +40,21 @@ impl Heat {
     }
 
     /// A saturated node holds down the very demand that would make its objects look hot, so late reads count for more.
-    pub fn were_late(&self, turn: &mut Turn, tenant: TenantId, reads: &[(KeyDigest, NamespaceId)]) {
-        for name in reads.iter().map(|&(key, _)| Name { tenant, key }).filter(|&it| turn.catalog.holder(it).is_some()) {
-            turn.retention.add_demand(name, turn.config.hot_bytes_per_s / LATE_READS_PER_S);
+    pub fn were_late(&mut self, turn: &mut Turn, tenant: TenantId, reads: &[(KeyDigest, NamespaceId)]) {
+        let catalog = turn.catalog;
+        for &(key, disk) in reads {
+            let name = Name { tenant, key };
+            let mut homes = catalog.copies(name).map(|slot| &catalog.namespace(catalog.namespace_of(slot)).mounted);
+            if let Some(home) = homes.find(|home| home.id == disk) {
+                self.late.insert(home.disk.address.clone(), turn.now);
+                turn.retention.add_demand(name, turn.config.hot_bytes_per_s / LATE_READS_PER_S);
+            }
         }
+    }
+
+    /// A copy to a node that is late itself would only add to the load.
+    pub fn is_busy(&self, node: &Address) -> bool {
+        self.late.contains_key(node)
     }
 
     /// Gives the objects that should gain or lose a copy.
@@ -50,6 +64,7 @@ impl Heat {
             return changed;
         }
         let window = turn.now - mem::replace(&mut self.window_start, turn.now);
+        self.late.retain(|_, &mut last| turn.now - last < BUSY_FOR);
         let threshold = (turn.config.hot_bytes_per_s as f64 * window.as_secs_f64()) as u64;
         let demand = turn.retention.take_demand(self.hot.keys().copied());
         for (&name, _) in demand.iter().filter(|&(_, &bytes)| bytes > threshold) {

@@ -29,6 +29,8 @@ use crate::{retention::Scope, turn::Turn};
 
 /// A put that has not asked again for this long has given up.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(1);
+/// Bounds the work of one put where most disks have nothing to give up. Its next try starts at another.
+const DISKS_TRIED: usize = 8;
 
 pub(super) struct Placement {
     pub reachability: Reachability,
@@ -228,10 +230,12 @@ impl Placement {
         namespaces: &Namespaces,
         evictions: &Evictions,
         need: &Need,
+        suits: impl Fn(&Mounted) -> bool,
     ) -> Option<NamespaceNumber> {
         self.pools.refresh_if_stale(turn, namespaces, evictions, &self.reachability);
         let search = Search { need, now: turn.now, catalog: turn.catalog, namespaces, reachability: None };
-        let has_room = |&number: &NamespaceNumber| search.has_room(number, self.pools[number].claimed);
+        let has_room =
+            |&number: &_| search.has_room(number, self.pools[number].claimed) && suits(search.mounted(number));
         let home = self.pools.usable_by(need.name.tenant).flat_map(|pool| pool.in_turn()).find(has_room)?;
         self.pools.take_turn(home, need, &mut turn.out.rng);
         Some(home)
@@ -298,15 +302,16 @@ fn make_room(
 ) -> Result<Claim, Reserved> {
     probe::reached("master: a put waited for an eviction");
     let (bytes, until) = (search.need.bytes, turn.now + CLAIM_LIFETIME);
-    for effort in [Effort::Usual, Effort::LastResort] {
+    // Others' claims give way last, as the later blocks of a chain may hold all the room that an earlier one needs.
+    for (effort, heeds_claims) in [(Effort::Usual, true), (Effort::LastResort, true), (Effort::LastResort, false)] {
         let mut is_room_coming = false;
-        for home in disks.clone() {
+        for home in disks.clone().take(DISKS_TRIED) {
             let (serving, logged) = (search.open(home).expect("it was just checked"), search.catalog.namespace(home));
             let (scope, free) = (Scope::Namespace(home), serving.free_bytes());
             let freeing = evictions.freeing(scope);
             let is_being_written = free + logged.usage.bytes < logged.mounted.disk.geometry.data.length;
-            is_room_coming |= is_being_written || freeing != Amount::NONE;
-            let claimed = if effort == Effort::Usual { pools[home].claimed } else { 0 };
+            is_room_coming |= is_being_written || effort == Effort::LastResort && freeing != Amount::NONE;
+            let claimed = if heeds_claims { pools[home].claimed } else { 0 };
             let wanted = Amount {
                 bytes: (bytes + claimed).saturating_sub(free + freeing.bytes),
                 extents: bytes

@@ -215,3 +215,16 @@ fn a_client_that_lies_about_a_disk_does_not_close_it_to_others() {
         stage.pass_ms(3000);
     }
 }
+
+#[test]
+fn late_reads_earn_a_copy_only_on_a_node_that_is_not_late_itself() {
+    for (late_nodes, records) in [(1, 3), (2, 2)] {
+        let mut stage = fleet(2, 1, 1 << 30, |_| {});
+        let objects: Vec<_> = (0..2).map(|key: u128| (key.into(), stage.put(key).namespace)).collect();
+        for _ in 0..50 {
+            stage.try_ask(CLIENT, Request::Slow(objects[..late_nodes].to_vec()));
+            stage.pass_ms(100);
+        }
+        assert_eq!(stage.master.catalog().records(), records);
+    }
+}

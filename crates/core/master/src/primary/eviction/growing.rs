@@ -3,7 +3,7 @@
 //! A save's blocks wait for room and commit in any order, so the stored parts of its chain seem to end where they do
 //! not. This is only advice to eviction: a missing or stale entry costs hits, and never keeps a put waiting for good.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Name, Slot};
@@ -12,6 +12,8 @@ use kvkeep_protocol::{KeyDigest, Time};
 
 /// As many as there may be reservations.
 const MAX_ENTRIES: usize = 1 << 18;
+/// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 /// By the key of a block, that of a neighbour which is not stored yet, and their save's deadline.
 type Awaited = HashMap<KeyDigest, (KeyDigest, Time), FixedState>;
@@ -22,12 +24,13 @@ pub(in crate::primary) struct Growing {
     parents: Awaited,
     /// The last block stored, which is usually the next one's parent.
     newest: Option<KeyDigest>,
+    next_review: Time,
 }
 
 impl Growing {
     pub(super) fn new(hash_seed: u64) -> Self {
         let empty = HashMap::with_hasher(FixedState::with_seed(hash_seed));
-        Self { successors: empty.clone(), parents: empty, newest: None }
+        Self { successors: empty.clone(), parents: empty, newest: None, next_review: Time::default() }
     }
 
     pub fn expect(&mut self, parent: KeyDigest, successor: KeyDigest, deadline: Time) {
@@ -62,6 +65,10 @@ impl Growing {
     }
 
     pub(super) fn review(&mut self, now: Time) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_PERIOD;
         for awaited in [&mut self.successors, &mut self.parents] {
             awaited.retain(|_, &mut (_, deadline)| now < deadline);
             awaited.shrink_to(4 * awaited.len() + 1024);
