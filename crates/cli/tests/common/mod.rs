@@ -3,10 +3,13 @@
 use std::{
     env,
     ffi::OsStr,
+    io::{Read, Write},
+    net::TcpStream,
     process::{Command, Output, Stdio},
 };
 
 use kvkeep_cluster::spawn_tied;
+use kvkeep_protocol::Address;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 
@@ -21,6 +24,25 @@ pub fn command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
 
 pub fn kvkeep(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Ran {
     Ran::to_the_end(command(arguments))
+}
+
+/// The status code and the whole response.
+pub fn http(address: &Address, request: &str) -> (u16, String) {
+    let mut socket = TcpStream::connect(address.as_str()).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    (response[9..12].parse().unwrap(), response)
+}
+
+pub fn get(address: &Address, path: &str) -> (u16, String) {
+    http(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n"))
+}
+
+/// A server's counter or gauge without labels. Zero until it is first set.
+pub fn metric(address: &Address, name: &str) -> u64 {
+    let (_, page) = get(address, "/metrics");
+    page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap_or_default()
 }
 
 #[derive(Debug)]

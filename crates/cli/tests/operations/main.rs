@@ -6,6 +6,7 @@ mod formats;
 mod isolation;
 mod late_names;
 mod limits;
+mod memory;
 mod monitoring;
 mod routine;
 mod settings;

@@ -49,8 +49,7 @@ fn begin(peer: &mut Peer, read: &DataRequest) -> Result<(), Refusal> {
 
 /// The requests that the node has begun or queued.
 fn transfers(site: &Site) -> usize {
-    let (_, page) = get(&site.cluster.nodes[0].address, "/metrics");
-    page.lines().find_map(|line| line.strip_prefix("kvkeep_node_transfers ")?.parse().ok()).unwrap_or_default()
+    metric(&site.cluster.nodes[0].address, "kvkeep_node_transfers") as usize
 }
 
 #[test]

@@ -1,8 +1,6 @@
 //! What the tests share: a cluster, commands against it, and a tenant that speaks the protocol itself.
 
 use std::{
-    io::{Read, Write},
-    net::TcpStream,
     path::{Path, PathBuf},
     process::Command,
     sync::mpsc::{self, Receiver},
@@ -14,14 +12,14 @@ use kvkeep::{Client, Config, Status};
 use kvkeep_cluster::{Cluster, PATIENCE, Spec, Value};
 use kvkeep_net::{Endpoint, LinkEvent, MasterLinks, Role};
 use kvkeep_protocol::{
-    Address, ConnectionId, Identity, KeyDigest, ObjectId, RequestId, TenantId,
+    ConnectionId, Identity, KeyDigest, ObjectId, RequestId, TenantId,
     control::{FromMaster, ToMaster},
     data::Grant,
     objects::{Reply, Request, Reserve, Reserved, Wanted},
 };
 
 use crate::common::PROGRAM;
-pub use crate::common::{Ran, command, kvkeep};
+pub use crate::common::{Ran, command, get, http, kvkeep, metric};
 
 /// Two chunks.
 pub const SIZE: usize = 300_000;
@@ -101,19 +99,6 @@ pub fn save(client: &Client, key: &str) {
 #[track_caller]
 pub fn holds(client: &Client, key: &str) -> bool {
     client.get(key).unwrap().inspect(|bytes| assert!(*bytes == body(key), "wrong bytes under {key}")).is_some()
-}
-
-/// The status code and the whole response.
-pub fn http(address: &Address, request: &str) -> (u16, String) {
-    let mut socket = TcpStream::connect(address.as_str()).unwrap();
-    socket.write_all(request.as_bytes()).unwrap();
-    let mut response = String::new();
-    socket.read_to_string(&mut response).unwrap();
-    (response[9..12].parse().unwrap(), response)
-}
-
-pub fn get(address: &Address, path: &str) -> (u16, String) {
-    http(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n"))
 }
 
 /// A tenant that speaks the protocol itself, to a cluster's only master.

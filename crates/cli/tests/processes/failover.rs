@@ -87,6 +87,37 @@ fn a_namespace_that_is_not_rebuilt_neither_allocates_nor_serves_while_others_do(
     rig.finish()
 }
 
+/// Judged only by what a client reads, since a master that lost records would also count fewer.
+#[test]
+fn a_failover_in_a_full_cache_costs_no_more_than_its_puts_evict() -> Result<()> {
+    const SIZE: usize = 120 * KB;
+    let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(2) })?;
+    let (client, series) = (rig.new_client()?, Objects::new("churn", 0, &[SIZE]));
+    let pinned = Objects::new("pinned", 20, &[SIZE]);
+    pinned.put(&client.with_options(kvkeep::PutOptions { pin: true, ..Default::default() }))?;
+    let put = |from: usize, to: usize| (from..to).try_for_each(|number| series.numbered([number]).put(&client));
+    let room = 2 * (16 << 20) / SIZE;
+    for round in 1..=4 {
+        // Each round reuses every slot, and the primary dies during its last few puts.
+        let (end, few) = (round * 2 * room, 5 * round);
+        put(end - 2 * room, end - few)?;
+        let before = series.numbered(0..end - few).hits(&client)?;
+        assert!(before.len() + pinned.len() > room * 3 / 4, "{} objects in room for {room}", before.len());
+        thread::scope(|scope| {
+            let primary = rig.primary_process()?;
+            let writer = scope.spawn(|| put(end - few, end));
+            primary.restart()?;
+            writer.join().unwrap()
+        })?;
+        rig.wait_ready()?;
+        // Eviction works ahead of need, by up to a twentieth of a disk.
+        let after = series.numbered(0..end).hits(&client)?;
+        assert!(after.len() + room / 20 >= before.len(), "{} objects, and then {}", before.len(), after.len());
+        rig.all_hit(&pinned)?;
+    }
+    rig.finish()
+}
+
 #[test]
 fn failovers_during_churn_lose_only_what_was_evicted() -> Result<()> {
     let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(2) })?;

@@ -6,6 +6,8 @@ mod chaos;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod compressed;
+mod connections;
 mod eviction;
 mod failing_disks;
 mod failover;
@@ -18,5 +20,6 @@ mod node_disks;
 mod placement;
 mod replay;
 mod replicas;
+mod stalled_disk;
 mod support;
 mod up;

@@ -1,5 +1,6 @@
 //! What the tests share.
 
+mod firewall;
 mod lender;
 mod load;
 mod relay;
@@ -7,8 +8,9 @@ mod rig;
 
 use std::time::Duration;
 
-pub use crate::common::{Ran, command, kvkeep};
+pub use crate::common::{Ran, command, kvkeep, metric};
 pub use anyhow::Result;
+pub use firewall::Firewall;
 pub use kvkeep::Status;
 pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};

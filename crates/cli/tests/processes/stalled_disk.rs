@@ -1,0 +1,77 @@
+//! One disk of a live node stops answering.
+
+use std::{ffi::OsStr, fs, path::PathBuf, process::Command, thread};
+
+use anyhow::ensure;
+use kvkeep::PutOptions;
+use kvkeep_cluster::{Cluster, PATIENCE};
+
+use crate::support::*;
+
+fn run(program: &str, arguments: &[&dyn AsRef<OsStr>]) -> Result<()> {
+    let output = Command::new(program).args(arguments).output()?;
+    ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// Runs a command on a path when it is dropped.
+struct Undo(&'static str, &'static str, PathBuf);
+
+impl Drop for Undo {
+    fn drop(&mut self) {
+        _ = run(self.0, &[&self.1, &self.2]);
+    }
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_stalled_disk_costs_only_its_own_keys_and_only_while_it_stalls() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (image, drive) = (scratch.path().join("image"), scratch.path().join("drive"));
+    fs::create_dir(&drive)?;
+    run("mkfs.ext4", &[&"-q", &image, &"160M"])?;
+    run("mount", &[&"-oloop", &image, &drive])?;
+    let _unmount = Undo("umount", "--lazy", drive.clone());
+
+    let mut cluster = Cluster::plan(Spec { disks_per_node: 2, ..spec(2) })?;
+    let node = &mut cluster.nodes[0];
+    *node.argv.iter_mut().find(|word| **word == *node.data).unwrap() = drive.join("disk").into();
+    let rig = Rig::start(cluster)?;
+    let (client, series) = (rig.client.with_timeout(PATIENCE), Objects::new("block", 0, &[KB, 600 * KB]));
+    let mut numbers = 0..;
+    let mut save = |copies| {
+        let object = series.numbered(numbers.next());
+        let answers = object.try_put(&client.with_options(PutOptions { copies, ..PutOptions::default() }))?;
+        assert_eq!(answers[0].status, Status::Saved);
+        anyhow::Ok(rig.locate(&object.keys()[0])?.copies[0].namespace)
+    };
+    (0..80).try_for_each(|number| save(if number < 60 { 1 } else { 2 }).map(drop))?;
+    let (single, copied) = (series.numbered(0..60), series.numbered(60..80));
+
+    // Every write to it now blocks in the kernel, where not even a kill ends it.
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    let mut stalled = None;
+    eventually("the disk to be found stalled", || {
+        save(1)?;
+        stalled = rig.status()?.namespaces.into_iter().find(|disk| disk.silent);
+        Ok(stalled.is_some())
+    })?;
+    let stalled = stalled.unwrap();
+    assert_eq!(stalled.address, rig.nodes[0].address);
+    thread::sleep(2 * LEASE);
+
+    let homes = (0..60).map(|_| save(1)).collect::<Result<Vec<_>>>()?;
+    for disk in rig.status()?.namespaces {
+        assert_eq!(homes.contains(&disk.id), disk.id != stalled.id, "{disk:?}");
+    }
+    assert_eq!(count(&copied.try_get(&client)?, Status::Hit), copied.len());
+    let answers = single.try_get(&client)?;
+    let out_of_reach = count(&answers, Status::Unavailable);
+    assert!(out_of_reach as u64 <= stalled.objects && count(&answers, Status::Hit) + out_of_reach == single.len());
+
+    drop(thaw);
+    eventually("a put to land on the disk", || Ok(save(1)? == stalled.id))?;
+    rig.all_hit(&series.numbered(0..numbers.start))?;
+    rig.finish()
+}

@@ -1,0 +1,75 @@
+//! Stands in front of one node, counts what passes, and can lose flows without a word to either end.
+
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+};
+
+use anyhow::Result;
+use kvkeep_cluster::{Process, relay::interpose};
+
+#[derive(Clone, Default)]
+pub struct Firewall(Arc<Mutex<Flows>>);
+
+#[derive(Default)]
+pub struct Flows {
+    /// Each is numbered as it is dialled.
+    pub dialled: usize,
+    /// Those that their dialler has not closed.
+    pub open: Vec<usize>,
+    /// From diallers, whether or not they passed.
+    pub bytes: usize,
+    /// Flows below this number carry nothing.
+    pub lost_below: usize,
+}
+
+impl Firewall {
+    /// For a process that has not started.
+    pub fn install(node: &mut Process) -> Result<Self> {
+        let firewall = Self::default();
+        let shared = firewall.clone();
+        interpose(node, move |dialler, node| {
+            let flow = shared.open();
+            thread::scope(|scope| {
+                scope.spawn(|| shared.carry(flow, &node, &dialler, false));
+                shared.carry(flow, &dialler, &node, true);
+                shared.flows().open.retain(|&open| open != flow);
+                node.shutdown(Shutdown::Both)
+            })
+        })?;
+        Ok(firewall)
+    }
+
+    pub fn flows(&self) -> MutexGuard<'_, Flows> {
+        self.0.lock().unwrap()
+    }
+
+    /// Loses the flows so far, and gives their count.
+    pub fn forget(&self) -> usize {
+        let mut flows = self.flows();
+        flows.lost_below = flows.dialled;
+        flows.dialled
+    }
+
+    fn open(&self) -> usize {
+        let mut flows = self.flows();
+        let flow = flows.dialled;
+        flows.dialled += 1;
+        flows.open.push(flow);
+        flow
+    }
+
+    fn carry(&self, flow: usize, mut from: &TcpStream, mut to: &TcpStream, counts: bool) {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let length = from.read(&mut buffer).unwrap_or(0);
+            self.flows().bytes += if counts { length } else { 0 };
+            let passes = flow >= self.flows().lost_below;
+            if length == 0 || passes && to.write_all(&buffer[..length]).is_err() {
+                return drop(passes.then(|| to.shutdown(Shutdown::Write)));
+            }
+        }
+    }
+}
