@@ -8,7 +8,7 @@ use std::{
 };
 
 use kvkeep::Status;
-use kvkeep_cluster::{Cluster, PATIENCE, usage::Resources};
+use kvkeep_cluster::{Cluster, PATIENCE, Value, usage::Resources};
 use kvkeep_net::{Error, Rejection};
 use kvkeep_protocol::{
     Address, Identity, KeyDigest,
@@ -123,7 +123,7 @@ fn under_a_memory_cap_slow_peers_leave_room_for_work() {
         (0..100).for_each(|_| _ = stream.begin(read.clone()));
     }
 
-    let large = vec![7; 40 << 20];
+    let large = Value::new(b"large", 0).to_vec(40 << 20);
     assert_eq!(client.put("large", &large).unwrap().status, Status::Saved);
     assert!(client.get("large").unwrap() == Some(large) && holds(&client, "before"));
     site.cluster.check_alive().unwrap();

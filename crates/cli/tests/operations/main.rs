@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod formats;
+mod hostile;
 mod isolation;
 mod late_names;
 mod limits;

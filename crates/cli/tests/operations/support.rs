@@ -118,6 +118,13 @@ impl RawTenant {
         Self { endpoint, id: TenantId::of(name), links, events }
     }
 
+    /// Waits for no answer, and gives all that has come so far.
+    pub fn post(&self, message: ToMaster) -> Vec<FromMaster> {
+        assert!(self.links.send(ConnectionId(1), &message));
+        let message = |event| if let LinkEvent::Message(_, message) = event { message } else { panic!("{event:?}") };
+        self.events.try_iter().map(message).collect()
+    }
+
     /// The master's answer.
     pub fn say(&self, message: ToMaster) -> FromMaster {
         assert!(self.links.send(ConnectionId(1), &message));

@@ -46,7 +46,7 @@ const MAX_FRAME_BYTES: usize = 4096;
 const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
 /// Read beyond what is wanted, so that the next header takes no system call.
 const LOOKAHEAD_BYTES: usize = 2048;
-/// A peer that stops inside a record, or stops reading, loses its connection after this long.
+/// A peer that takes this long over one frame or chunk, sending or reading, loses its connection.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 /// Finds peers whose machine has gone without a word, and keeps firewalls from forgetting an idle lane.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
@@ -202,8 +202,9 @@ impl LaneReceiver {
             self.shared = Vec::new();
             self.used = 0;
             self.input.wait().await?;
-            self.trust.as_mut().map_or(Ok(()), Trust::check)?;
         }
+        // For every message, since the peer chooses where its records end.
+        self.trust.as_mut().map_or(Ok(()), Trust::check)?;
         let mut prefix = [0; PREFIX_BYTES];
         self.body(&mut prefix).await?;
         let mut message = vec![0; frame::body_length(prefix, MAX_FRAME_BYTES).map_err(bad_frame)?];
@@ -212,18 +213,27 @@ impl LaneReceiver {
     }
 
     /// Fills `into` with the bytes that follow a message. After an error it may hold anything.
-    pub async fn body(&mut self, mut into: &mut [u8]) -> io::Result<()> {
-        loop {
-            let count = into.len().min(self.shared.len() - self.used);
-            let (filled, rest) = into.split_at_mut(count);
-            filled.copy_from_slice(&self.shared[self.used..][..count]);
-            self.used += count;
-            if rest.is_empty() {
-                return Ok(());
-            }
-            let count = unless_stalled(self.record(rest)).await?;
-            into = &mut rest[count..];
+    pub async fn body(&mut self, into: &mut [u8]) -> io::Result<()> {
+        let mut filled = self.take_shared(into);
+        if filled == into.len() {
+            return Ok(());
         }
+        // One limit for all of it, or tiny records could keep the caller's buffer for ever.
+        unless_stalled(async {
+            while filled < into.len() {
+                filled += self.record(&mut into[filled..]).await?;
+                filled += self.take_shared(&mut into[filled..]);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn take_shared(&mut self, into: &mut [u8]) -> usize {
+        let count = into.len().min(self.shared.len() - self.used);
+        into[..count].copy_from_slice(&self.shared[self.used..][..count]);
+        self.used += count;
+        count
     }
 
     /// Reads the next record. One that fits goes straight to the start of `into`, and then this gives its length.

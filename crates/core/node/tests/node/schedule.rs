@@ -165,6 +165,18 @@ fn a_lone_call_that_needs_most_of_its_time_is_served_whole() {
 }
 
 #[test]
+fn a_short_prefix_passes_the_tail_of_a_long_one() {
+    for short in [(1, 0), (1, 1)] {
+        let mut link = Link::new(1000 * MB);
+        link.load((1, 0), 64 * MB, 60_000);
+        link.run(5);
+        link.load(short, MB / 8, 60_000);
+        link.run(150);
+        assert!(link.calls[0].arrived < BLOCKS / 2 && link.calls[1].arrived == BLOCKS);
+    }
+}
+
+#[test]
 fn slow_peers_together_fill_a_fast_link() {
     let mut link = Link::new(4000 * MB);
     link.peer_rates.extend((0..32).map(|peer| ((1, peer), 125 * MB)));

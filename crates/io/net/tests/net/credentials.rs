@@ -79,18 +79,31 @@ fn each_step_of_a_rotation_accepts_the_step_before() {
 #[test]
 fn retiring_an_authority_ends_the_connections_that_it_vouched_for() {
     let dir = authority();
-    let (mut client, mut node) = pair(&secured(&copy_of(&dir), tenant("acme")), &secured(&dir, Role::Node));
+    let [(mut plain, mut plain_node), (mut sly, mut sly_node)] =
+        [(); 2].map(|()| pair(&secured(&copy_of(&dir), tenant("acme")), &secured(&dir, Role::Node)));
+    // No record of the second peer's ends where a message does: an empty frame's length is the next one's last half.
+    let half_a_message = [8, 0, 0, 0, 1, 1, 1, 1];
+    block_on(async { sly.sender.send_with(&0u64, &half_a_message).await.and(sly.sender.flush().await) }).unwrap();
+    block_on(sly_node.receiver.next::<u64>()).unwrap();
     for step in [RotationStep::Trust, RotationStep::Switch, RotationStep::Retire] {
         Authority::open(dir.path(), YEAR).unwrap().rotate(step).unwrap();
     }
-    let error = loop {
-        block_on(async { client.sender.send(&()).await.and(client.sender.flush().await) }).unwrap();
-        match block_on(node.receiver.next::<()>()) {
-            Ok(()) => thread::sleep(Duration::from_millis(50)),
-            Err(error) => break error,
-        }
+    let ending = |node: &mut Lane, send: &mut dyn FnMut() -> io::Result<()>| {
+        (0..PATIENCE.as_millis() / 50).find_map(|_| {
+            thread::sleep(Duration::from_millis(50));
+            send().unwrap();
+            block_on(node.receiver.next::<u64>()).err().map(|error| error.kind())
+        })
     };
-    assert_eq!(error.kind(), ErrorKind::ConnectionAborted);
+    let endings = [
+        ending(&mut sly_node, &mut || {
+            block_on(async { sly.sender.send_with(&(), &half_a_message).await.and(sly.sender.flush().await) })
+        }),
+        ending(&mut plain_node, &mut || {
+            block_on(async { plain.sender.send(&0u64).await.and(plain.sender.flush().await) })
+        }),
+    ];
+    assert_eq!(endings, [Some(ErrorKind::ConnectionAborted); 2]);
 }
 
 #[test]

@@ -125,6 +125,18 @@ fn a_peer_that_stops_inside_a_record_or_stops_reading_is_dropped() {
 }
 
 #[test]
+fn a_peer_that_trickles_a_body_in_tiny_records_is_dropped() {
+    let (client, node) = &every_mode()[0];
+    let (_client, mut node, _, mut to_node) = tapped(client, node);
+    thread::spawn(move || {
+        while to_node.write_all(&[1, 0, 0, 0, 7]).is_ok() {
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+    assert_eq!(block_on(node.receiver.body(&mut vec![0; CHUNK_BYTES])).unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+#[test]
 fn a_record_or_frame_that_is_too_long_is_refused_before_it_is_read() {
     let (client, node) = &every_mode()[0];
     for bytes in [&[0xFF; 4][..], &[4, 0, 0, 0, 0xFF, 0xFF, 0, 0]] {
