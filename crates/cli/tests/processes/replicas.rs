@@ -42,6 +42,22 @@ fn saved_means_that_every_copy_is_on_its_own_host() -> Result<()> {
 }
 
 #[test]
+fn a_rotten_copy_beside_one_that_is_out_of_reach_is_no_miss() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let (objects, disks) = (Objects::new("twice", 6, &SIZES), [rig.disk_of(0)?.id, rig.disk_of(1)?.id]);
+    objects.put(&with_copies(&rig, 2)?)?;
+    for extent in rig.dump()?.iter().filter(|extent| extent.namespace == disks[0]) {
+        damage(&rig.nodes[0].data, extent.offset, 1)?;
+    }
+    rig.nodes[1].kill();
+    rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|it| it.id == disks[1] && it.silent))?;
+    assert_eq!(count(&objects.try_get(&rig.client)?, Status::Unavailable), objects.len());
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
 fn lost_copies_are_made_again_so_that_a_second_loss_costs_nothing() -> Result<()> {
     let mut rig = Rig::new(4)?;
     let (objects, client) = (Objects::new("twice", 45, &SIZES), with_copies(&rig, 2)?);

@@ -131,7 +131,8 @@ impl Load {
     }
 
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
-        let (slot, Stored { object, size, copies }) = (&mut self.slots[index], stored);
+        let (slot, Stored { object, size, copies, has_hidden_copies }) = (&mut self.slots[index], stored);
+        slot.has_hidden_copies = has_hidden_copies;
         match &slot.location {
             Some(location) if (location.object, location.size) != (object, size) => {
                 probe::reached("client: the key changed during a read");

@@ -27,6 +27,8 @@ pub(crate) struct Slot {
     pub read: Option<(TransferId, CopyAt)>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
+    /// As of the last lookup.
+    pub has_hidden_copies: bool,
     failed: Vec<(CopyAt, Failure)>,
     breaks: u32,
 }
@@ -63,22 +65,20 @@ impl Slot {
     pub fn relist(&mut self, copies: Vec<CopyAt>) {
         let may_retry = self.breaks < MAX_BREAKS;
         self.breaks += u32::from(self.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
-        self.failed.retain(|(copy, failure)| match failure {
+        self.failed.retain(|(_, failure)| match failure {
             Failure::Broken => !may_retry,
-            // One that is no longer listed may be sound, so the others' loss must not make this a miss.
-            Failure::Refused(Refusal::NotOpen) => !copies.contains(copy),
+            Failure::Refused(Refusal::NotOpen) => false,
             _ => true,
         });
         self.location.as_mut().expect("it was found before").copies = copies;
     }
 
-    /// A miss if every node said that the object is gone, and otherwise unavailable.
+    /// A miss if the node of every copy said that the object is gone, and otherwise unavailable.
     pub fn without_copies(&self) -> Answer {
         let is_gone = |failure: &Failure| matches!(failure, Failure::Refused(Refusal::Absent | Refusal::Corrupt));
         let doubt = self.failed.iter().map(|(_, failure)| *failure).find(|failure| !is_gone(failure));
-        // A copy that could not be reached may be sound, even if the last lookup no longer listed it.
-        let doubt = doubt.or((self.breaks > 0).then_some(Failure::Broken));
-        doubt.map_or(Status::Miss.into(), |failure| Cause::from(failure).into())
+        let cause = doubt.map(Cause::from).or(self.has_hidden_copies.then_some(Cause::Offline));
+        cause.map_or(Status::Miss.into(), Answer::from)
     }
 
     pub fn at_deadline(&self, cx: &Context) -> Answer {

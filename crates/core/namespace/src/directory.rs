@@ -89,7 +89,8 @@ fn answer(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -
     };
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);
-        Found::Hit(Stored { object: record.object, size: record.size(), copies: located })
+        let has_hidden_copies = copies.iter().filter(|&&slot| catalog.is_live(slot)).nth(located.len()).is_some();
+        Found::Hit(Stored { object: record.object, size: record.size(), copies: located, has_hidden_copies })
     })
 }
 

@@ -95,6 +95,8 @@ pub struct Stored {
     pub size: u64,
     /// Never empty.
     pub copies: Vec<CopyAt>,
+    /// It has further copies that can't be read now, so the loss of these would not make it a miss.
+    pub has_hidden_copies: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

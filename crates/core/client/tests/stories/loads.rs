@@ -5,7 +5,7 @@ use kvkeep_protocol::{
     Identity,
     data::{ChunkHeader, Refusal, TransferId},
     limits::MAX_BATCH,
-    objects::{Found, Reply, Request},
+    objects::{Found, Reply, Request, Stored},
 };
 
 use crate::stage::*;
@@ -55,6 +55,19 @@ fn a_failed_or_slow_copy_gives_way_to_another() {
     let last = stage.end(0, Ok(())).node.unwrap();
     assert!(broken != slow && slow != last && last != broken);
     assert_eq!(stage.statuses(call), [Hit]);
+}
+
+#[test]
+fn a_corrupt_copy_is_a_miss_only_if_no_other_is_hidden() {
+    for (has_hidden_copies, expected) in [(false, Miss), (true, Unavailable)] {
+        let (mut stage, Found::Hit(stored)) = (Stage::new(), hit(1, 100, &[1])) else { unreachable!() };
+        let (call, found) = (stage.get(&[100], false), vec![Found::Hit(Stored { has_hidden_copies, ..stored })]);
+        stage.answer(Reply::Found(found.clone()));
+        stage.end(0, Err(Failure::Refused(Refusal::Corrupt)));
+        stage.wait_ms(1);
+        stage.answer(Reply::Found(found));
+        assert_eq!(stage.statuses(call), [expected]);
+    }
 }
 
 #[test]

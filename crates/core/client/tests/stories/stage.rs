@@ -43,7 +43,12 @@ pub fn node(number: u128) -> Address {
 pub fn hit(object: u128, size: u64, nodes: &[u128]) -> Found {
     let copy =
         |number: &u128| CopyAt { namespace: (*number).into(), address: node(*number), generation: <_>::default() };
-    Found::Hit(Stored { object: object.into(), size, copies: nodes.iter().map(copy).collect() })
+    Found::Hit(Stored {
+        object: object.into(),
+        size,
+        copies: nodes.iter().map(copy).collect(),
+        has_hidden_copies: false,
+    })
 }
 
 pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
