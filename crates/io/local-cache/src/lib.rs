@@ -4,8 +4,9 @@
 //! identity from a lookup. Every read is verified, so no race and no damage can cost more than a miss.
 //!
 //! The folder holds a data file of pages, and a [log] of events from which each sharer derives the same [ledger]. No
-//! call waits for another process, and nothing is mapped into memory, where a file cut short would kill its readers.
+//! call waits for another process, and nothing is read through a mapping, where a file cut short would kill its readers.
 
+mod huge_pages;
 #[doc(hidden)]
 pub mod ledger;
 mod log;
@@ -104,7 +105,7 @@ impl LocalCache {
             state.log.catch_up()?;
             let entry = state.log.ledger.get(&name).filter(|entry| entry.segment != Segment::Claimed);
             let Some(entry) = entry else { return Ok(None) };
-            let hit = Hit::new(Place::new(&self.shared, &state.log.data, identity, name, entry));
+            let hit = Hit::new(Place::new(&self.shared, &state.log, identity, name, entry));
             state.log.append(Event::Use { name })?;
             Ok(Some(hit))
         })?
@@ -131,7 +132,7 @@ impl LocalCache {
                 oldest.map(|(name, _)| state.check_claim(&name, PATIENCE)).transpose()?;
                 return Ok(if can_wait && pages <= state.log.ledger.pages() { Claim::Later } else { Claim::Refused });
             };
-            let place = || Place::new(&self.shared, &state.log.data, identity, name, entry);
+            let place = || Place::new(&self.shared, &state.log, identity, name, entry);
             if entry.segment != Segment::Claimed {
                 Ok(Claim::Hit(Hit::new(place())))
             } else if entry.ticket == ticket {
@@ -235,7 +236,7 @@ impl State {
     /// A cache that is larger than its file system would never evict, so it shrinks to a little less than it has.
     fn write_failed(&mut self, error: io::Error) -> io::Result<()> {
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-            let held = std::os::unix::fs::MetadataExt::blocks(&self.log.data.metadata()?) * 512;
+            let held = std::os::unix::fs::MetadataExt::blocks(&self.log.data.file.metadata()?) * 512;
             self.log.resize(log::pages_within(held.max(MIN_BYTES)).min(self.log.ledger.pages()))?;
         }
         Err(error)

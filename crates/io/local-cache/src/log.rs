@@ -22,6 +22,7 @@ use rustix::fs::{Mode, OFlags};
 use twox_hash::XxHash3_64;
 
 use crate::{
+    huge_pages::HugePages,
     ledger::{Event, Ledger, Sharer},
     pages::PAGE_BYTES,
 };
@@ -66,7 +67,7 @@ pub struct Log {
     pages: u32,
     pub me: Sharer,
     pub ledger: Ledger,
-    pub data: Arc<File>,
+    pub data: Arc<Data>,
     /// When this sharer last read a record by each of the others. It is never earlier than the truth.
     pub heard: HashMap<Sharer, Instant>,
     /// Every record from before this moment has been read.
@@ -74,11 +75,18 @@ pub struct Log {
     generation: Option<Generation>,
 }
 
+pub struct Data {
+    pub file: File,
+    pub huge_pages: HugePages,
+}
+
 struct Generation {
     number: u64,
     file: File,
     /// The records before this offset are in the ledger.
     applied: u64,
+    /// The one just before it. If that changes, the file was cut short and has grown again.
+    last: Option<Record>,
     end: u64,
 }
 
@@ -96,7 +104,7 @@ impl Log {
             generation: None,
         };
         log.catch_up()?;
-        if log.ledger.pages() != pages || log.data.metadata()?.len() > u64::from(pages) * PAGE_BYTES {
+        if log.ledger.pages() != pages || log.data.file.metadata()?.len() > u64::from(pages) * PAGE_BYTES {
             log.resize(pages)?;
         }
         Ok(log)
@@ -114,9 +122,9 @@ impl Log {
     /// It cuts the file first, since the log too needs room in a file system that is full.
     pub fn resize(&mut self, pages: u32) -> io::Result<()> {
         let cut = |data: &File| data.set_len(data.metadata()?.len().min(u64::from(pages) * PAGE_BYTES));
-        cut(&self.data)?;
+        cut(&self.data.file)?;
         self.append(Event::Resize { pages })?;
-        cut(&self.data)?;
+        cut(&self.data.file)?;
         // The present generation has the length that suited the old size.
         self.move_on(false)
     }
@@ -140,7 +148,7 @@ impl Log {
     /// Brings the ledger up to date with what the others have appended.
     pub fn catch_up(&mut self) -> io::Result<()> {
         for _ in 0..ATTEMPTS {
-            let wiped = self.data.metadata()?.nlink() == 0;
+            let wiped = self.data.file.metadata()?.nlink() == 0;
             if !wiped && !self.replay()?.ended {
                 return Ok(());
             }
@@ -157,10 +165,14 @@ impl Log {
         let Some(unread) = metadata.len().min(generation.end).checked_sub(generation.applied) else {
             return Ok(replayed);
         };
-        let mut bytes = vec![0; unread as usize];
-        let read = generation.file.read_at(&mut bytes, generation.applied)?;
-        let now = Instant::now();
-        for (author, event) in bytes[..read].as_chunks().0.iter().map_while(unseal) {
+        let mut bytes = vec![0; RECORD_BYTES + unread as usize];
+        let read = generation.file.read_at(&mut bytes, generation.applied - RECORD_BYTES as u64)?;
+        let (mut records, now) = (bytes[..read].as_chunks().0.iter(), Instant::now());
+        if records.next().is_none_or(|last| generation.last.is_some_and(|known| known != *last)) {
+            return Ok(replayed);
+        }
+        for (record, (author, event)) in records.map_while(|record| Some((record, unseal(record)?))) {
+            generation.last = Some(*record);
             self.ledger.apply(event);
             self.heard.insert(author, now);
             replayed.found_own |= author == self.me;
@@ -248,7 +260,7 @@ impl Log {
         let padded = len.next_multiple_of(RECORD_BYTES as u64);
         let room = padded.max(LARGE_BYTES.min(u64::from(ledger.pages()) * RECORD_BYTES_PER_PAGE));
         let applied = RECORD_BYTES as u64 + padded;
-        Ok(Some((Generation { number, file, applied, end: applied + room }, ledger)))
+        Ok(Some((Generation { number, file, applied, last: None, end: applied + room }, ledger)))
     }
 }
 
@@ -267,9 +279,10 @@ fn unsettled() -> io::Error {
     io::Error::other("its files keep changing")
 }
 
-fn open_data(folder: &Path) -> io::Result<Arc<File>> {
+fn open_data(folder: &Path) -> io::Result<Arc<Data>> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    open_own(&folder.join(DATA_FILE), OFlags::CREATE).map(Arc::new)
+    let file = open_own(&folder.join(DATA_FILE), OFlags::CREATE)?;
+    Ok(Arc::new(Data { huge_pages: HugePages::new(&file), file }))
 }
 
 /// Checksums stop accidents, not forgery. So a file that another user has planted, as anyone can in `/dev/shm`, is refused.

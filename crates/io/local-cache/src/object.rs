@@ -4,7 +4,6 @@
 //! position, and is checked on a private copy, so that is a miss.
 
 use std::{
-    fs::File,
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::FileExt,
@@ -17,6 +16,7 @@ use parking_lot::Mutex;
 use crate::{
     Shared,
     ledger::{Entry, Event, Name, Ticket},
+    log::{Data, Log},
     pages::{PAGE_BYTES, Run},
 };
 
@@ -52,7 +52,8 @@ pub fn most_pages(identity: &Identity) -> u32 {
 /// An entry of the ledger, as it was when it was looked up.
 pub(crate) struct Place {
     shared: Arc<Shared>,
-    data: Arc<File>,
+    data: Arc<Data>,
+    most_bytes: u64,
     identity: Identity,
     name: Name,
     ticket: Ticket,
@@ -60,9 +61,10 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    pub fn new(shared: &Arc<Shared>, data: &Arc<File>, identity: &Identity, name: Name, entry: &Entry) -> Self {
-        let (shared, data, runs) = (shared.clone(), data.clone(), entry.runs.clone());
-        Self { shared, data, identity: *identity, name, ticket: entry.ticket, runs }
+    pub fn new(shared: &Arc<Shared>, log: &Log, identity: &Identity, name: Name, entry: &Entry) -> Self {
+        let (shared, data, runs) = (shared.clone(), log.data.clone(), entry.runs.clone());
+        let most_bytes = u64::from(log.ledger.pages()) * PAGE_BYTES;
+        Self { shared, data, most_bytes, identity: *identity, name, ticket: entry.ticket, runs }
     }
 
     /// Calls `access` for each part of `len` bytes at `offset`, with its range among them and its offset in the file.
@@ -85,7 +87,7 @@ impl Place {
     }
 
     fn read(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
-        self.parts(offset, out.len(), |range, at| self.data.read_exact_at(&mut out[range], at))
+        self.parts(offset, out.len(), |range, at| self.data.file.read_exact_at(&mut out[range], at))
     }
 
     fn write(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
@@ -93,7 +95,10 @@ impl Place {
         let mut last = [0; BLOCK_BYTES];
         last[..rest.len()].copy_from_slice(rest);
         let write = |offset, bytes: &[u8]| {
-            self.parts(offset, bytes.len(), |range, at| self.data.write_all_at(&bytes[range], at))
+            self.parts(offset, bytes.len(), |range, at| {
+                self.data.huge_pages.prepare(&self.data.file, at..at + range.len() as u64, self.most_bytes);
+                self.data.file.write_all_at(&bytes[range], at)
+            })
         };
         write(offset, blocks.as_flattened())?;
         write(offset + size_of_val(blocks), &last[..rest.len().next_multiple_of(BLOCK_BYTES)])

@@ -12,9 +12,13 @@ use std::{
 use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache};
 use kvkeep_protocol::{Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tempfile::tempdir;
 
 const MIB: u64 = 1 << 20;
+
+/// In memory, where the data file also gets huge pages. The Python tests use a drive.
+fn tempdir() -> std::io::Result<tempfile::TempDir> {
+    tempfile::tempdir_in("/dev/shm")
+}
 
 fn open(folder: &Path, bytes: u64) -> LocalCache {
     LocalCache::open(folder, bytes, TenantId::of("acme")).unwrap()
@@ -74,7 +78,7 @@ fn bytes_in(folder: &Path) -> u64 {
 
 #[test]
 fn what_one_fills_the_others_read_also_after_it_has_gone() {
-    let folder = tempdir().unwrap();
+    let folder = tempfile::tempdir().unwrap();
     let folder = folder.path().join("made/here");
     let sizes = [1, 4095, 4096, 28 << 10, (28 << 10) + 1, 256 << 10, (256 << 10) + 1, 3 * MIB + 5, 70 * MIB];
     let objects: Vec<_> = (0..).zip(sizes.repeat(2)).map(|(number, size)| object(number, size)).collect();
@@ -185,14 +189,16 @@ fn damage(folder: &Path, rng: &mut SmallRng) -> std::io::Result<()> {
     match rng.random_range(0..7) {
         0 => fs::remove_dir_all(folder),
         1 => fs::remove_file(path),
-        2 => file.set_len(at),
+        2 => file.set_len(if rng.random() { at } else { at / 64 * 64 }),
         3 => file.set_len(0),
         4 => file.write_all_at(&vec![0xff; file.metadata()?.len() as usize], 0),
         _ => file.write_all_at(&[rng.random()], at),
     }
 }
 
+/// One that has yet to come upon damage will drop what follows it in the log, so each takes a look first.
 fn assert_shared(sharers: &[LocalCache], object: &Identity) {
+    assert!(sharers.iter().all(|sharer| !sharer.holds(object)));
     assert!(!load(&sharers[0], object) && sharers.iter().all(|sharer| load(sharer, object)));
 }
 
