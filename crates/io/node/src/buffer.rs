@@ -21,9 +21,8 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 
 use crate::huge_pages::HUGE_PAGE;
 
-const PIECES_PER_PAGE: usize = HUGE_PAGE / BUFFER_BYTES;
-
 thread_local! {
+    /// Of [`BUFFER_BYTES`], the size that every I/O takes.
     static KEPT: Cell<Option<Piece>> = const { Cell::new(None) };
 }
 
@@ -39,8 +38,8 @@ impl Piece {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Pool {
+    buffer_bytes: usize,
     spare: Mutex<Spare>,
     in_use: AtomicUsize,
 }
@@ -52,15 +51,20 @@ struct Spare {
     fewest: usize,
 }
 
-/// [`BUFFER_BYTES`] long, and holding whatever it held before.
+/// As long as its pool says, and holding whatever it held before.
 pub(crate) struct Buffer {
     memory: Option<Piece>,
     pool: Arc<Pool>,
 }
 
 impl Pool {
+    pub fn new(buffer_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { buffer_bytes, spare: Mutex::default(), in_use: AtomicUsize::new(0) })
+    }
+
     pub fn take(self: &Arc<Self>) -> Result<Buffer, Refusal> {
-        let memory = KEPT.take().or_else(|| self.take_spare()).ok_or(Refusal::Overloaded)?;
+        let kept = if self.buffer_bytes == BUFFER_BYTES { KEPT.take() } else { None };
+        let memory = kept.or_else(|| self.take_spare()).ok_or(Refusal::Overloaded)?;
         self.in_use.fetch_add(1, Relaxed);
         Ok(Buffer { memory: Some(memory), pool: self.clone() })
     }
@@ -72,7 +76,7 @@ impl Pool {
     fn take_spare(&self) -> Option<Piece> {
         let mut spare = self.spare.lock().unwrap();
         if spare.buffers.is_empty() {
-            spare.buffers = cut_huge_page()?;
+            spare.buffers = cut_huge_page(self.buffer_bytes)?;
         }
         spare.fewest = spare.fewest.min(spare.buffers.len().saturating_sub(1));
         spare.buffers.pop()
@@ -82,10 +86,11 @@ impl Pool {
     /// whose page is still in use would free nothing, and the next burst would cut a new page.
     pub fn trim(&self) {
         let mut spare = self.spare.lock().unwrap();
-        let pages = (spare.fewest / 2).div_ceil(PIECES_PER_PAGE);
+        let pieces_per_page = HUGE_PAGE / self.buffer_bytes;
+        let pages = (spare.fewest / 2).div_ceil(pieces_per_page);
         spare.buffers.sort_unstable_by_key(Piece::start);
         let by_page = spare.buffers.chunk_by(|one, next| Arc::ptr_eq(&one.mapping, &next.mapping));
-        let whole = by_page.filter(|pieces| pieces.len() == PIECES_PER_PAGE);
+        let whole = by_page.filter(|pieces| pieces.len() == pieces_per_page);
         let freed: Vec<_> = whole.take(pages).map(|pieces| pieces[0].mapping.clone()).collect();
         spare.buffers.retain(|piece| !freed.iter().any(|mapping| Arc::ptr_eq(mapping, &piece.mapping)));
         spare.fewest = spare.buffers.len();
@@ -93,7 +98,7 @@ impl Pool {
     }
 }
 
-fn cut_huge_page() -> Option<Vec<Piece>> {
+fn cut_huge_page(piece_bytes: usize) -> Option<Vec<Piece>> {
     // Twice the size holds one aligned page. The rest is never touched.
     let mapping = Arc::new(MmapRaw::from(MmapMut::map_anon(2 * HUGE_PAGE).ok()?));
     let first = mapping.as_ptr().align_offset(HUGE_PAGE);
@@ -101,8 +106,8 @@ fn cut_huge_page() -> Option<Vec<Piece>> {
     mapping.advise(Advice::DontFork).ok()?;
     // Only a hint: small pages work too.
     let _ = mapping.advise(Advice::HugePage);
-    let piece = |index| Piece { mapping: mapping.clone(), offset: first + index * BUFFER_BYTES };
-    Some((0..PIECES_PER_PAGE).map(piece).collect())
+    let piece = |index| Piece { mapping: mapping.clone(), offset: first + index * piece_bytes };
+    Some((0..HUGE_PAGE / piece_bytes).map(piece).collect())
 }
 
 impl Buffer {
@@ -116,22 +121,25 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: the piece keeps its mapping alive, lies inside it, and overlaps no other piece.
-        unsafe { slice::from_raw_parts(self.start(), BUFFER_BYTES) }
+        unsafe { slice::from_raw_parts(self.start(), self.pool.buffer_bytes) }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as for `deref`, and a piece has one owner.
-        unsafe { slice::from_raw_parts_mut(self.start(), BUFFER_BYTES) }
+        unsafe { slice::from_raw_parts_mut(self.start(), self.pool.buffer_bytes) }
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
         self.pool.in_use.fetch_sub(1, Relaxed);
-        if let Ok(Some(older)) = KEPT.try_with(|kept| kept.replace(self.memory.take())) {
-            self.pool.spare.lock().unwrap().buffers.push(older);
+        if self.pool.buffer_bytes == BUFFER_BYTES {
+            _ = KEPT.try_with(|kept| self.memory = kept.replace(self.memory.take()));
+        }
+        if let Some(piece) = self.memory.take() {
+            self.pool.spare.lock().unwrap().buffers.push(piece);
         }
     }
 }

@@ -13,6 +13,7 @@ use std::{
 };
 
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Threads};
+use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{NamespaceId, control::FromMaster, data::Refusal, limits::HEARTBEAT};
 use metrics::{Histogram, counter, gauge, histogram};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -71,7 +72,7 @@ impl Server {
             volumes,
             connections: Connections::default(),
             schedulers: Schedulers::default(),
-            buffers: Arc::default(),
+            buffers: Pool::new(BUFFER_BYTES),
             cache: RamCache::new(config.cache_bytes),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),
@@ -204,6 +205,7 @@ fn keep_beating(shared: &Arc<Shared>) {
         if Instant::now() >= next_sweep {
             next_sweep = Instant::now() + SWEEP_EVERY;
             shared.buffers.trim();
+            shared.cache.trim();
             publish_gauges(shared);
         }
         thread::park_timeout(wait);

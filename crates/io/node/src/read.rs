@@ -10,12 +10,13 @@ use kvkeep_node::{Cache, ChunkKey, Reader, Verified};
 use kvkeep_protocol::{
     Principal, chunk_count,
     data::{Read, Refusal},
+    limits::CHUNK_BYTES,
 };
 use metrics::{Counter, counter};
 use tokio::sync::SetOnce;
 
 use crate::{
-    buffer::Buffer,
+    buffer::{Buffer, Pool},
     disk_threads::{self, Direction},
     node::Shared,
     volume::Volume,
@@ -25,6 +26,9 @@ use crate::{
 /// are often chance.
 const READS_TO_KEEP: u8 = 2;
 const READS_TO_KEEP_FROM_RAM: u8 = 4;
+/// Kept chunks come from pools whose sizes are this far apart. The allocator would give each disk thread megabytes of
+/// its own for them, which one chunk keeps resident.
+const SIZE_STEP: usize = 16 << 10;
 
 /// The outcome of one disk read, for everyone who wants it.
 type Pending = Arc<SetOnce<Result<Held, Refusal>>>;
@@ -35,8 +39,8 @@ struct Held {
 }
 
 enum Memory {
-    Passing(Buffer, Range<usize>),
-    Kept(Box<[u8]>),
+    Pooled(Buffer, Range<usize>),
+    Small(Box<[u8]>),
 }
 
 /// A verified chunk, as it is stored.
@@ -57,14 +61,15 @@ impl Deref for Chunk {
 
     fn deref(&self) -> &[u8] {
         match &self.held().memory {
-            Memory::Passing(buffer, bytes) => &buffer[bytes.clone()],
-            Memory::Kept(bytes) => bytes,
+            Memory::Pooled(buffer, bytes) => &buffer[bytes.clone()],
+            Memory::Small(bytes) => bytes,
         }
     }
 }
 
 pub(crate) struct RamCache {
     chunks: Mutex<Cache<Pending>>,
+    pools: Vec<Arc<Pool>>,
     hits: Counter,
     misses: Counter,
 }
@@ -72,11 +77,25 @@ pub(crate) struct RamCache {
 impl RamCache {
     pub fn new(bytes: u64) -> Self {
         let (hits, misses) = (counter!("kvkeep_node_cache_hits_total"), counter!("kvkeep_node_cache_misses_total"));
-        Self { chunks: Mutex::new(Cache::new(bytes)), hits, misses }
+        let pools = (SIZE_STEP..=CHUNK_BYTES).step_by(SIZE_STEP).map(Pool::new).collect();
+        Self { chunks: Mutex::new(Cache::new(bytes)), pools, hits, misses }
     }
 
     pub fn bytes(&self) -> u64 {
         self.chunks.lock().unwrap().bytes()
+    }
+
+    pub fn trim(&self) {
+        self.pools.iter().for_each(|pool| pool.trim());
+    }
+
+    fn copy(&self, chunk: &[u8]) -> Result<Memory, Refusal> {
+        if chunk.len() < SIZE_STEP {
+            return Ok(Memory::Small(chunk.into()));
+        }
+        let mut buffer = self.pools[chunk.len().div_ceil(SIZE_STEP) - 1].take()?;
+        buffer[..chunk.len()].copy_from_slice(chunk);
+        Ok(Memory::Pooled(buffer, 0..chunk.len()))
     }
 }
 
@@ -148,7 +167,7 @@ impl Reading {
         volume.log_failure(&outcome);
         let Verified { bytes, checksum } = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
         Ok(Held {
-            memory: if keep { Memory::Kept(buffer[bytes].into()) } else { Memory::Passing(buffer, bytes) },
+            memory: if keep { self.shared.cache.copy(&buffer[bytes])? } else { Memory::Pooled(buffer, bytes) },
             checksum,
         })
     }
