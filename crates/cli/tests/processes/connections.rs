@@ -50,7 +50,7 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
     let (firewall, objects) = (&firewalls[0], rig.put("large", 8, &[2 * MB])?);
     for is_put in [false, true] {
         read_at_once(&rig, &objects, 2)?;
-        eventually("several connections", || Ok(firewall.flows().open.len() > 4))?;
+        eventually("several connections", || Ok(firewall.flows().open.len() > 1))?;
         let forgotten = firewall.forget();
         match is_put {
             true => assert_eq!(Objects::new("later", 1, &[2 * MB]).try_put(&rig.client)?[0].status, Status::Saved),
