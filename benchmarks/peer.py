@@ -4,6 +4,9 @@
 It gets the settings under which it did best: TCP in the clear with pooled connections, and one client for each worker
 machine, so that the machine's workers share its hot cache. That cache holds only objects of the memory tier, so the
 replay gives Mooncake memory where kvkeep has disks. Its `MC_` and `MOONCAKE_` variables override these settings.
+
+On separate machines, start `mooncake_master --default_kv_lease_ttl=1s` on one, and `peer.py lend HOST:PORT BYTES` on each
+node. Then give each worker's replay that address as `--masters`.
 """
 
 from __future__ import annotations
@@ -20,6 +23,7 @@ import socket
 import socketserver
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -30,6 +34,7 @@ from typing import Any, TypedDict
 LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNET, PR_SET_PDEATHSIG = 0x40000000, 1
 MASTER_PORT, ETCD_PORT, NODE_PORT = 50051, 2379, 20000
+LOG = "mooncake.log"
 #: Mooncake's status for a put that found no room.
 NO_ROOM = -200
 #: Mooncake evicts at this share of its memory, and is given enough that it holds as much as kvkeep's disks do.
@@ -47,7 +52,16 @@ SETTINGS = {
 
 class Machine(TypedDict):
     ip: str
+    #: Empty for the machine that this runs on.
     namespace: str
+
+
+def this_machine(master: str) -> Machine:
+    """Under the address from which it reaches the master."""
+    host, _, port = master.rpartition(":")
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect((host, int(port)))
+        return Machine(ip=probe.getsockname()[0], namespace="")
 
 
 def enter(machine: Machine) -> None:
@@ -59,7 +73,7 @@ def enter(machine: Machine) -> None:
 
 def _run(machine: Machine | None, log: Path | None, work: Callable[..., object], *arguments: object) -> None:
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if machine:
+    if machine and machine["namespace"]:
         enter(machine)
     if log:
         with log.open("ab") as file:
@@ -108,6 +122,14 @@ def _await_port(pipe: Connection, ip: str, port: int) -> None:
         time.sleep(0.05)
 
 
+def await_ready(log: Path, pipes: Sequence[Connection]) -> None:
+    try:
+        for pipe in pipes:
+            pipe.recv()
+    except EOFError:
+        sys.exit(f"Mooncake did not start. Its log ends:\n{log.read_text(errors='replace')[-2000:]}")
+
+
 class Servers:
     """A master and the storage nodes. With `standby`, a second master and the etcd through which it takes over."""
 
@@ -122,7 +144,7 @@ class Servers:
         standby: bool = False,
         lease: str = "10s",
     ) -> None:
-        self._stack, self.log = stack, folder / "mooncake.log"
+        self._stack, self.log = stack, folder / LOG
         masters = machines["masters"]
         self.address = f"{masters[0]['ip']}:{MASTER_PORT}"
         # What was read within the lease can't be evicted, and a read that outlasts it fails.
@@ -143,7 +165,7 @@ class Servers:
             disk.mkdir()
             arguments = (machine, self.address, node_memory, str(disk) if disks else "")
             nodes.append(spawn(stack, machine, self.log, _serve_node, *arguments))
-        self.await_ready([pipe for _, pipe in nodes])
+        await_ready(self.log, [pipe for _, pipe in nodes])
         self.pids = {"master": [self.primary.pid], "node": [pid for pid, _ in nodes]}
 
     def _launch(self, machine: Machine, port: int | None, command: list[str]) -> subprocess.Popen[bytes]:
@@ -152,15 +174,8 @@ class Servers:
             process = self._stack.enter_context(subprocess.Popen(launcher + command, stdout=log, stderr=log))
         self._stack.callback(process.kill)
         if port:
-            self.await_ready([spawn(self._stack, machine, self.log, _await_port, machine["ip"], port)[1]])
+            await_ready(self.log, [spawn(self._stack, machine, self.log, _await_port, machine["ip"], port)[1]])
         return process
-
-    def await_ready(self, pipes: Sequence[Connection]) -> None:
-        try:
-            for pipe in pipes:
-                pipe.recv()
-        except EOFError:
-            sys.exit(f"Mooncake did not start. Its log ends:\n{self.log.read_text(errors='replace')[-2000:]}")
 
 
 def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, setup: dict[str, Any]) -> None:
@@ -201,20 +216,38 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
         server.serve_forever()
 
 
+def start_workers(
+    stack: ExitStack, machines: list[Machine], master: str, folder: Path, setup: dict[str, Any]
+) -> None:
+    """Prints their sockets once all are ready."""
+    sockets, log = [str(folder / f"{machine['ip']}.socket") for machine in machines], folder / LOG
+    places = zip(machines, sockets, strict=True)
+    await_ready(log, [spawn(stack, at, log, _serve_worker, at, master, path, setup)[1] for at, path in places])
+    print(json.dumps(sockets), flush=True)
+
+
+def lend(master: str, size: str) -> None:
+    _store = connect(this_machine(master), NODE_PORT, master, int(int(size) / HIGH_WATERMARK))
+    signal.pause()
+
+
 def main() -> None:
+    if len(sys.argv) > 1:
+        if len(sys.argv) != 4 or sys.argv[1] != "lend" or not sys.argv[3].isdigit():
+            sys.exit("usage: peer.py [lend HOST:PORT BYTES]")
+        return lend(*sys.argv[2:])
     setup = json.loads(sys.stdin.readline())
-    machines, folder = setup["machines"], Path(setup["dir"])
     with ExitStack() as stack:
+        if setup.get("masters"):
+            master, folder = setup["masters"][0], Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            start_workers(stack, [this_machine(master)], master, folder, setup)
+            sys.stdin.read()
+            return
+        machines, folder = setup["machines"], Path(setup["dir"])
         memory = int(setup["node_size"] / HIGH_WATERMARK)
         # The default lease would hold all of so small a cache. A load that takes a second is late anyway.
         servers = Servers(stack, machines, folder, memory, lease="1s", standby=setup["fault"] is not None)
-        sockets = [str(folder / f"{machine['ip']}.socket") for machine in machines["workers"]]
-        workers = [
-            spawn(stack, machine, servers.log, _serve_worker, machine, servers.address, path, setup)[1]
-            for machine, path in zip(machines["workers"], sockets, strict=True)
-        ]
-        servers.await_ready(workers)
-        print(json.dumps(sockets), flush=True)
+        start_workers(stack, machines["workers"], servers.address, folder, setup)
         for line in sys.stdin:
             signals = {"kill-primary": signal.SIGKILL, "freeze-primary": signal.SIGSTOP}
             servers.primary.send_signal(signals[json.loads(line)])

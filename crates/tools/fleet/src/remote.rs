@@ -49,6 +49,9 @@ pub struct LoadArgs {
     /// Begin the traffic at this Unix time, so that the workers' seconds line up.
     #[arg(long, value_name = "SECONDS", requires = "duration")]
     start_at: Option<u32>,
+    /// First offer the same traffic for this long, uncounted, so that the clients have connected to the nodes.
+    #[arg(long, value_parser = parse_duration, requires = "duration")]
+    warmup: Option<Duration>,
     /// Keys a second to read.
     #[arg(long, default_value_t = 0.0, value_parser = rate, value_name = "RATE")]
     gets: f64,
@@ -83,7 +86,7 @@ pub struct LoadArgs {
 
 #[derive(Debug, clap::Args)]
 pub struct MergeArgs {
-    /// Each holds the JSON lines of some workers that ran at the same time.
+    /// Each holds the JSON lines of some workers of one run. Their seconds are lined up by --start-at.
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// End with one line of JSON.
@@ -93,6 +96,7 @@ pub struct MergeArgs {
 
 /// The figures that are summed over workers, beside the tally.
 const SUMS: [&str; 4] = ["filled_keys", "fill_keys_per_s", "verified_keys", "lost"];
+const LATEST_START_S: u64 = 86_400;
 
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
@@ -123,18 +127,23 @@ pub fn load(args: LoadArgs) -> Result<()> {
     if let Some(duration) = args.duration {
         let has_keys = worker.ledger.lock().pick(u64::MAX, 0.0).is_some();
         ensure!(has_keys || args.gets + args.lookups == 0.0, "there is nothing to read yet: pass --fill");
-        if let Some(at) = args.start_at {
-            let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
-            sleep(at.duration_since(SystemTime::now()).context("the clients were not ready by --start-at")?);
-        }
         let rates = [(Kind::Get, args.gets), (Kind::Put, args.puts), (Kind::Lookup, args.lookups)];
         let split =
             |(kind, rate)| [Stream::lone(kind, rate * args.lone), Stream::prefixes(kind, rate * (1.0 - args.lone))];
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
         streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
-        let offered = worker.offer_for(&streams, duration);
-        worker.ledger.lock().write(&args.ledger)?;
-        tally = offered?;
+        let offer = |duration| {
+            let offered = worker.offer_for(&streams, duration);
+            worker.ledger.lock().write(&args.ledger).and(offered)
+        };
+        let warmup = args.warmup.map(offer).transpose()?;
+        if let Some(at) = args.start_at {
+            report.attach("start_at", at.into());
+            let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
+            sleep(at.duration_since(SystemTime::now()).context("the clients were not ready by --start-at")?);
+        }
+        tally = offer(duration)?;
+        tally.wrong_bytes += warmup.map_or(0, |warmup| warmup.wrong_bytes);
     }
     if args.verify {
         let checked = worker.check(true)?;
@@ -146,17 +155,24 @@ pub fn load(args: LoadArgs) -> Result<()> {
 }
 
 pub fn merge(args: MergeArgs) -> Result<()> {
-    let (mut report, mut tally, mut workers) = (Report::new(args.json), Tally::default(), Vec::new());
+    let (mut report, mut tallies, mut workers) = (Report::new(args.json), Vec::<Tally>::new(), Vec::new());
     for file in &args.files {
         let mut read = || {
             for line in fs::read_to_string(file)?.lines().filter(|line| !line.trim().is_empty()) {
                 let mut figures: Value = serde_json::from_str(line)?;
-                tally.add(&serde_json::from_value(figures.get_mut("tally").context("it has no tally")?.take())?);
+                tallies.push(serde_json::from_value(figures.get_mut("tally").context("it has no tally")?.take())?);
                 workers.push(figures);
             }
             anyhow::Ok(())
         };
         read().with_context(|| format!("cannot read the figures in {}", file.display()))?;
+    }
+    let starts = Vec::from_iter(workers.iter().map(|figures| figures["start_at"].as_u64()));
+    let (first, mut tally) = (starts.iter().flatten().min(), Tally::default());
+    for (start, theirs) in starts.iter().zip(tallies) {
+        let delay = start.zip(first).map_or(0, |(start, first)| start - first);
+        ensure!(delay <= LATEST_START_S, "these workers began over a day apart, so they are not of one run");
+        tally.add(&theirs.delayed(delay as usize));
     }
     report.set("workers", workers.len())?;
     let sum = |key: &str| workers.iter().filter_map(|figures| figures[key].as_f64()).reduce(|sum, more| sum + more);

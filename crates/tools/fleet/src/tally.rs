@@ -107,6 +107,15 @@ impl Tally {
         outcomes.count(second, keys);
     }
 
+    /// The same traffic, with its seconds counted from a start that was this much earlier.
+    pub fn delayed(mut self, seconds: usize) -> Self {
+        self.elapsed_s += seconds as f64;
+        for outcomes in self.kinds.values_mut() {
+            outcomes.seconds.splice(..0, vec![Keys::default(); seconds]);
+        }
+        self
+    }
+
     /// Adds traffic that ran at the same time.
     pub fn add(&mut self, other: &Self) {
         self.wrong_bytes += other.wrong_bytes;
@@ -138,5 +147,7 @@ mod tests {
         let gets = all.of(Kind::Get);
         assert_eq!([0.5, 0.99, 1.0].map(|quantile| gets.took_ms(quantile)), [0.5, 0.99, 1.0]);
         assert_eq!((gets.seconds[1].on_time, gets.total().on_time_share()), (3000, 0.75));
+        all.add(&one.delayed(1));
+        assert_eq!(Vec::from_iter(all.of(Kind::Get).seconds.iter().map(|keys| keys.on_time)), [3000, 4500, 1500]);
     }
 }

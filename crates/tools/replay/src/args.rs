@@ -115,8 +115,9 @@ pub struct Args {
     /// Where its files go until the run ends [default: the temporary directory]
     #[arg(long, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub dir: Option<PathBuf>,
-    /// Measure the store that this program starts on the same machines, in place of kvkeep. See benchmarks/peer.py
-    #[arg(long, value_name = "WORD", conflicts_with = "masters", help_heading = OWN_CLUSTER)]
+    /// Measure the store that this program starts on the same machines, or reaches at --masters, in place of kvkeep.
+    /// See benchmarks/peer.py
+    #[arg(long, value_name = "WORD")]
     pub peer: Vec<OsString>,
     #[command(flatten)]
     pub deployment: Deployment,

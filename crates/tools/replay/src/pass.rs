@@ -47,7 +47,7 @@ pub fn measure(
     let mut cluster = args.masters.is_empty().then(|| Cluster::plan(spec(args))).transpose()?;
     let (mut peer, mut before) = (None, None);
     match &mut cluster {
-        Some(planned) if !args.peer.is_empty() => peer = Some(Peer::start(args, planned, &arena)?),
+        planned if !args.peer.is_empty() => peer = Some(Peer::start(args, planned.as_ref(), &arena)?),
         Some(cluster) => {
             cluster.start_all()?;
             cluster.wait_ready()?;

@@ -2,7 +2,8 @@
 //!
 //! The program reads one JSON line that describes the machines, starts its servers on them, and prints a JSON list of
 //! Unix sockets, one for each worker machine. Each later line names a fault, and is answered once that has taken hold.
-//! It stops when its input ends.
+//! It stops when its input ends. If the first line has `masters` and no `machines`, the store is already running there,
+//! and this machine is the only worker.
 //!
 //! A connection to a socket carries one call: a line `{"call": "load" | "save", "keys", "offsets", "sizes"}`, whose
 //! buffers are in the shared memory. The answer has a boolean for each key, and a load's stops at the first miss.
@@ -36,9 +37,12 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// On the machines, and in the directory, of a cluster that is never started.
-    pub fn start(args: &Args, planned: &Cluster, arena: &Arena) -> Result<Self> {
-        let machines = planned.network.as_ref().map(Network::describe).context("--peer needs --deployed")?;
+    /// On the machines, and in the directory, of a cluster that is never started. Without one, at `--masters`.
+    pub fn start(args: &Args, planned: Option<&Cluster>, arena: &Arena) -> Result<Self> {
+        ensure!(planned.is_some() || args.capacity.is_some(), "with --masters, --peer needs --capacity");
+        let describe =
+            |planned: &Cluster| planned.network.as_ref().map(Network::describe).context("--peer needs --deployed");
+        let machines = planned.map(describe).transpose()?;
         let memory = arena.file.as_ref().expect("a peer's arena is shared").as_raw_fd();
         let child =
             Command::new(&args.peer[0]).args(&args.peer[1..]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
@@ -47,7 +51,8 @@ impl Peer {
         let mut peer = Self { child, output, sockets: Vec::new(), memory_address: arena.memory.as_ptr().addr() };
         peer.sockets = peer.ask(&json!({
             "machines": machines,
-            "dir": planned.dir(),
+            "masters": args.masters,
+            "dir": planned.map(Cluster::dir),
             "memory": format!("/proc/{}/fd/{memory}", process::id()),
             "node_size": args.disk_size * u64::from(args.deployment.disks_per_node),
             "local_cache_size": args.deployment.local_cache_size,
