@@ -40,6 +40,9 @@ pub struct LoadArgs {
     /// Of each lent disk. Allow 5 KB a key.
     #[arg(long, default_value = "512MiB", value_parser = parse_size, value_name = "SIZE")]
     lend_size: u64,
+    /// Where the disk of a lone client is served. By default, on any port.
+    #[arg(long, value_name = "HOST:PORT", requires = "lend")]
+    listen: Option<Address>,
     /// Save prefixes until the ledger holds this many keys.
     #[arg(long, default_value_t = 0, value_name = "KEYS")]
     fill: u64,
@@ -100,14 +103,15 @@ const LATEST_START_S: u64 = 86_400;
 
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
+    ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
     Worker::check_room(args.clients, args.masters.len())?;
     let config = |client| Config {
         timeout: args.timeout,
         credentials: args.credentials.clone(),
-        disk: args
-            .lend
-            .as_ref()
-            .map(|dir| Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)),
+        disk: args.lend.as_ref().map(|dir| Disk {
+            listen: args.listen.clone(),
+            ..Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)
+        }),
         ..Config::new(args.masters.clone(), &args.tenant)
     };
     let mut worker = Worker::new((0..args.clients).map(config).collect(), Ledger::read(&args.ledger, args.worker)?)?;
