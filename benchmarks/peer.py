@@ -33,7 +33,7 @@ from typing import Any, TypedDict
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNET, PR_SET_PDEATHSIG = 0x40000000, 1
-MASTER_PORT, ETCD_PORT, NODE_PORT = 50051, 2379, 20000
+MASTER_PORT, ETCD_PORT, NODE_PORT = 50051, 2379, 12000
 LOG = "mooncake.log"
 #: Mooncake's status for a put that found no room.
 NO_ROOM = -200
@@ -216,9 +216,7 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
         server.serve_forever()
 
 
-def start_workers(
-    stack: ExitStack, machines: list[Machine], master: str, folder: Path, setup: dict[str, Any]
-) -> None:
+def start_workers(stack: ExitStack, machines: list[Machine], master: str, folder: Path, setup: dict[str, Any]) -> None:
     """Prints their sockets once all are ready."""
     sockets, log = [str(folder / f"{machine['ip']}.socket") for machine in machines], folder / LOG
     places = zip(machines, sockets, strict=True)
