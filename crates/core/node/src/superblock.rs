@@ -154,6 +154,7 @@ impl Superblock {
 /// What a disk was last formatted or grown to, and whose it is.
 #[derive(Clone, Copy, Debug)]
 pub struct Formatted {
+    pub namespace: NamespaceId,
     pub size: u64,
     pub cluster: Option<ClusterId>,
 }
@@ -161,7 +162,7 @@ pub struct Formatted {
 /// `None` if the disk is empty, or a crash interrupted its formatting. Anything else that can't be opened is an error.
 pub fn inspect(disk: &impl Disk) -> Result<Option<Formatted>, OpenError> {
     match Superblock::read(disk) {
-        Ok(Superblock { size, cluster, .. }) => Ok(Some(Formatted { size, cluster })),
+        Ok(Superblock { namespace, size, cluster, .. }) => Ok(Some(Formatted { namespace, size, cluster })),
         Err(OpenError::Unformatted) => Ok(None),
         Err(error) => Err(error),
     }

@@ -53,7 +53,7 @@ impl DiskFile {
         } else {
             (disk.prepare_file(path, *size, existed)?, *size)
         };
-        if let (Some(Formatted { size, cluster }), Some(asked)) = (formatted, asked) {
+        if let (Some(Formatted { size, cluster, .. }), Some(asked)) = (formatted, asked) {
             if asked < size {
                 tracing::warn!(path = %path.display(), asked, size, "a disk keeps its size, since it can't shrink");
             } else if asked > size && cluster.is_none_or(|own| masters_cluster().is_none_or(|theirs| theirs == own)) {

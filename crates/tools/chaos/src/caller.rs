@@ -59,13 +59,14 @@ impl<'a> Caller<'a> {
     }
 
     /// A prefix save names the chain from its head. Returns the keys that were saved.
-    pub fn put(&self, call: Call, keys: Range<usize>, copies: u8) -> Result<Vec<usize>> {
+    pub fn put(&self, call: Call, keys: Range<usize>, copies: u8, ttl_s: u8) -> Result<Vec<usize>> {
         let id = self.recorder.ids(keys.len());
         let labels: Vec<_> = keys.clone().map(|key| self.label(key)).collect();
         let bodies = keys.clone().zip(&labels).zip(id..);
         let bodies: Vec<_> = bodies.map(|((key, label), version)| body::make(label, version, size(key))).collect();
-        let client = self.client.with_options(PutOptions { copies, ..PutOptions::default() });
-        self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies })?;
+        let ttl = (ttl_s > 0).then(|| Duration::from_secs(ttl_s.into()));
+        let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() });
+        self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s })?;
         let answers = match call {
             Call::SavePrefix => client.save_prefix(&self.names(keys.start / CHAIN * CHAIN..keys.end), &bodies),
             _ => client.put_many(&self.names(keys.clone()), &bodies),

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
     history::{Event, Micros, Recorder, now},
-    stage::{LEASE, LOCAL_CACHE, Stage},
+    stage::{LEASE, LOCAL_CACHE, Stage, clock_file},
 };
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,6 +57,7 @@ impl<'a> Faults<'a> {
             let index = self.rng.random_range(0..self.stage.disk_holders().end);
             self.copy_aside(index)?;
         }
+        self.move_a_clock()?;
         let mut victims: Vec<_> = self.stage.everyone().filter(|&index| index != primary).collect();
         victims.shuffle(&mut self.rng);
         victims.insert(self.rng.random_range(0..4), primary);
@@ -185,6 +186,19 @@ impl<'a> Faults<'a> {
                 1 => file.set_len(at)?,
                 _ => (at % 9973..at).step_by(9973).try_for_each(|at| file.write_all_at(&[self.rng.random()], at))?,
             }
+        }
+        Ok(())
+    }
+
+    /// Never behind the true time, at which the certificates begin.
+    fn move_a_clock(&mut self) -> Result<()> {
+        let (index, ahead) = (self.rng.random_range(self.stage.masters()), self.rng.random_range(0..600));
+        let file = clock_file(self.stage.process(index));
+        if file.exists() {
+            self.note(&format!("set {ahead} s ahead the clock of"), index)?;
+            let new = file.with_extension("new");
+            fs::write(&new, format!("+{ahead}"))?;
+            fs::rename(new, file)?;
         }
         Ok(())
     }

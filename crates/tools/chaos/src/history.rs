@@ -17,7 +17,7 @@ use anyhow::{Context, bail, ensure};
 use kvkeep_protocol::{NamespaceId, admin::StoredExtent};
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// Microseconds since 1970, by the recorder's clock.
 pub type Micros = u64;
@@ -41,6 +41,9 @@ pub enum Event {
         call: Call,
         keys: Vec<String>,
         copies: u8,
+        /// Its time to live in seconds, or 0.
+        #[serde(default)]
+        ttl_s: u8,
     },
     Remove {
         id: u64,
@@ -239,6 +242,6 @@ pub(crate) fn read_lines(mut lines: impl BufRead, take: &mut impl FnMut(Event)) 
 fn check_header(line: &str) -> anyhow::Result<()> {
     let header: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
     let version = header["history"]["version"].as_u64().context("it is not a chaos history")?;
-    ensure!(version == u64::from(VERSION), "it is history version {version}, and this program reads {VERSION}");
+    ensure!(version <= u64::from(VERSION), "it is history version {version}, and this program reads up to {VERSION}");
     Ok(())
 }

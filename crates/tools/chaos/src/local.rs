@@ -20,13 +20,13 @@ use crate::{
     faults::Faults,
     history::{Event, Recorder, now},
     load,
-    stage::{LEASE, Stage},
+    stage::{LEASE, Stage, credentials_flag},
 };
 
 /// Any one disk holds every key twice over.
 const ROOMY_DISK: u64 = 128 << 20;
 /// All of them together hold under a third of the keys and their copies.
-const TIGHT_DISK: u64 = 3 << 20;
+const TIGHT_DISK: u64 = 9 << 18;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -42,12 +42,15 @@ pub struct Args {
     evicting: bool,
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=9))]
     masters: u8,
-    /// Where the cluster's files go while it runs, up to 1.6 GB [default: under TMPDIR]
+    /// Where the cluster's files go while it runs, up to 1.9 GB [default: under TMPDIR]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     /// Keep the history and the logs in this empty directory [default: under TMPDIR, and only if the run fails]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    /// The path of libfaketimeMT.so.1, with which the masters' wall clocks disagree and jump.
+    #[arg(long, value_name = "LIBRARY")]
+    faketime: Option<PathBuf>,
     /// Refuse a run with fewer hits.
     #[arg(long, value_name = "COUNT", default_value_t = 1000)]
     min_hits: u64,
@@ -75,7 +78,8 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     let mut load_args: Vec<OsString> = vec!["--out".into(), out.into()];
     load_args.extend(args.evicting.then(|| "--evicting".into()));
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
-    let mut stage = Stage::start(args.masters.into(), disk_size, args.dir.as_deref(), seed, &load_args)?;
+    let mut stage =
+        Stage::start(args.masters.into(), disk_size, args.dir.as_deref(), seed, args.faketime.as_deref(), &load_args)?;
     let (admin, over) = (stage.cluster.admin()?, AtomicBool::new(false));
     let outcome = thread::scope(|scope| {
         let watcher = scope.spawn(|| load::watch(admin, &recorder, || !over.load(Relaxed)));
@@ -110,7 +114,7 @@ fn read_back(stage: &mut Stage, load_args: &[OsString]) -> Result<()> {
     stage.wiped.iter().for_each(|&disk| drop(admin.request(AdminRequest::Forget(disk), PATIENCE)));
     let mut command = Command::new(program());
     command.args(["chaos", "load", "--duration", "0s", "--read-back", "60s", "--masters"]);
-    command.arg(stage.cluster.masters_flag()).args(load_args);
+    command.arg(stage.cluster.masters_flag()).args(credentials_flag(&stage.cluster)).args(load_args);
     let exit = spawn_tied(command)?.wait()?;
     ensure!(exit.success(), "the read-back failed ({exit})");
     stage.check_alive()

@@ -1,8 +1,17 @@
 //! The processes of a local run: masters, nodes and workers, each behind a relay.
 
-use std::{collections::HashSet, ffi::OsString, ops::Range, path::Path, time::Duration};
+use std::{
+    collections::HashSet,
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use kvkeep_cluster::{Cluster, Port, Process, Spec, program, relay};
 use kvkeep_protocol::{
     NamespaceId,
@@ -14,6 +23,8 @@ use crate::network::Network;
 /// Short, so that faults often outlast it.
 pub const LEASE: Duration = Duration::from_secs(2);
 const NODES: usize = 4;
+/// Of the first node, beside the one that faults spoil.
+const FURTHER_DISKS: usize = 2;
 const WORKERS: usize = 3;
 /// The first workers lend a disk.
 const LENDERS: usize = 2;
@@ -37,22 +48,31 @@ impl Stage {
         disk_size: u64,
         dir: Option<&Path>,
         seed: u64,
+        faketime: Option<&Path>,
         load_args: &[OsString],
     ) -> Result<Self> {
         let master_args = ["--lease", &format!("{}s", LEASE.as_secs()), "--snapshot-after", "256KiB"];
         let (master_args, scratch) = (master_args.map(Into::into).into(), dir.map(Path::to_owned));
-        let spec = Spec { masters, nodes: NODES, disk_size, master_args, scratch, ..Spec::default() };
+        let tenants = vec!["acme".into(), "globex".into()];
+        let spec = Spec { masters, nodes: NODES, disk_size, master_args, scratch, tenants, ..Spec::default() };
         let (mut cluster, network) = (Cluster::plan(spec)?, Network::default());
         relay::before_masters(&mut cluster, |index, master| network.interpose(index, master))?;
         (masters..).zip(&mut cluster.nodes).try_for_each(|(index, node)| network.interpose(index, node))?;
-        let relayed = cluster.masters_flag();
+        for disk in 0..FURTHER_DISKS {
+            let path = cluster.dir().join(format!("further-{disk}.disk"));
+            cluster.nodes[0].argv.extend(["--disk".into(), path.into()]);
+        }
+        if let Some(library) = faketime {
+            cluster.masters.iter_mut().try_for_each(|master| fake_clock(master, library))?;
+        }
+        let (relayed, credentials) = (cluster.masters_flag(), credentials_flag(&cluster));
         let mut workers = Vec::new();
         for worker in 0..WORKERS {
             let (name, port) = (format!("worker-{worker}"), Port::free()?);
             let (disk, listen) = (cluster.dir().join(format!("{name}.disk")), port.address());
             let seed = seed.wrapping_add(worker as u64).to_string();
             let words = ["chaos", "load", "--masters", &relayed, "--duration", "1year", "--seed", &seed];
-            let argv = [&[program().into()], &words.map(OsString::from)[..], load_args].concat();
+            let argv = [&[program().into()], &words.map(OsString::from)[..], &credentials, load_args].concat();
             let mut process = Process::new(name, port, disk.clone(), argv);
             if worker != WORKER_WITHOUT_CACHE {
                 process.argv.extend(["--local-cache".into(), cluster.dir().join(LOCAL_CACHE).into()]);
@@ -105,19 +125,25 @@ impl Stage {
         Ok(())
     }
 
-    /// The namespace that a node or lender serves now.
+    /// The namespace in a node's or lender's first file, if it is being served.
     pub fn namespace(&self, index: usize, status: &ClusterStatus) -> Option<NamespaceId> {
-        let address = &self.processes().nth(index)?.address;
-        let mut disks = status.namespaces.iter().filter(|disk| !self.wiped.contains(&disk.id));
-        disks
-            .find(|disk| disk.address == *address && disk.state == NamespaceState::Open && !disk.silent)
-            .map(|disk| disk.id)
+        let file = File::open(&self.processes().nth(index)?.data).ok()?;
+        let namespace = kvkeep_node::inspect(&ReadOnly(file)).ok()??.namespace;
+        self.open_disks(status).find(|&open| open == namespace)
+    }
+
+    fn open_disks(&self, status: &ClusterStatus) -> impl Iterator<Item = NamespaceId> {
+        let open = status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && !disk.silent);
+        open.map(|disk| disk.id).filter(|id| !self.wiped.contains(id))
     }
 
     /// Waits until every master votes and every disk is open.
     pub fn settle(&mut self) -> Result<ClusterStatus> {
         self.cluster.wait_ready()?;
-        let all_open = |status: &_| self.disk_holders().all(|index| self.namespace(index, status).is_some());
+        let all_open = |status: &_| {
+            self.open_disks(status).count() == NODES + FURTHER_DISKS + LENDERS
+                && self.disk_holders().all(|index| self.namespace(index, status).is_some())
+        };
         let status = self.cluster.wait_for("every disk to open", all_open);
         self.check_alive().and(status)
     }
@@ -132,4 +158,52 @@ impl Stage {
         }
         Ok(())
     }
+}
+
+/// A disk file that its node has locked.
+struct ReadOnly(File);
+
+impl kvkeep_node::Disk for ReadOnly {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(into, offset)
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn allocate(&self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub fn credentials_flag(cluster: &Cluster) -> [OsString; 2] {
+    ["--credentials".into(), cluster.credentials().expect("it has tenants").into()]
+}
+
+/// Holds how many seconds a master's wall clock is ahead, as in `+60`. It exists only if the run has libfaketime.
+pub fn clock_file(master: &Process) -> PathBuf {
+    master.data.with_extension("clock")
+}
+
+fn fake_clock(master: &mut Process, library: &Path) -> Result<()> {
+    fs::write(clock_file(master), "+0")?;
+    master.env.extend([
+        (
+            "LD_PRELOAD".into(),
+            library.canonicalize().with_context(|| format!("cannot find {}", library.display()))?.into(),
+        ),
+        ("FAKETIME_TIMESTAMP_FILE".into(), clock_file(master).into()),
+        ("FAKETIME_CACHE_DURATION".into(), "1".into()),
+        ("FAKETIME_DONT_FAKE_MONOTONIC".into(), "1".into()),
+    ]);
+    Ok(())
 }

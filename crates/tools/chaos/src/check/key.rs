@@ -11,6 +11,8 @@ use super::{Rule, Verdict};
 use crate::history::{Micros, Status};
 
 pub(super) const NEVER: Micros = Micros::MAX;
+/// The log's clock may stand still while there is no primary, so an object may outlive its time by this much.
+const EXPIRY_GRACE: Micros = 20_000_000;
 
 /// A call took effect between these times. One that was never answered ends [`NEVER`].
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +26,7 @@ pub(super) struct Put {
     pub span: Span,
     pub status: Status,
     pub copies: u8,
+    pub ttl_s: u8,
 }
 
 pub(super) struct Sighting {
@@ -72,9 +75,8 @@ impl Life<'_> {
 }
 
 impl KeyHistory {
-    /// Without `losses` the cluster may have evicted, and misses are not judged.
-    pub fn judge(&self, key: &str, losses: Option<&[Loss]>, drains: &[(NamespaceId, Micros)], verdict: &mut Verdict) {
-        let lives = self.lives();
+    pub fn judge(&self, key: &str, losses: &[Loss], drains: &[(NamespaceId, Micros)], verdict: &mut Verdict) {
+        let lives = self.lives(losses);
         for &Sighting { version, span, .. } in &self.sightings {
             let at = span.begin;
             match lives.get(&version).filter(|life| life.put.span.begin <= span.end) {
@@ -93,7 +95,9 @@ impl KeyHistory {
                 verdict.broke(Rule::StaleValue, format!("{key} existed at {}, with every value gone", span.begin));
             }
         }
-        let Some(losses) = losses else { return };
+        if verdict.evicting {
+            return;
+        }
         let mut removes: Vec<_> =
             self.removes.iter().filter(|(_, status)| *status != Status::Miss).map(|(span, _)| *span).collect();
         removes.sort_unstable_by_key(|span| span.begin);
@@ -106,7 +110,9 @@ impl KeyHistory {
                 continue;
             }
             let mut holders = earlier.iter().rev().filter(|life| could_find(&life.put.span));
-            if holders.clone().any(|life| life.may_be_lost(losses, drains, miss.end)) {
+            if holders.clone().any(|life| life.put.ttl_s > 0) {
+                verdict.misses_from_expiry += 1;
+            } else if holders.clone().any(|life| life.may_be_lost(losses, drains, miss.end)) {
                 verdict.misses_from_lost_disks += 1;
             } else if !holders.any(|life| life.put.version != saved.put.version && life.put.span.end >= miss.begin) {
                 let (version, stored, at) = (saved.put.version, saved.stored_by, miss.begin);
@@ -117,7 +123,7 @@ impl KeyHistory {
         }
     }
 
-    fn lives(&self) -> HashMap<u64, Life<'_>> {
+    fn lives(&self, losses: &[Loss]) -> HashMap<u64, Life<'_>> {
         let mut lives = HashMap::new();
         // Times at which the key certainly held a given version, or nothing.
         let mut states: Vec<(Span, Option<u64>)> = Vec::new();
@@ -141,7 +147,18 @@ impl KeyHistory {
         states.extend(answered.map(|&(span, _)| (span, None)));
         states.sort_unstable_by_key(|(span, _)| span.begin);
         // A version is gone once anything else has been seen by a call that began after it was stored.
+        let mut misses = self.misses.clone();
+        misses.sort_unstable_by_key(|span| span.begin);
         for (&version, life) in &mut lives {
+            if life.put.ttl_s > 0 {
+                life.gone_by = life.stored_by.saturating_add(u64::from(life.put.ttl_s) * 1_000_000 + EXPIRY_GRACE);
+            }
+            // So is one that has missed, unless a disk was damaged: a local cache may serve it until its record goes.
+            if let Some(miss) = misses.get(misses.partition_point(|span| span.begin <= life.stored_by))
+                && !losses.iter().any(|loss| loss.span.begin <= miss.end && loss.span.end >= life.put.span.begin)
+            {
+                life.gone_by = life.gone_by.min(miss.end);
+            }
             for (span, state) in &states[states.partition_point(|(span, _)| span.begin <= life.stored_by)..] {
                 if span.begin > life.gone_by {
                     break;

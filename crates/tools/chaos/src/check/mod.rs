@@ -102,11 +102,11 @@ impl Checker {
     fn wrote(&mut self, sent: Event, end: Micros, statuses: &[Status]) {
         let status = |index: usize| statuses.get(index).copied().unwrap_or(Status::Unavailable);
         match sent {
-            Event::Put { id, at, keys, copies, .. } => {
+            Event::Put { id, at, keys, copies, ttl_s, .. } => {
                 for (index, key) in keys.into_iter().enumerate() {
                     let (span, status) = (self.span(at, end), status(index));
                     let history = self.keys.entry(key).or_default();
-                    history.puts.push(Put { version: id.wrapping_add(index as u64), span, status, copies });
+                    history.puts.push(Put { version: id.wrapping_add(index as u64), span, status, copies, ttl_s });
                     history.present.extend((status == Status::Exists).then_some(span));
                     self.verdict.puts += 1;
                     self.verdict.saved += u64::from(status == Status::Saved);
@@ -165,8 +165,7 @@ impl Checker {
             own.for_each(|(_, history)| history.removes.push((*span, Status::Removed)));
         }
         let mut verdict = self.verdict;
-        let losses = (!verdict.evicting).then_some(&self.losses[..]);
-        self.keys.iter().for_each(|(key, history)| history.judge(key, losses, &self.drains, &mut verdict));
+        self.keys.iter().for_each(|(key, history)| history.judge(key, &self.losses, &self.drains, &mut verdict));
         if verdict.hits < min_hits.max(verdict.reads / 20) {
             verdict.broke(Rule::TooFewHits, format!("{} of {} reads hit", verdict.hits, verdict.reads));
         }

@@ -8,7 +8,7 @@ use crate::history::{Contents::*, Status::*};
 type Events = Vec<Event>;
 
 fn put_copies(version: u64, at: Micros, status: Status, copies: u8) -> Events {
-    let sent = Event::Put { id: version, at, call: Call::PutMany, keys: vec!["k".into()], copies };
+    let sent = Event::Put { id: version, at, call: Call::PutMany, keys: vec!["k".into()], copies, ttl_s: 0 };
     vec![sent, Event::Answered { id: version, at: at + 5, statuses: vec![status] }]
 }
 
@@ -88,6 +88,24 @@ fn an_earlier_value_may_not_come_back() {
 }
 
 #[test]
+fn a_time_to_live_explains_a_miss_and_then_the_value_stays_gone() {
+    let sent = Event::Put { id: 1, at: 10, call: Call::PutMany, keys: vec!["k".into()], copies: 1, ttl_s: 1 };
+    let brief = || vec![sent.clone(), Event::Answered { id: 1, at: 15, statuses: vec![Saved] }];
+    assert_eq!(broken(&[brief(), hit(20, 1), miss(30)]), []);
+    assert_eq!(broken(&[brief(), miss(20), hit(30, 1)]), [Rule::StaleValue]);
+    assert_eq!(broken(&[brief(), miss(20), put(2, 30, Saved), miss(40)]), [Rule::Vanished]);
+    assert_eq!(broken(&[brief(), hit(30_000_000, 1)]), [Rule::StaleValue]);
+}
+
+#[test]
+fn an_evicted_value_stays_gone() {
+    let evicting = || [vec![Event::History { version: 1, evicting: true }], put(1, 10, Saved)].concat();
+    assert_eq!(broken(&[evicting(), miss(20), hit(24, 1)]), []);
+    assert_eq!(broken(&[evicting(), lose(18, 7, 0), miss(20), hit(30, 1)]), []);
+    assert_eq!(broken(&[evicting(), miss(20), hit(30, 1)]), [Rule::StaleValue]);
+}
+
+#[test]
 fn a_removed_key_may_not_exist() {
     let exists = |at| read(Call::Exists, at, Hit, None, &[]);
     assert_eq!(broken(&[put(1, 10, Saved), exists(18), remove(20, Removed)]), []);
@@ -103,7 +121,7 @@ fn a_miss_needs_a_cause() {
     assert_eq!(broken(&[put(1, 10, Unavailable), hit(20, 1), miss(30)]), [Rule::Vanished]);
     assert_eq!(broken(&[put(1, 10, Saved), remove(20, Unavailable), miss(90)]), []);
     assert_eq!(broken(&[remove(1, Unavailable), put(1, 10, Saved), miss(90)]), [Rule::Vanished]);
-    assert_eq!(broken(&[put(1, 10, Saved), miss(20), remove(30, Removed)]), [Rule::Vanished]);
+    assert_eq!(broken(&[put(1, 10, Saved), miss(20), remove(30, Removed)]), [Rule::StaleValue, Rule::Vanished]);
     assert_eq!(broken(&[vec![Event::History { version: 1, evicting: true }], put(1, 10, Saved), miss(20)]), []);
 }
 
@@ -157,6 +175,6 @@ fn only_the_last_line_may_be_cut_short_and_the_version_must_be_known() {
     let header = "\u{feff}{\"history\":{\"version\":1,\"evicting\":false}}\r\n";
     assert_eq!(read(&format!("{header}{{\"touched\":{{\"a")), Ok(()));
     assert!(read(&format!("{header}{{\"touched\":{{\"a\n")).unwrap_err().contains("line 2"));
-    assert!(read("{\"history\":{\"version\":2}}\n").unwrap_err().contains("version 2"));
+    assert!(read("{\"history\":{\"version\":3}}\n").unwrap_err().contains("version 3"));
     assert!(read("hello\n").unwrap_err().contains("not a chaos history"));
 }

@@ -25,7 +25,7 @@ impl fmt::Display for Rule {
             Self::ForeignBytes => "a buffer received bytes that were not asked for",
             Self::IncompleteHit => "a hit did not deliver the whole object",
             Self::NeverStored => "a read gave a value that was refused, or had not been put",
-            Self::StaleValue => "a removed or replaced value came back",
+            Self::StaleValue => "a removed, replaced or expired value came back",
             Self::Overlap => "two records shared a range of a disk",
             Self::Vanished => "a saved object vanished without cause",
             Self::NoService => "a process failed, or service did not return",
@@ -59,6 +59,7 @@ pub struct Verdict {
     pub unavailable: u64,
     pub read_back: u64,
     pub misses_from_lost_disks: u64,
+    pub misses_from_expiry: u64,
     pub violations: BTreeMap<Rule, Violations>,
 }
 
@@ -81,7 +82,11 @@ impl fmt::Display for Verdict {
         match (self.evicting, self.saw_eviction) {
             (true, _) => writeln!(f, "Eviction was allowed, so misses were not judged"),
             (false, true) => writeln!(f, "The cluster evicted: use larger disks, or record with --evicting"),
-            (false, false) => writeln!(f, "{} misses are explained by lost disks", self.misses_from_lost_disks),
+            (false, false) => writeln!(
+                f,
+                "{} misses are explained by lost disks, and {} by times to live",
+                self.misses_from_lost_disks, self.misses_from_expiry
+            ),
         }?;
         for (rule, Violations { count, examples }) in &self.violations {
             writeln!(f, "FAILED, {count} times: {rule}")?;

@@ -11,7 +11,10 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use super::Faults;
-use crate::history::{Event, now};
+use crate::{
+    history::{Event, now},
+    stage::credentials_flag,
+};
 
 /// The second of the load's default tenants.
 const PURGED: &str = "globex";
@@ -67,7 +70,7 @@ impl Faults<'_> {
         self.note("recover with", survivor)?;
         let mut recover = Command::new(program());
         recover.args(["recover", "--accept-loss", "--timeout", "20s", "--masters", &self.stage.cluster.masters_flag()]);
-        recover.stdout(std::process::Stdio::null());
+        recover.args(credentials_flag(&self.stage.cluster)).stdout(std::process::Stdio::null());
         ensure!(spawn_tied(recover)?.wait()?.success(), "kvkeep recover failed");
         masters.into_iter().try_for_each(|index| self.stage.revive(index))
     }
