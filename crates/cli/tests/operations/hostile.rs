@@ -115,7 +115,7 @@ impl Draw {
 
     fn report(&mut self, mount: MountGeneration) -> NodeMessage {
         let copies = self.many(|draw| Reported { offset: draw.number(), copy: draw.copy() });
-        NodeMessage::Report { mount, copies, last: self.0.random_bool(0.8) }
+        NodeMessage::Report { mount, from: self.or(0), copies, last: self.0.random_bool(0.8) }
     }
 }
 

@@ -22,12 +22,15 @@ pub struct Job {
 pub(crate) struct Report {
     pages: Vec<Vec<Reported>>,
     copies: usize,
+    /// Where the next page begins.
+    pub next: u64,
 }
 
 impl Report {
     /// Returns how many copies it now holds.
     pub fn add(&mut self, page: Vec<Reported>) -> usize {
         self.copies += page.len();
+        self.next = page.last().map_or(self.next, |copy| copy.offset.saturating_add(1));
         match self.pages.last_mut() {
             // Or a node could make each copy cost a page.
             Some(last) if page.len() < REPORT_PAGE / 2 => last.extend(page),
@@ -89,7 +92,7 @@ impl Filter {
     }
 }
 
-fn merge(frozen: &Frozen, Report { pages, copies }: Report) -> Outcome {
+fn merge(frozen: &Frozen, Report { pages, copies, .. }: Report) -> Outcome {
     let mut report = Vec::with_capacity(copies);
     pages.into_iter().for_each(|page| report.extend(page.into_iter().map(|reported| reported.copy)));
     report.sort_unstable();

@@ -29,8 +29,6 @@ pub(crate) struct Session {
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
     settled: bool,
     owes_fenced: bool,
-    /// The offset that an unfinished report has reached. No copy is added while the primary waits for it.
-    reporting: Option<u64>,
     next_heartbeat: Time,
     next_afresh: Time,
     copying: usize,
@@ -46,7 +44,6 @@ impl Session {
             replaces,
             settled: false,
             owes_fenced: false,
-            reporting: None,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             copying: 0,
@@ -132,7 +129,6 @@ impl Node {
 
     fn mount(&mut self, now: Time) {
         self.session.settled = false;
-        self.session.reporting = None;
         self.session.next_heartbeat = self.session.next_heartbeat.min(now + HEARTBEAT);
         let disk = Disk {
             address: self.config.address.clone(),
@@ -157,8 +153,8 @@ impl Node {
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
-            NodeOrder::SendReport { mount, first, page } => {
-                self.report(mount, first, (page as usize).clamp(1, REPORT_PAGE))
+            NodeOrder::SendReport { mount, from, page } => {
+                self.report(mount, from, (page as usize).clamp(1, REPORT_PAGE))
             }
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
@@ -214,7 +210,6 @@ impl Node {
             Some(fence) if same_reign(fence.mark, mark) && fence.mount == mount => fence.key = key,
             _ => {
                 self.stop_writers(Refusal::Fenced);
-                self.session.reporting = None;
                 self.fence = Some(Fence::new(mark, mount, key));
                 let seen = self.superblock.mark.filter(|seen| same_reign(*seen, mark));
                 self.superblock.mark = seen.max(Some(mark));
@@ -238,12 +233,10 @@ impl Node {
         }
     }
 
-    fn report(&mut self, mount: MountGeneration, first: bool, page: usize) {
-        let from = if first { Some(0) } else { self.session.reporting };
-        if let Some(from) = from.filter(|_| self.fence.as_ref().is_some_and(|fence| fence.mount == mount)) {
+    fn report(&mut self, mount: MountGeneration, from: u64, page: usize) {
+        if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
             let copies = self.copies.report_page(from, page);
-            self.session.reporting = copies.get(page - 1).map(|final_copy| final_copy.offset + 1);
-            self.send(NodeMessage::Report { mount, copies, last: self.session.reporting.is_none() });
+            self.send(NodeMessage::Report { mount, from, last: copies.len() < page, copies });
         }
     }
 

@@ -29,6 +29,8 @@ pub enum NodeMessage {
     /// One page of the durable copies on the disk in offset order.
     Report {
         mount: MountGeneration,
+        /// As it was asked for. A page of a report that has since started over must not pass for another.
+        from: u64,
         copies: Vec<Reported>,
         last: bool,
     },
@@ -62,10 +64,11 @@ pub enum NodeOrder {
         mount: MountGeneration,
         key: GrantKey,
     },
-    /// Send the first page of the report, or the next. The primary asks for each, so no report can flood a link.
+    /// Send a page of the report. The primary asks for each, so no report can flood a link.
     SendReport {
         mount: MountGeneration,
-        first: bool,
+        /// The lowest offset in the page. No copy is added while the primary waits for a report.
+        from: u64,
         /// The most copies in the page.
         page: u32,
     },

@@ -196,7 +196,9 @@ impl Bench {
     fn obey(&mut self, id: NamespaceId, order: NodeOrder) {
         let answer = match order {
             NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
-            NodeOrder::SendReport { mount, .. } => NodeMessage::Report { mount, copies: Vec::new(), last: true },
+            NodeOrder::SendReport { mount, .. } => {
+                NodeMessage::Report { mount, from: 0, copies: Vec::new(), last: true }
+            }
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             _ => return,
         };

@@ -251,8 +251,8 @@ impl Primary {
                     self.mounts.grant_key(&catalog.namespace(number).mounted),
                 );
             }
-            (NodeMessage::Report { mount, copies, last }, Some(number)) if Some(mount) == current => {
-                self.openings.page(turn, link, number, copies, last);
+            (NodeMessage::Report { mount, from, copies, last }, Some(number)) if Some(mount) == current => {
+                self.openings.page(turn, link, number, (from, copies), last);
             }
             (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
                 drop_lost(turn, number, Doomed { name: Name { tenant, key }, copy });

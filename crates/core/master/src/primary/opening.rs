@@ -92,7 +92,7 @@ impl Openings {
                 *stage = Stage::Receiving(link, Report::default());
                 links.push(link);
                 let &Mounted { id, mount, .. } = &turn.catalog.namespace(*number).mounted;
-                turn.out.order(link, id, NodeOrder::SendReport { mount, first: true, page: turn.config.report_page });
+                turn.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: turn.config.report_page });
             }
         }
     }
@@ -100,23 +100,29 @@ impl Openings {
     pub fn page(
         &mut self,
         turn: &mut Turn,
-        from: ConnectionId,
+        sender: ConnectionId,
         number: NamespaceNumber,
-        page: Vec<Reported>,
+        (from, page): (u64, Vec<Reported>),
         last: bool,
     ) {
         let Some(Stage::Receiving(link, report)) = self.stages.get_mut(&number) else { return };
         let &Mounted { id, mount, .. } = &turn.catalog.namespace(number).mounted;
-        if *link != from {
+        if *link != sender {
             probe::reached("master: ignored an earlier instance's message");
+        } else if from != report.next {
+            probe::reached("master: ignored a page of an earlier report");
         } else if report.add(page) > MAX_REPORTED_COPIES {
             self.abandon(number);
-            turn.out.order(from, id, NodeOrder::Refused(MountRefusal::Invalid));
+            turn.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
         } else if last {
             let job = turn.out.run(Work::Merge(turn.catalog.freeze(number), mem::take(report)));
             self.set(number, Stage::Merging(job));
         } else {
-            turn.out.order(from, id, NodeOrder::SendReport { mount, first: false, page: turn.config.report_page });
+            turn.out.order(
+                sender,
+                id,
+                NodeOrder::SendReport { mount, from: report.next, page: turn.config.report_page },
+            );
         }
     }
 

@@ -63,7 +63,7 @@ fn a_report_replaces_the_old_instances_entries_and_creates_none() {
     );
     stage.send(
         old_link,
-        ToMaster::Node(0.into(), NodeMessage::Report { mount: old_mount, copies: Vec::new(), last: true }),
+        ToMaster::Node(0.into(), NodeMessage::Report { mount: old_mount, from: 0, copies: Vec::new(), last: true }),
     );
     stage.master.closed(old_link);
     stage.pass_ms(25_000);
@@ -82,6 +82,27 @@ fn a_new_primary_asks_again_for_an_unfinished_report() {
     stage.node(0).reports = true;
     stage.restart();
     assert_eq!((stage.hits(0..3), stage.find(3)), (3, Found::Miss));
+}
+
+#[test]
+fn a_page_that_was_on_its_way_when_a_report_started_over_loses_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    (0..4).for_each(|key| _ = stage.put(key));
+    stage.node(0).reports = false;
+    stage.restart_node(0.into());
+    let (link, mount, epoch) = (stage.node(0).link, stage.namespace(0).generation, stage.master.status().epoch);
+    let all: Vec<_> = (0..).zip(&stage.node(0).copies).map(|(offset, &copy)| Reported { offset, copy }).collect();
+    let page = |from: usize| NodeMessage::Report {
+        mount,
+        from: from as u64,
+        copies: all[from..from + 2].to_vec(),
+        last: from == 2,
+    };
+    // A node that had sent its mount twice answers two fences.
+    for message in [page(0), NodeMessage::Fenced { epoch, mount }, page(2), page(0), page(2)] {
+        stage.send(link, ToMaster::Node(0.into(), message));
+    }
+    assert_eq!(stage.hits(0..4), 4);
 }
 
 #[test]
@@ -227,7 +248,7 @@ fn a_disk_that_never_reports_is_named_as_a_problem() {
 #[test]
 fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
     const DISKS: u128 = 28;
-    const COPIES: usize = 150_000;
+    const COPIES: u64 = 150_000;
     let (mut stage, link) = (Stage::with_nodes(1), ConnectionId(5));
     stage.master.connected(link, Principal::Node);
     for disk in 1..=DISKS {
@@ -235,20 +256,18 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
         stage.send(link, ToMaster::Node(disk.into(), NodeMessage::Mount(mount)));
     }
     // Each turn answers all that the primary has sent, as one round trip of a slow link would.
-    let (mut reported, mut released) = (std::collections::BTreeMap::new(), 0);
+    let mut released = 0;
     while !stage.unobeyed.is_empty() {
         let (mut answers, mut bytes_down) = (Vec::new(), 0);
         for (id, order) in std::mem::take(&mut stage.unobeyed) {
             bytes_down += borsh::object_length(&order).unwrap();
             let answer = match order {
                 NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
-                NodeOrder::SendReport { mount, page, .. } => {
-                    let from = reported.get(&id).copied().unwrap_or(0);
-                    let to = COPIES.min(from + page as usize);
-                    reported.insert(id, to);
-                    let copy = |at| CopyId { generation: ExtentGeneration(at as u64), object: 0.into() };
-                    let copies = (from..to).map(|at| Reported { offset: 0, copy: copy(at) }).collect();
-                    NodeMessage::Report { mount, copies, last: to == COPIES }
+                NodeOrder::SendReport { mount, from, page } => {
+                    let to = COPIES.min(from + u64::from(page));
+                    let copy = |at| CopyId { generation: ExtentGeneration(at), object: 0.into() };
+                    let copies = (from..to).map(|at| Reported { offset: at, copy: copy(at) }).collect();
+                    NodeMessage::Report { mount, from, copies, last: to == COPIES }
                 }
                 NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
                 NodeOrder::Release(copies) => {
@@ -263,5 +282,5 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
         answers.into_iter().for_each(|answer| stage.send(link, answer));
     }
     assert!((1..=DISKS).all(|disk| stage.namespace(disk).state == NamespaceState::Open));
-    assert_eq!(released, DISKS as usize * COPIES, "the masters know none of these copies");
+    assert_eq!(released, DISKS as usize * COPIES as usize, "the masters know none of these copies");
 }

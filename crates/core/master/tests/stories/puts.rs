@@ -133,7 +133,12 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
         let message = match round % 10 {
             0 => node(NodeMessage::Mount(Mount { replaces: Some(current), ..mount.clone() })),
             1 => node(NodeMessage::Fenced { epoch: Epoch(1), mount: current }),
-            2 => node(NodeMessage::Report { mount: current, copies: vec![Reported { offset: 0, copy }], last: true }),
+            2 => node(NodeMessage::Report {
+                mount: current,
+                from: 0,
+                copies: vec![Reported { offset: 0, copy }],
+                last: true,
+            }),
             3 => node(NodeMessage::Lost { mount: current, tenant: tenant(), key, copy }),
             4 => node(NodeMessage::Copied { tenant: tenant(), key, copy, durable: true }),
             5 => request(Request::Reserve(reserve)),

@@ -234,6 +234,7 @@ impl Stage {
             }
             NodeOrder::SendReport { mount, .. } if node.reports => NodeMessage::Report {
                 mount,
+                from: 0,
                 copies: node.copies.iter().map(|&copy| Reported { offset: 0, copy }).collect(),
                 last: true,
             },

@@ -147,14 +147,15 @@ impl Rig {
 
     pub fn report(&mut self) -> Vec<CopyId> {
         self.sent();
-        let mut report = Vec::new();
+        let (mut report, mut from) = (Vec::new(), 0);
         loop {
-            self.order(NodeOrder::SendReport { mount: self.mount, first: report.is_empty(), page: 1000 });
+            self.order(NodeOrder::SendReport { mount: self.mount, from, page: 1000 });
             let [NodeMessage::Report { copies, last, .. }] = &self.sent()[..] else { panic!("expected one page") };
             report.extend(copies.iter().map(|reported| reported.copy));
             if *last {
                 return report;
             }
+            from = copies[copies.len() - 1].offset + 1;
         }
     }
 
