@@ -49,14 +49,20 @@ impl Frames {
         for places in places.chunk_by(|a, b| a.segment == b.segment) {
             let file = folder.open(&segment::name(places[0].segment))?;
             for place in places {
+                // A frame is read to its end, since a later record in it may replace an earlier one.
+                let mut follows = true;
                 for record in segment::read_frame(&*file, *place)? {
                     let start = record.after.index + 1;
-                    if start > first + entries.len() as u64 || weight >= READ_BACK_BYTES {
-                        return Ok(entries);
+                    follows = start <= first + entries.len() as u64;
+                    if !follows {
+                        continue;
                     }
                     entries.truncate(start.saturating_sub(first) as usize);
                     let wanted = record.entries.into_iter().skip(first.saturating_sub(start) as usize);
                     entries.extend(wanted.inspect(|entry| weight += entry.weight()));
+                }
+                if !follows || weight >= READ_BACK_BYTES {
+                    return Ok(entries);
                 }
             }
         }

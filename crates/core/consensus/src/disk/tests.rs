@@ -210,6 +210,17 @@ fn entries_are_read_back_as_last_written() {
 }
 
 #[test]
+fn so_are_those_that_replace_entries_of_the_same_sync() {
+    let Opened { mut log, snapshots, .. } = open_files(&Files::new()).unwrap();
+    let stale = |index| Entry { term: 1, ..entry(index) };
+    log.write(&[batch(0, (1..=4).map(entry).chain((5..=8).map(stale)).collect(), 0)]).unwrap();
+    let mut more_stale = batch(8, vec![stale(9)], 0);
+    more_stale.record.after.term = 1;
+    log.write(&[more_stale, batch(4, (5..=6).map(entry).collect(), 0)]).unwrap();
+    assert_eq!(snapshots.frames.read(&*snapshots.folder, 5).unwrap(), [entry(5), entry(6)]);
+}
+
+#[test]
 fn format_version_1_is_still_read() {
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap();
     let read = |file: std::fs::DirEntry| (file.file_name().into_string().unwrap(), std::fs::read(file.path()).unwrap());
