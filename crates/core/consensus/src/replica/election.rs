@@ -12,7 +12,7 @@ use kvkeep_protocol::{Address, probe};
 use raft::{StateRole, eraftpb::Message, eraftpb::MessageType};
 use rand::Rng;
 
-use super::{Consensus, Peer, library::message};
+use super::{Consensus, library::message};
 use crate::{
     MAX_MASTERS, Refused,
     entry::{DiskState, Position},
@@ -251,15 +251,19 @@ impl Consensus {
     /// Whether the group may have gone on to other voters, and these have lost that with a disk. Joint consensus leaves
     /// a witness among three voters or more, but not in a sole voter, nor in two of which one was replaced.
     fn may_be_replaced(&self, votes: &Votes) -> bool {
-        let knows_better = |(who, peer): (_, &Peer)| {
-            !self.members.is_voter(who) && self.is_reachable(who) && peer.voter_since > self.log().last()
-        };
         let has_just_started = self.clock < self.config.timings.election;
         let lost_a_disk = self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact);
         let no_witness = votes.values().all(|vote| vote.recovering)
             && (has_just_started || lost_a_disk && self.members.is_pair())
             && self.members.learners.iter().any(|who| !self.is_reachable(who));
-        self.members.all_voters().count() <= 2 && (no_witness || self.peers.iter().any(knows_better))
+        self.members.all_voters().count() <= 2 && (no_witness || self.hears_of_later_voter(self.log().last()))
+    }
+
+    /// Whether a master that is no voter here says that it became one, in an entry beyond `last`.
+    fn hears_of_later_voter(&self, last: Position) -> bool {
+        self.peers
+            .iter()
+            .any(|(who, peer)| !self.members.is_voter(who) && self.is_reachable(who) && peer.voter_since > last)
     }
 
     /// Whether some majority, which alone may have stored an entry, is known to have lost its history.
@@ -281,7 +285,18 @@ impl Consensus {
         let led =
             self.election.leader.as_ref().is_some_and(|(_, spoke)| self.clock - *spoke < timings.election * 3 / 4);
         let would_create = self.config.join && last.index == 0;
-        if led || self.lead.is_some() || self.is_quiet() || last < self.log().last() || would_create {
+        // This master may have replaced the candidate and forgotten, and be the only one that hears the witness.
+        let may_have_replaced = self.me.recovering
+            && self.members.is_pair()
+            && self.election.forced.is_none()
+            && self.hears_of_later_voter(last);
+        if led
+            || self.lead.is_some()
+            || self.is_quiet()
+            || last < self.log().last()
+            || would_create
+            || may_have_replaced
+        {
             return;
         }
         self.send(from, Body::PollGranted { round });

@@ -219,6 +219,26 @@ fn a_replaced_voter_cannot_bring_back_its_history() {
 }
 
 #[test]
+fn nor_can_it_if_only_its_partner_hears_the_witness() {
+    for seed in 0..40 {
+        let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
+        let partner = 3 - demoted - replaced;
+        let old_disk = world.masters[partner].folder.files();
+        world.kill(replaced);
+        world.start(demoted);
+        world.wait_for_progress();
+        world.run(500);
+        world.cut.extend([(demoted, replaced), (replaced, demoted)]);
+        world.restart_with(partner, old_disk);
+        world.run(100);
+        world.start(replaced);
+        world.run(5000);
+        world.cut.clear();
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
 fn a_disk_from_when_its_master_was_the_sole_voter_gives_way_to_the_grown_group() {
     for seed in 0..20 {
         let mut world = World::new(1, seed);
