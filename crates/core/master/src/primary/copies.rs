@@ -12,7 +12,7 @@ use std::{
 use kvkeep_catalog::{Cause, Command, Doomed, Mounted, Name, NamespaceNumber, Place, Slot, TenantNumber};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
-    ObjectId, Time,
+    ConnectionId, ObjectId, Time,
     admin::Problem,
     mount::{CopyId, NodeOrder},
     objects::Reserved,
@@ -47,6 +47,8 @@ struct Failure {
 struct Copying {
     object: ObjectId,
     home: NamespaceNumber,
+    /// The order or its answer may be lost with this connection.
+    link: ConnectionId,
     place: Place,
     /// The quota that it counts against, and its footprint.
     charged: Option<(TenantNumber, u64)>,
@@ -92,7 +94,8 @@ impl Copies {
 
     pub fn review(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, evictions: &mut Evictions) {
         let is_over = |copying: &Copying| {
-            copying.deadline <= turn.now || namespaces.get(copying.home).is_none_or(|home| home.silent)
+            copying.deadline <= turn.now
+                || namespaces.get(copying.home).is_none_or(|home| home.silent || home.link != Some(copying.link))
         };
         let failed = self.under_way.iter().filter(|(_, copying)| !copying.proposed && is_over(copying));
         for name in failed.map(|(&name, _)| name).collect::<Vec<_>>() {
@@ -206,7 +209,7 @@ impl Copies {
         charged.into_iter().for_each(|tenant| evictions.charge(tenant, bytes));
         let (charged, deadline) = (charged.map(|tenant| (tenant, bytes)), turn.now + COPY_DEADLINE);
         self.under_way
-            .insert(name, Copying { object: identity.object, home, place, charged, deadline, proposed: false });
+            .insert(name, Copying { object: identity.object, home, link, place, charged, deadline, proposed: false });
         Ok(())
     }
 
