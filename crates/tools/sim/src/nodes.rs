@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     control::ToMaster,
     data::TransferId,
     limits::{BLOCK_BYTES, HEARTBEAT},
-    mount::NodeMessage,
+    mount::{Health, NodeMessage},
     probe,
 };
 use rand::Rng;
@@ -162,6 +162,10 @@ impl World {
                     }
                     if let ToMaster::Node(_, NodeMessage::Fenced { epoch, mount }) = message {
                         self.nodes.entry(host).or_default().fenced = (epoch, mount);
+                    }
+                    // A sync that hangs for a second takes a disk out of placement, as a failed one does.
+                    if let ToMaster::Node(_, NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled)) = message {
+                        self.oracle.upset(self.plan.lease);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Erased(below)) = message {
                         self.oracle.erased(namespace, below, &self.disk(host).memory.image());
