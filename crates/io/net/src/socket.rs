@@ -1,9 +1,12 @@
 //! From an address or an accepted socket to an established connection, in bounded time.
 
-use std::{io, os::fd::AsRawFd, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
 
 use kvkeep_protocol::{Address, Principal};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Endpoint, Error, HANDSHAKE_TIMEOUT,
@@ -13,6 +16,8 @@ use crate::{
 
 /// Short, since the kernel's own retries back off, and would leave a healed partition unnoticed.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// Linux resends a lost opening packet only after a second, so a dial tries again beside it.
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 impl Endpoint {
     /// Resolves the name afresh.
@@ -48,7 +53,7 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
 async fn connect(address: &Address) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for candidate in tokio::net::lookup_host(address.as_str()).await? {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await {
+        match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {
             // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
             Ok(Ok(socket)) if socket.local_addr()? == candidate => {
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
@@ -60,6 +65,19 @@ async fn connect(address: &Address) -> io::Result<TcpStream> {
         }
     }
     Err(failure)
+}
+
+async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let after = async |delay| {
+        sleep(delay).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        first = TcpStream::connect(address) => first,
+        second = after(REDIAL_AFTER) => second,
+        third = after(5 * REDIAL_AFTER) => third,
+    }
 }
 
 /// Sends small messages at once, and resends a lost packet after 50 ms rather than Linux's least of 200, which alone
@@ -77,4 +95,37 @@ pub(crate) fn set_option(socket: &TcpStream, level: libc::c_int, name: libc::c_i
     let length = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the descriptor is borrowed, and `value` is `length` bytes that outlive the call.
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), length) };
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// A listener whose queue is full drops opening packets, as a lossy network would.
+    async fn full_listener() -> (TcpListener, Address, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        socket2::SockRef::from(&listener).listen(0).unwrap();
+        let address = listener.local_addr().unwrap();
+        (listener, address.to_string().parse().unwrap(), TcpStream::connect(address).await.unwrap())
+    }
+
+    #[tokio::test]
+    async fn an_unanswered_dial_times_out_and_a_refused_one_says_so() {
+        let (listener, address, _queued) = full_listener().await;
+        assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        drop(listener);
+        assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[tokio::test]
+    async fn a_dial_outlives_lost_opening_packets() {
+        let (listener, address, _queued) = full_listener().await;
+        let (dialled, _) = tokio::join!(connect(&address), async {
+            sleep(REDIAL_AFTER * 2).await;
+            listener.accept().unwrap()
+        });
+        assert_eq!(dialled.unwrap().peer_addr().unwrap(), listener.local_addr().unwrap());
+    }
 }
