@@ -30,6 +30,7 @@ fn shape(nodes: usize, objects: u64) -> Shape {
         ["--lease", "3s", "--snapshot-after", "256KiB", "--election-timeout", "2s"].map(Into::into).into();
     Shape {
         records: RECORDS,
+        ballast: 0,
         masters: 3,
         nodes,
         disks_per_node: 1,
@@ -271,6 +272,15 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
     for key in positive.split_whitespace() {
         assert!(figures[key].as_f64().is_some_and(|figure| figure > 0.0), "{key} in {figures}");
     }
+    Ok(())
+}
+
+#[test]
+fn ballast_fills_the_masters_evicts_and_outlives_failovers() -> Result<()> {
+    let figures = small_bench("--ballast 200000 --only ballast,failover,cold")?;
+    assert!(figures["records"].as_u64() > Some(200_000), "{figures}");
+    assert!(figures["ballast_evicted_keys_per_s"].is_number() && figures["cold_start_s"].is_number(), "{figures}");
+    assert!(figures["records_at_end"].as_u64() > Some(200_000), "{figures}");
     Ok(())
 }
 

@@ -20,7 +20,7 @@ use kvkeep_protocol::{
 };
 use tempfile::TempDir;
 
-use crate::{Worker, ledger::Ledger};
+use crate::{Worker, ballast::{self, Ballast}, ledger::Ledger};
 
 pub const TENANT: &str = "fleet";
 /// How long anything may take before the run fails.
@@ -30,8 +30,9 @@ const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
-    /// The masters' record limit.
+    /// The masters' record limit, unless there is ballast.
     pub records: u64,
+    pub ballast: u64,
     pub masters: usize,
     pub nodes: usize,
     pub disks_per_node: usize,
@@ -58,6 +59,7 @@ pub struct Fleet {
     pub worker: Worker,
     /// Clients that each lend a disk.
     pub lenders: Option<Worker>,
+    pub(crate) ballast: Ballast,
     pub cluster: Cluster,
     pub shape: Shape,
     /// Over all audits so far.
@@ -84,14 +86,15 @@ impl Fleet {
         let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
         let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
         let masters_dir = masters_dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
+        let limit = if shape.ballast > 0 { 2 * (shape.records + shape.ballast) } else { shape.records };
         let mut cluster = Cluster::plan(Spec {
             masters: shape.masters,
             nodes: shape.nodes,
             disks_per_node: shape.disks_per_node,
             disk_size: shape.disk_bytes,
-            tenants: Vec::from_iter(shape.tls.then(|| TENANT.into())),
+            tenants: if shape.tls { vec![TENANT.into(), ballast::TENANT.into()] } else { Vec::new() },
             scratch: shape.disks_dir.clone(),
-            master_args: [vec!["--max-records".into(), shape.records.to_string().into()], shape.master_args.clone()]
+            master_args: [vec!["--max-records".into(), limit.to_string().into()], shape.master_args.clone()]
                 .concat(),
             ..Spec::default()
         })?;
@@ -104,6 +107,7 @@ impl Fleet {
         Ok(Self {
             worker: Worker::new(vec![cluster.client_config(TENANT); shape.clients], Ledger::default())?,
             lenders: None,
+            ballast: Ballast::mount(&cluster, shape.ballast)?,
             findings: Findings::default(),
             admin: cluster.admin()?,
             evicted: vec![0; shape.masters],
@@ -181,7 +185,7 @@ impl Fleet {
     /// Waits for an epoch after this one, in which every running node and lender has its disks open.
     pub fn wait_open(&mut self, after: Epoch) -> Result<()> {
         let pids: BTreeMap<_, _> = self.cluster.nodes.iter().map(|node| (node.address.clone(), node.pid())).collect();
-        let lent = self.lenders.as_ref().map_or(0, |lenders| lenders.clients.len());
+        let lent = self.lenders.as_ref().map_or(0, |lenders| lenders.clients.len()) + self.ballast.disks;
         let (expected, known) =
             (pids.values().flatten().count() * self.shape.disks_per_node + lent, self.mounts.clone());
         let is_open = |disk: &&admin::NamespaceStatus| {
@@ -262,7 +266,10 @@ impl Fleet {
                 break;
             }
         }
-        self.findings.overlaps += overlaps(&self.cluster.dump()?).len() as u64;
+        // A dump of the ballast takes too long to check after each phase.
+        if read || self.shape.ballast == 0 {
+            self.findings.overlaps += overlaps(&self.cluster.dump()?).len() as u64;
+        }
         Ok(self.findings)
     }
 

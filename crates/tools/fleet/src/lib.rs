@@ -1,7 +1,8 @@
 //! `kvkeep bench fleet`: real masters, nodes and clients under a fleet's rates of requests, and its faults.
 //!
-//! Petabytes don't fit in a test, so each body is 512 bytes. Nothing else stands in.
+//! Petabytes don't fit in a test, so each body is 512 bytes. Nothing else stands in, unless ballast is asked for.
 
+mod ballast;
 mod fleet;
 mod ledger;
 mod phases;
@@ -37,6 +38,10 @@ pub struct Args {
     /// for each.
     #[arg(long, default_value_t = 4_000_000, value_parser = clap::value_parser!(u64).range(10_000..=500_000_000))]
     records: u64,
+    /// This many more records, with no bodies, on disks that only the masters know of. They take 128 bytes in each master
+    /// and 40 here. There is then no record limit, and it is for space that each put evicts.
+    #[arg(long, default_value_t = 0, value_name = "RECORDS", value_parser = clap::value_parser!(u64).range(..=500_000_000))]
+    ballast: u64,
     /// With one, the phases that need a standby are skipped.
     #[arg(long, default_value_t = 3, value_parser = PossibleValuesParser::new(["1", "3", "5", "7", "9"]).try_map(|count| count.parse::<usize>()))]
     masters: usize,
@@ -107,12 +112,15 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     report.say(&format!("masters: {masters}, nodes: {nodes} of {disks} disks, clients: {clients}"))?;
     report.set("masters", masters)?;
     report.set("tls", !args.plaintext)?;
+    // With ballast, the disks are a little too small for the records.
+    let each = records / (nodes * disks) as u64 * if args.ballast > 0 { 3 } else { 4 } / 4;
     let shape = Shape {
         records,
+        ballast: args.ballast,
         masters,
         nodes,
         disks_per_node: disks,
-        disk_bytes: args.disk_size.unwrap_or(disk_bytes(records / (nodes * disks) as u64)),
+        disk_bytes: args.disk_size.unwrap_or(disk_bytes(each)),
         clients,
         tls: !args.plaintext,
         masters_dir: args.dir.clone(),

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use kvkeep_cluster::{Process, usage::Resources};
 use kvkeep_protocol::{
-    Epoch,
+    Epoch, TenantId,
     admin::{ClusterStatus, NamespaceState},
     limits::LEASE,
 };
@@ -19,6 +19,7 @@ use crate::{
     Args, Findings, Fleet,
     Kind::{Get, Lookup, Put},
     Stream, Tally, Traffic, disk_bytes,
+    fleet::TENANT,
     report::Report,
 };
 
@@ -41,6 +42,8 @@ pub enum Phase {
     Lone,
     /// As many puts as are taken beside 900,000 keys looked up a second, and then 2 and 4 times as many
     Puts,
+    /// As many puts of ballast as are taken, which shows the masters' own limit
+    Ballast,
     /// As many lookups as are taken
     Lookups,
     /// The primary is killed and later frozen, and each time half of the nodes restart
@@ -71,8 +74,18 @@ impl<'a> Run<'a> {
         fleet.worker.wait_connected()?;
         fleet.worker.working_set = args.records / 2;
         let first_epoch = fleet.primary()?.1;
+        if args.ballast > 0 {
+            let began = Instant::now();
+            fleet.ballast.save(args.ballast);
+            // Each wait is for progress, so that no size of ballast runs out of patience.
+            while !fleet.ballast.is_idle() {
+                let saved = fleet.ballast.saved();
+                fleet.wait("the ballast", |fleet| Ok(fleet.ballast.saved() > saved || fleet.ballast.is_idle()))?;
+            }
+            report.measured("ballast_fill_keys_per_s", args.ballast as f64 / began.elapsed().as_secs_f64())?;
+        }
         report.measured("fill_keys_per_s", fleet.worker.fill(args.records)?.rate(Put))?;
-        report.set("records", args.records)?;
+        report.set("records", fleet.status()?.objects)?;
         let mut run = Self { args, fleet, report, failovers: 0, first_epoch, bytes_per_record: 0.0, pause_ms: 0.0 };
         run.audit(false)?;
         Ok(run)
@@ -88,6 +101,8 @@ impl<'a> Run<'a> {
                 &[Stream::lone(Lookup, PEAK_GETS * load), Stream::lone(Put, PEAK_PUTS * load)],
             ),
             Phase::Puts => self.puts(),
+            Phase::Ballast if self.args.ballast == 0 => Ok(self.report.say("  skipped: there is no ballast")?),
+            Phase::Ballast => self.ballast_puts(),
             Phase::Lookups => self.timed("flat_out_", &[Stream::flat_out(Lookup, LOOKUPS_IN_FLIGHT)]).map(drop),
             Phase::Failover if self.args.masters == 1 => Ok(self.report.say("  skipped: there is no standby")?),
             Phase::Failover => {
@@ -108,6 +123,7 @@ impl<'a> Run<'a> {
         self.report.say("whole run")?;
         self.audit(true)?;
         let (findings, epochs) = (self.fleet.findings, self.fleet.primary()?.1.0 - self.first_epoch.0);
+        self.report.set("records_at_end", self.fleet.status()?.objects)?;
         self.report.measured("share_of_peak_during_faults", FAULT_SHARE * self.args.load)?;
         self.report.measured("bytes_per_record", self.bytes_per_record)?;
         self.report.measured("longest_pause_ms", self.pause_ms)?;
@@ -236,6 +252,23 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    fn ballast_puts(&mut self) -> Result<()> {
+        let (duration, mut rates) = (self.args.duration, (0.0, 0.0));
+        self.fleet.ballast.save(u64::MAX);
+        self.timed_while("ballast_", &[Stream::prefixes(Lookup, PEAK_GETS * self.args.load)], |fleet| {
+            let counts = |fleet: &mut Fleet| Ok::<_, anyhow::Error>((fleet.status()?.totals.evicted, fleet.ballast.saved()));
+            let (before, began) = (counts(fleet)?, Instant::now());
+            sleep(duration);
+            let (after, took_s) = (counts(fleet)?, began.elapsed().as_secs_f64());
+            rates = ((after.0 - before.0) as f64 / took_s, (after.1 - before.1) as f64 / took_s);
+            Ok(())
+        })?;
+        self.fleet.ballast.save(0);
+        self.fleet.wait("the last puts", |fleet| Ok(fleet.ballast.is_idle()))?;
+        self.report.measured("ballast_evicted_keys_per_s", rates.0)?;
+        Ok(self.report.measured("ballast_put_keys_per_s", rates.1)?)
+    }
+
     /// Gives the milliseconds from the fault until every disk is open.
     fn failover(&mut self, name: &str, freeze: bool) -> Result<f64> {
         let ((primary, epoch), mut all_open_ms) = (self.fleet.primary()?, 0.0);
@@ -247,6 +280,7 @@ impl<'a> Run<'a> {
             } else {
                 master.signal(rustix::process::Signal::KILL)
             }
+            fleet.ballast.restart_half();
             fleet.start_nodes(0..fleet.shape.nodes / 2)?;
             if !freeze {
                 fleet.cluster.masters[primary].kill();
@@ -282,14 +316,14 @@ impl<'a> Run<'a> {
         self.audit(false)?;
         let before = self.fleet.status()?.namespaces;
         let last_mount = before.iter().map(|disk| disk.generation).max();
-        let lent = before.iter().filter(|disk| disk.owner.is_some());
+        let lent = before.iter().filter(|disk| disk.owner == Some(TenantId::of(TENANT)));
         self.report.set("rereported_keys", lent.map(|disk| disk.objects).sum::<u64>())?;
         let mut took = Duration::ZERO;
         self.chore("rereport", |fleet| {
             let began = Instant::now();
             fleet.lenders.as_mut().expect("they were started").restart()?;
             fleet.wait_for("the lenders to mount again", |status| {
-                let lent = status.namespaces.iter().filter(|disk| disk.owner.is_some());
+                let lent = status.namespaces.iter().filter(|disk| disk.owner == Some(TenantId::of(TENANT)));
                 lent.into_iter().all(|disk| Some(disk.generation) > last_mount && disk.state == NamespaceState::Open)
             })?;
             took = began.elapsed();
@@ -333,7 +367,7 @@ impl<'a> Run<'a> {
         let (primary, epoch) = self.fleet.primary()?;
         let masters = &mut self.fleet.cluster.masters;
         let before = Resources::of(&masters[primary])?;
-        self.report.measured("peak_bytes_per_record", before.peak_bytes as f64 / self.args.records as f64)?;
+        self.report.measured("peak_bytes_per_record", before.peak_bytes as f64 / (self.args.records + self.args.ballast) as f64)?;
         self.report.set("master_threads", before.threads)?;
         self.report.set("master_disk_bytes", masters[primary].folder_bytes()?)?;
         masters.iter_mut().for_each(Process::kill);

@@ -1,0 +1,225 @@
+//! Records with no bodies, which bring the masters to a fleet's size on one machine.
+//!
+//! They belong to a tenant of their own, on lent disks that exist only as mounts, so no real client is ever sent to one.
+//! The masters can't tell: they grant, log, evict, snapshot and rebuild these records as they do any others.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    thread,
+};
+
+use anyhow::Result;
+use kvkeep_cluster::Cluster;
+use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
+use kvkeep_protocol::{
+    ConnectionId, Epoch, Extent, ExtentGeneration, Geometry, Identity, KeyDigest, NamespaceId, RequestId,
+    control::{FromMaster, PrimaryFinder, ToMaster},
+    footprint,
+    limits::{BLOCK_BYTES, HEARTBEAT},
+    mount::{self, CopyId, Health, Mount, NodeMessage, NodeOrder, Reported},
+    objects::{Committed, Link, Reply, Request, Reserve, Reserved, Wanted, Written},
+};
+use parking_lot::Mutex;
+
+use crate::ledger::PREFIX;
+
+pub const TENANT: &str = "ballast";
+const RECORDS_PER_DISK: u64 = 150_000;
+const DISKS_PER_HOST: usize = 20;
+/// Over all hosts.
+const PREFIXES_IN_FLIGHT: usize = 256;
+/// A prefix's blocks are half of this size, this size, or half as large again.
+const MEAN_BYTES: u64 = 4 << 20;
+
+pub struct Ballast {
+    hosts: Vec<(Arc<Mutex<Host>>, MasterLinks)>,
+    pub disks: usize,
+}
+
+#[derive(Default)]
+struct Host {
+    disks: Vec<Disk>,
+    finder: PrimaryFinder,
+    /// Where the disks were last mounted.
+    primary: Option<(ConnectionId, Epoch)>,
+    /// Each prefix under way, with its disk.
+    saves: HashMap<RequestId, (usize, Vec<Identity>)>,
+    begun: u64,
+    saved: u64,
+    /// Prefixes are kept under way, this many at a time, until `saved` reaches the second.
+    wanted: (usize, u64),
+}
+
+struct Disk {
+    id: NamespaceId,
+    mount: Mount,
+    /// The generation of each copy, which with its object's id is all that a report holds.
+    copies: HashMap<ExtentGeneration, u64>,
+    unreported: Vec<Reported>,
+}
+
+impl Ballast {
+    /// Mounts disks that `records` will just fill.
+    pub fn mount(cluster: &Cluster, records: u64) -> Result<Self> {
+        let count = records.div_ceil(RECORDS_PER_DISK) as usize;
+        let each = records.div_ceil(count.max(1) as u64);
+        let disks = Vec::from_iter(0..count);
+        let start = |numbers: &[usize]| {
+            let disks = numbers.iter().map(|&number| Disk::new(number, each)).collect::<Result<_>>()?;
+            let host = Arc::new(Mutex::new(Host { disks, ..Host::default() }));
+            let (endpoint, hearer) = (Endpoint::new(&cluster.security(), Role::Tenant(TENANT.into()))?, host.clone());
+            let hear = move |links: &LinkSender, event| hearer.lock().hear(links, event);
+            let links = MasterLinks::start(endpoint, &cluster.addresses(), hear)?;
+            let (beater, sender) = (Arc::downgrade(&host), links.sender().clone());
+            thread::spawn(move || beat(&beater, &sender));
+            Ok((host, links))
+        };
+        Ok(Self { hosts: disks.chunks(DISKS_PER_HOST).map(start).collect::<Result<_>>()?, disks: count })
+    }
+
+    /// Starts to save this many more records, as fast as they are taken, in place of any that were asked for before.
+    pub fn save(&self, records: u64) {
+        for (host, links) in &self.hosts {
+            let host = &mut *host.lock();
+            let share = (records / self.disks as u64).saturating_mul(host.disks.len() as u64);
+            host.wanted = (PREFIXES_IN_FLIGHT.div_ceil(self.hosts.len()), host.saved.saturating_add(share));
+            host.save_more(links.sender());
+        }
+    }
+
+    pub fn saved(&self) -> u64 {
+        self.hosts.iter().map(|(host, _)| host.lock().saved).sum()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.hosts.iter().map(|(host, _)| host.lock()).all(|host| host.saves.is_empty() && host.saved >= host.wanted.1)
+    }
+
+    /// Half of the disks will come to the next primary as new instances, and so report every copy.
+    pub fn restart_half(&self) {
+        for (host, _) in &self.hosts {
+            host.lock().disks.iter_mut().step_by(2).for_each(|it| it.mount.instance = rand::random::<u128>().into());
+        }
+    }
+}
+
+fn beat(host: &Weak<Mutex<Host>>, links: &LinkSender) {
+    while let Some(host) = host.upgrade() {
+        let mut host = host.lock();
+        host.disks.iter().for_each(|disk| host.send(links, disk.says(NodeMessage::Heartbeat(Health::Good))));
+        host.save_more(links);
+        drop(host);
+        thread::sleep(HEARTBEAT);
+    }
+}
+
+impl Host {
+    fn send(&self, links: &LinkSender, message: ToMaster) {
+        self.primary.map(|(connection, _)| links.send(connection, &message));
+    }
+
+    fn hear(&mut self, links: &LinkSender, event: LinkEvent) {
+        match event {
+            LinkEvent::Message(from, FromMaster::Announce(announce)) => self.finder.announced(from, announce),
+            LinkEvent::Down(connection) => self.finder.closed(connection),
+            LinkEvent::Message(_, FromMaster::Node(id, order)) => {
+                let answer = self.disks.iter_mut().find(|disk| disk.id == id).and_then(|disk| disk.obey(order));
+                answer.into_iter().for_each(|answer| self.send(links, ToMaster::Node(id, answer)));
+            }
+            LinkEvent::Message(_, FromMaster::Reply(request, reply)) => self.answered(links, request, reply),
+            _ => {}
+        }
+        if self.primary != self.finder.primary() {
+            self.primary = self.finder.primary();
+            self.saves.clear();
+            self.disks.iter().for_each(|disk| self.send(links, disk.says(NodeMessage::Mount(disk.mount.clone()))));
+        }
+    }
+
+    fn save_more(&mut self, links: &LinkSender) {
+        while self.saves.len() < self.wanted.0 && self.saved + ((self.saves.len() * PREFIX) as u64) < self.wanted.1 {
+            self.begun += 1;
+            let (request, disk) = (RequestId(self.begun), self.begun as usize % self.disks.len());
+            let (size, mut parent) = (MEAN_BYTES / 2 * rand::random_range(1..=3), None);
+            let block = |depth: usize| {
+                let key = KeyDigest::from(rand::random::<u128>());
+                let link = Link { parent: parent.replace(key), depth: depth as u16, is_last: depth + 1 == PREFIX };
+                let identity = Identity { key, object: u128::from(rand::random::<u64>()).into(), size };
+                Wanted { identity, footprint: footprint(size), link: Some(link) }
+            };
+            let objects: Vec<_> = (0..PREFIX).map(block).collect();
+            self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
+            let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
+            let reserve = Reserve { objects, copies: 1, own_disk, avoid, hold_ms: 5000, ttl_s: 0, pin: false };
+            self.send(links, ToMaster::Request(request, Request::Reserve(reserve)));
+        }
+    }
+
+    /// Blocks that get no grant are given up. A prefix that got none is replaced only at the next heartbeat or commit.
+    fn answered(&mut self, links: &LinkSender, request: RequestId, reply: Reply) {
+        let Some((disk, blocks)) = self.saves.remove(&request) else { return };
+        match reply {
+            Reply::Reserved(answers) => {
+                let write = |(&block, answer): (&Identity, _)| {
+                    let Reserved::Granted(grants) = answer else { return None };
+                    self.disks[disk].copies.insert(grants[0].generation, u128::from_be_bytes(block.object.0) as u64);
+                    Some(Written::new(block, &grants[0]))
+                };
+                let written: Vec<_> = blocks.iter().zip(answers).filter_map(write).collect();
+                if !written.is_empty() {
+                    self.saves.insert(request, (disk, blocks));
+                    self.send(links, ToMaster::Request(request, Request::Commit(written)));
+                }
+            }
+            Reply::Committed(verdicts) => {
+                self.saved += verdicts.iter().filter(|&&verdict| verdict == Committed::Saved).count() as u64;
+                self.save_more(links);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Disk {
+    fn new(number: usize, records: u64) -> Result<Self> {
+        // Eviction keeps 4% free.
+        let length = (records * footprint(MEAN_BYTES) / 96 * 100).next_multiple_of(BLOCK_BYTES);
+        let geometry = Geometry { data: Extent { offset: BLOCK_BYTES, length }, max_extents: 8 * RECORDS_PER_DISK };
+        let host = format!("ballast-{}.invalid", number / DISKS_PER_HOST);
+        let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
+        let (instance, path) = (rand::random::<u128>().into(), number.to_string());
+        let mount = Mount { instance, replaces: None, disk, seen: None, path, problems: Vec::new() };
+        Ok(Self { id: rand::random::<u128>().into(), mount, copies: HashMap::new(), unreported: Vec::new() })
+    }
+
+    fn says(&self, message: NodeMessage) -> ToMaster {
+        ToMaster::Node(self.id, message)
+    }
+
+    fn obey(&mut self, order: NodeOrder) -> Option<NodeMessage> {
+        match order {
+            NodeOrder::Fence { mark, mount, .. } => {
+                self.mount.replaces = Some(mount);
+                Some(NodeMessage::Fenced { epoch: mark.epoch, mount })
+            }
+            NodeOrder::SendReport { mount, first, page } => {
+                if first {
+                    let copy = |(&generation, &object)| CopyId { generation, object: u128::from(object).into() };
+                    self.unreported = self.copies.iter().map(|it| Reported { offset: 0, copy: copy(it) }).collect();
+                }
+                let copies = self.unreported.split_off(self.unreported.len().saturating_sub(page as usize));
+                if self.unreported.is_empty() {
+                    self.unreported = Vec::new();
+                }
+                Some(NodeMessage::Report { mount, copies, last: self.unreported.is_empty() })
+            }
+            NodeOrder::Release(copies) => {
+                copies.iter().for_each(|copy| _ = self.copies.remove(&copy.generation));
+                None
+            }
+            NodeOrder::Remount => Some(NodeMessage::Mount(self.mount.clone())),
+            _ => None,
+        }
+    }
+}
