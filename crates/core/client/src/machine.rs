@@ -215,7 +215,6 @@ impl Machine {
                 false => self.advance(call),
             }
         }
-        self.cx.masters.tick(now, &mut self.cx.effects);
     }
 
     /// What the driver must do now, in order.

@@ -1,15 +1,20 @@
 //! Gets each request to the primary, whoever that is by now, and each lookup answered by a majority of masters.
 //!
 //! Every sending to the primary has its own request id, so a reply is only ever taken for the sending that it answers.
+//!
+//! What the primary has no time for waits here, where it costs the primary nothing and holds up no lookup.
 
 mod lookups;
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use kvkeep_protocol::{
     ConnectionId, Epoch, KeyDigest, ObjectId, RequestId, Time,
     control::{Announce, PrimaryFinder, ToMaster},
-    limits::MAX_BATCH,
+    limits::{MAX_BATCH, REQUEST_WINDOW},
     objects::{Reply, Request},
     probe,
 };
@@ -20,10 +25,6 @@ use crate::{
     timing::{Backoff, earliest},
 };
 
-/// The most keys of lookups, and of other requests, that a master may owe answers for. At 100 bytes a key, that is well
-/// under what a link may queue, so a call of any size is paced by the master.
-const MAX_SENT_KEYS: usize = 1 << 16;
-
 #[derive(Default)]
 pub(crate) struct Masters {
     finder: PrimaryFinder,
@@ -33,11 +34,20 @@ pub(crate) struct Masters {
     asks: BTreeMap<RequestId, Ask>,
     /// From the id of each sending that may still be answered to its ask.
     sendings: BTreeMap<RequestId, RequestId>,
-    sent_keys: usize,
-    /// An ask is waiting for room.
-    is_blocked: bool,
+    /// New puts, and all else. The primary may turn the first away while it takes the second.
+    queues: [Queue; 2],
     last_id: u64,
-    wake_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The newest call goes first. In an overload the oldest would be served just as their deadlines passed.
+    unsent: BTreeSet<(Reverse<CallId>, RequestId)>,
+    sent_keys: usize,
+    /// How much of [`REQUEST_WINDOW`] is shut. A refusal shuts all of it, and each answered key opens it by one.
+    shut: usize,
+    backoff: Backoff,
+    retry_at: Option<Time>,
 }
 
 struct Ask {
@@ -46,7 +56,12 @@ struct Ask {
     sending: Option<RequestId>,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
-    backoff: Backoff,
+}
+
+impl Ask {
+    fn queue(&self) -> usize {
+        usize::from(matches!(self.request, Request::Reserve(_)))
+    }
 }
 
 pub(crate) struct Answered {
@@ -62,7 +77,7 @@ impl Masters {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        earliest([self.wake_at, self.lookups.wake_at()])
+        earliest([self.queues[0].retry_at, self.queues[1].retry_at, self.lookups.wake_at()])
     }
 
     pub fn announced(&mut self, now: Time, connection: ConnectionId, announce: Announce, out: &mut Vec<Effect>) {
@@ -79,17 +94,16 @@ impl Masters {
         self.lookups.reconsider(now, changed);
         if self.primary != self.finder.primary() {
             self.primary = self.finder.primary();
-            for ask in self.asks.values_mut() {
-                ask.backoff = Backoff::default();
-                if let Some(sending) = ask.sending.take() {
+            (self.sendings, self.queues) = Default::default();
+            for (&id, ask) in &mut self.asks {
+                self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
+                if ask.sending.take().is_some() {
                     probe::reached("client: resent to a new primary");
-                    self.sendings.remove(&sending);
-                    self.sent_keys -= ask.request.batch_len();
                     ask.resent = true;
                 }
             }
         }
-        self.drive_all(now, out);
+        self.send_due(now, out);
     }
 
     /// A lookup leaves at the next [`Self::flush`].
@@ -99,8 +113,8 @@ impl Masters {
             self.last_id += 1;
             self.lookups.begin(id, call, lookup);
         } else {
-            self.asks.insert(id, Ask { call, request, sending: None, resent: false, backoff: Backoff::default() });
-            self.drive(now, id, out);
+            self.enqueue(id, Ask { call, request, sending: None, resent: false });
+            self.send_due(now, out);
         }
         id
     }
@@ -108,9 +122,7 @@ impl Masters {
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
         self.lookups.flush(now, &self.finder, out);
-        if self.is_blocked && self.sent_keys < MAX_SENT_KEYS / 2 {
-            self.drive_all(now, out);
-        }
+        self.send_due(now, out);
     }
 
     /// Sent once at most: reservations also end with their connection, their epoch and their deadline.
@@ -124,15 +136,16 @@ impl Masters {
         out.push(Effect::Send(primary, ToMaster::Request(next_id(&mut self.last_id), request)));
     }
 
-    pub fn forget(&mut self, id: RequestId) {
-        match self.asks.remove(&id) {
-            Some(Ask { sending: Some(sending), request, .. }) => {
-                self.sendings.remove(&sending);
-                self.sent_keys -= request.batch_len();
-            }
-            Some(_) => {}
-            None => _ = self.lookups.forget(id),
+    /// Returns whether the request may have taken effect.
+    pub fn forget(&mut self, id: RequestId) -> bool {
+        let Some(ask) = self.asks.remove(&id) else { return self.lookups.forget(id).is_some() };
+        let queue = &mut self.queues[ask.queue()];
+        queue.unsent.remove(&(Reverse(ask.call), id));
+        if let Some(sending) = ask.sending {
+            self.sendings.remove(&sending);
+            queue.sent_keys -= ask.request.batch_len();
         }
+        ask.sending.is_some() || ask.resent
     }
 
     /// One reply may settle several lookups.
@@ -141,44 +154,41 @@ impl Masters {
             return self.lookups.replied(now, from, self.primary.map(|(primary, _)| primary), sending, reply);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
-        self.sent_keys -= ask.request.batch_len();
+        let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
+        queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
+            (queue.shut, queue.backoff) = (queue.shut.saturating_sub(keys), Backoff::default());
             return vec![Answered { call: ask.call, id, reply, resent: ask.resent }];
         }
+        queue.shut = REQUEST_WINDOW;
+        queue.backoff.wait(now);
         ask.sending = None;
         ask.resent |= reply == Reply::NotPrimary;
-        ask.backoff.wait(now);
-        self.wake_at = earliest([self.wake_at, ask.backoff.pending(now)]);
-        self.asks.insert(id, ask);
+        self.enqueue(id, ask);
         Vec::new()
     }
 
-    pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
-        if self.wake_at.is_some_and(|at| at <= now) {
-            self.drive_all(now, out);
-        }
+    fn enqueue(&mut self, id: RequestId, ask: Ask) {
+        self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
+        self.asks.insert(id, ask);
     }
 
-    fn drive_all(&mut self, now: Time, out: &mut Vec<Effect>) {
-        (self.wake_at, self.is_blocked) = (None, false);
-        for id in self.asks.keys().copied().collect::<Vec<_>>() {
-            self.drive(now, id, out);
+    /// A window that is shut still lets one request through at a time.
+    fn send_due(&mut self, now: Time, out: &mut Vec<Effect>) {
+        let Some((primary, _)) = self.primary else { return };
+        for queue in &mut self.queues {
+            queue.retry_at = queue.backoff.pending(now);
+            while queue.retry_at.is_none()
+                && queue.sent_keys + queue.shut <= REQUEST_WINDOW
+                && let Some((_, id)) = queue.unsent.pop_first()
+            {
+                let ask = self.asks.get_mut(&id).expect("a forgotten ask leaves its queue");
+                queue.sent_keys += ask.request.batch_len();
+                let sending = *ask.sending.insert(next_id(&mut self.last_id));
+                self.sendings.insert(sending, id);
+                out.push(Effect::Send(primary, ToMaster::Request(sending, ask.request.clone())));
+            }
         }
-    }
-
-    /// Sends one ask if it is due, and otherwise notes when it will be.
-    fn drive(&mut self, now: Time, id: RequestId, out: &mut Vec<Effect>) {
-        let Some(ask) = self.asks.get_mut(&id) else { return };
-        self.is_blocked |= self.sent_keys >= MAX_SENT_KEYS;
-        if let (None, None, Some((primary, _))) = (ask.sending, ask.backoff.pending(now), self.primary)
-            && !self.is_blocked
-        {
-            self.sent_keys += ask.request.batch_len();
-            let sending = *ask.sending.insert(next_id(&mut self.last_id));
-            self.sendings.insert(sending, id);
-            out.push(Effect::Send(primary, ToMaster::Request(sending, ask.request.clone())));
-        }
-        self.wake_at = earliest([self.wake_at, ask.backoff.pending(now)]);
     }
 }
 

@@ -55,7 +55,7 @@ impl Task for Remove {
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {
-        self.in_flight.keys().for_each(|id| cx.masters.forget(*id));
+        self.in_flight.keys().for_each(|id| _ = cx.masters.forget(*id));
         self.answers.resize(self.keys.len(), None);
         let unanswered = cause.unwrap_or(Cause::NoPrimary).into();
         Outcome::Answers(self.answers.iter().map(|answer| answer.unwrap_or(unanswered)).collect())

@@ -312,8 +312,10 @@ impl Task for Save {
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {
-        for id in self.commits.keys().chain(self.reserve.as_ref().map(|(id, _)| id)) {
-            cx.masters.forget(*id);
+        self.commits.keys().for_each(|&id| _ = cx.masters.forget(id));
+        // Aborting what the primary never took would only add to an overload.
+        if let Some((_, indexes)) = self.reserve.take().filter(|&(id, _)| !cx.masters.forget(id)) {
+            indexes.iter().for_each(|index| _ = self.reserved.remove(index));
         }
         let names: Vec<_> = self.reserved.iter().map(|index| self.blocks[*index].name()).collect();
         cx.masters.abort(&names, &mut cx.effects);

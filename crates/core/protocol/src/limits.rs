@@ -7,6 +7,9 @@ pub const MAX_TENANT_BYTES: usize = 64;
 pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 /// Keys in one request. Clients split longer calls.
 pub const MAX_BATCH: usize = 1024;
+/// A client sends no more new puts while the primary owes answers for more keys than this, and likewise for commits and
+/// removals. A master reads that far ahead, so the lookups behind them never wait.
+pub const REQUEST_WINDOW: usize = 2 * MAX_BATCH;
 pub const MAX_COPIES: usize = 8;
 /// Extents of one copy.
 pub const MAX_EXTENTS: usize = 64;

@@ -17,6 +17,7 @@ use kvkeep_protocol::{
     ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
+    limits::{MAX_BATCH, REQUEST_WINDOW},
     mount::NodeMessage,
     objects::{Reply, Request},
 };
@@ -36,7 +37,8 @@ use crate::{
 /// A peer that reads nothing for this long is cut off.
 pub const UNREAD_LIMIT: Duration = Duration::from_secs(60);
 const MAX_UNREAD_BYTES: usize = 256 << 10;
-const WINDOW_WORK: u32 = 2 * TURN_WORK;
+/// Both of a client's windows, each with one request over.
+const WINDOW_WORK: u32 = 2 * (REQUEST_WINDOW + MAX_BATCH) as u32;
 
 pub struct Connections {
     events: Events,
@@ -130,7 +132,7 @@ fn work(message: &ToMaster) -> u32 {
         ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 64,
         ToMaster::Node(..) => 0,
         // A status lists every namespace.
-        ToMaster::Admin(..) => WINDOW_WORK as usize,
+        ToMaster::Admin(..) => 2 * TURN_WORK as usize,
     };
     keys.max(1) as u32
 }

@@ -15,12 +15,15 @@ use kvkeep_protocol::{
     probe,
 };
 
-use super::{Answered, MAX_SENT_KEYS};
+use super::Answered;
 use crate::{CallId, Effect};
 
 /// A round asks every master after this long, or after four of the primary's usual round trips if that is longer.
 /// Otherwise an overload would triple itself. The wait then doubles, four times at most.
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+/// The most keys that a master may owe answers for. At 100 bytes a key, that is well under what a link may queue, so a
+/// call of any size is paced by the master.
+const MAX_SENT_KEYS: usize = 1 << 16;
 /// With this many rounds under way, new lookups gather for the next. So the slower the masters, the larger the batches.
 const MAX_ROUNDS: usize = 4;
 

@@ -161,3 +161,17 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
     assert_eq!(stage.statuses(call), [Exists, Declined, Declined]);
     assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Abort(_))).count(), 2);
 }
+
+#[test]
+fn an_overloaded_primary_gets_one_put_at_a_time_the_newest_first_and_no_needless_abort() {
+    let mut stage = Stage::new();
+    (1..=50).for_each(|size| _ = stage.put(&[size]));
+    (0..50).for_each(|_| _ = stage.answer(Reply::Overloaded));
+    assert!(stage.sent.is_empty());
+    stage.wait_ms(1);
+    assert_eq!(stage.sent.len(), 1);
+    let Request::Reserve(reserve) = stage.answer(Reply::Reserved(vec![Reserved::Exists])) else { panic!() };
+    assert_eq!((reserve.objects[0].identity.size, stage.sent.len()), (50, 2));
+    stage.wait_ms(5000);
+    assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Abort(_))).count(), 2);
+}
