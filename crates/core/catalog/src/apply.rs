@@ -2,15 +2,13 @@
 
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId,
-    is_footprint,
-    limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{Disk, Mark},
     probe::{self, Guard},
 };
 
 use crate::{
-    Catalog, Cause, Command, Doomed, Few, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, Record, Save,
-    Slot, Standing, Tenant, TenantNumber, Usage, history::RECOVERY,
+    Catalog, Cause, Command, CopyName, Few, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, PolicyHint,
+    Record, Save, Slot, Tenant, TenantNumber, Usage, command::well_formed, history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -20,21 +18,21 @@ const RECOVERY_LEAP: u32 = 1024;
 #[derive(Debug)]
 pub enum Change {
     Promoted {
-        reign: u64,
+        nonce: u64,
     },
     /// A mount was accepted under a new generation.
     Mounted(NamespaceNumber),
     Reported(NamespaceNumber),
-    /// The namespace has become dormant or condemned.
+    /// The namespace has become dormant, or is being forgotten.
     Hidden(NamespaceNumber),
     /// The namespace is gone, and its number free.
     Forgotten(NamespaceNumber, NamespaceId),
-    /// A further copy of an object has no standing of its own.
+    /// A further copy of an object has no hint of its own.
     Inserted {
         slot: Slot,
-        standing: Option<Standing>,
+        hint: Option<PolicyHint>,
     },
-    Removed(Gone),
+    Removed(Removal),
     /// A `Save` or `AddCopy` has been decided.
     Stored {
         name: Name,
@@ -47,7 +45,7 @@ pub enum Change {
 /// A record that was removed. Only the catalog makes one, so it is proof that the range is free.
 #[derive(Debug)]
 #[non_exhaustive]
-pub struct Gone {
+pub struct Removal {
     pub slot: Slot,
     pub namespace: NamespaceNumber,
     pub record: Record,
@@ -75,27 +73,18 @@ impl Tenant {
     }
 }
 
-/// Whether the extents are one copy's worth, in a form that a record can hold.
-pub(crate) fn well_formed(size: u64, extents: &[Extent]) -> bool {
-    (1..=MAX_OBJECT_BYTES).contains(&size) && extents.len() <= MAX_EXTENTS && is_footprint(size, total_length(extents))
-}
-
-pub(crate) fn total_length(extents: &[Extent]) -> u64 {
-    extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.length))
-}
-
 impl Catalog {
     /// Applies one command of the log entry at `position`.
     pub fn apply(&mut self, position: u64, command: &Command, changes: &mut Vec<Change>) {
         let previous = std::mem::replace(&mut self.position, position);
         match *command {
-            Command::Promote { reign, at_least } => {
+            Command::Promote { nonce, at_least } => {
                 self.history.begin(Mark {
                     epoch: at_least.max(Epoch(self.epoch().0.saturating_add(1))),
                     position: previous,
-                    reign,
+                    nonce,
                 });
-                changes.push(Change::Promoted { reign });
+                changes.push(Change::Promoted { nonce });
             }
             Command::Mount { namespace, instance, replaces, ref disk, owner } => {
                 changes.extend(self.mount(namespace, instance, replaces, disk.clone(), owner).map(Change::Mounted));
@@ -118,7 +107,7 @@ impl Catalog {
             }
             Command::Forget { namespace, mount } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
-                    self.condemn(number, changes);
+                    self.begin_forgetting(number, changes);
                 }
             }
             Command::Drain { namespace, on } => {
@@ -139,8 +128,8 @@ impl Catalog {
             Command::Drop { namespace, cause, ref copies } => {
                 let mount = if let Cause::Lost(mount) = cause { Some(mount) } else { None };
                 if let Some((number, _)) = self.mounted_mut(namespace, mount) {
-                    for &doomed in copies {
-                        self.drop_copy(number, doomed, cause, changes);
+                    for &named in copies {
+                        self.drop_copy(number, named, cause, changes);
                     }
                 }
             }
@@ -218,7 +207,7 @@ impl Catalog {
             reported: false,
             dormant_since_unix_s: None,
             draining: false,
-            condemned: false,
+            forgetting: false,
             path: String::new(),
             replaced: false,
             erased_below: ExtentGeneration(0),
@@ -246,8 +235,8 @@ impl Catalog {
         });
         self.namespace_numbers.insert(mounted.id, NamespaceNumber(at as u32));
         self.namespaces_by_id.insert(mounted.id, NamespaceNumber(at as u32));
-        let (usage, occupied, shelf) = Default::default();
-        self.namespaces[at] = Some(Namespace { mounted, usage, occupied, shelf });
+        let (usage, occupied, list) = Default::default();
+        self.namespaces[at] = Some(Namespace { mounted, usage, occupied, list });
         NamespaceNumber(at as u32)
     }
 
@@ -267,17 +256,17 @@ impl Catalog {
         self.history.begin(Mark {
             epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)),
             position,
-            reign: RECOVERY,
+            nonce: RECOVERY,
         });
         let all = self.namespaces().filter(|_| !probe::broken(Guard::RecoveryForgets));
         for number in all.map(|(number, _)| number).collect::<Vec<_>>() {
-            self.condemn(number, changes);
+            self.begin_forgetting(number, changes);
         }
     }
 
-    fn condemn(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
+    fn begin_forgetting(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
         let Namespace { mounted, usage, .. } = self.namespace_mut(number);
-        mounted.condemned = true;
+        mounted.forgetting = true;
         mounted.dormant_since_unix_s.get_or_insert(0);
         if usage.records > 0 {
             changes.push(Change::Hidden(number));
@@ -286,11 +275,11 @@ impl Catalog {
     }
 
     fn finish_forgetting(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
-        let empty = |namespace: &mut Namespace| namespace.mounted.condemned && namespace.usage.records == 0;
+        let empty = |namespace: &mut Namespace| namespace.mounted.forgetting && namespace.usage.records == 0;
         if let Some(namespace) = self.namespaces[number.0 as usize].take_if(empty) {
             self.namespace_numbers.remove(&namespace.mounted.id);
             self.namespaces_by_id.remove(&namespace.mounted.id);
-            self.pages.reclaim(namespace.shelf);
+            self.pages.reclaim(namespace.list);
             changes.push(Change::Forgotten(number, namespace.mounted.id));
         }
     }
@@ -353,7 +342,7 @@ impl Catalog {
         for place in &save.places {
             let home = self.namespace_number(place.namespace).expect("it was admitted");
             let slot = self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), place);
-            changes.push(Change::Inserted { slot, standing: Some(save.standing) });
+            changes.push(Change::Inserted { slot, hint: Some(save.hint) });
         }
         Some(())
     }
@@ -365,22 +354,22 @@ impl Catalog {
             return None;
         }
         record.generation = place.generation;
-        changes.push(Change::Inserted { slot: self.occupy(home, record, place), standing: None });
+        changes.push(Change::Inserted { slot: self.occupy(home, record, place), hint: None });
         Some(())
     }
 
     fn occupy(&mut self, home: NamespaceNumber, record: Record, place: &Place) -> Slot {
         let occupied = &mut self.namespace_mut(home).occupied;
         place.extents.iter().for_each(|&extent| occupied.add(extent));
-        let slot = self.shelve(home, record, &place.extents);
+        let slot = self.store(home, record, &place.extents);
         self.index.insert(self.hash(record.tenant, record.key), slot);
         slot
     }
 
     /// Stores and counts a record. The caller indexes it and marks its range.
-    pub(crate) fn shelve(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
+    pub(crate) fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("the number was just looked up");
-        let slot = self.pages.insert(&mut namespace.shelf, home, record, extents);
+        let slot = self.pages.insert(&mut namespace.list, home, record, extents);
         let record = self.pages.record(slot);
         namespace.usage.count(record, |sum, more| sum + more);
         self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
@@ -396,10 +385,10 @@ impl Catalog {
         }
     }
 
-    fn drop_copy(&mut self, home: NamespaceNumber, doomed: Doomed, cause: Cause, changes: &mut Vec<Change>) {
+    fn drop_copy(&mut self, home: NamespaceNumber, target: CopyName, cause: Cause, changes: &mut Vec<Change>) {
         let (mut named, mut heir, mut survivors) = (None, None, 0);
-        for slot in self.copies(doomed.name) {
-            if self.namespace_of(slot) == home && self.record(slot).copy_id() == doomed.copy {
+        for slot in self.copies(target.name) {
+            if self.namespace_of(slot) == home && self.record(slot).copy_id() == target.copy {
                 named = Some(slot);
             } else {
                 let mounted = &self.namespace(self.namespace_of(slot)).mounted;
@@ -421,15 +410,15 @@ impl Catalog {
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
-        self.pages.remove(&mut namespace.shelf, slot);
-        if namespace.shelf.is_sparse() {
+        self.pages.remove(&mut namespace.list, slot);
+        if namespace.list.is_sparse() {
             self.sparse.insert(home);
         }
         extents.iter().for_each(|&extent| namespace.occupied.subtract(extent));
         namespace.usage.count(&record, |sum, less| sum - less);
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
-        changes.push(Change::Removed(Gone { slot, namespace: home, record, extents, cause, heir }));
+        changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
         self.finish_forgetting(home, changes);
     }
 }

@@ -6,10 +6,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId,
+    is_footprint,
+    limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{CopyId, Disk},
 };
 
-use crate::{Few, apply::total_length};
+use crate::Few;
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set.
@@ -26,7 +28,7 @@ pub struct Name {
 pub enum Command {
     /// A new primary's first entry. The epoch rises by one, or to `at_least`.
     Promote {
-        reign: u64,
+        nonce: u64,
         at_least: Epoch,
     },
     Mount {
@@ -69,7 +71,7 @@ pub enum Command {
     Drop {
         namespace: NamespaceId,
         cause: Cause,
-        copies: Vec<Doomed>,
+        copies: Vec<CopyName>,
     },
     SetQuota {
         tenant: TenantId,
@@ -125,13 +127,13 @@ pub struct Save {
     pub replaces: Option<ObjectId>,
     #[borsh(serialize_with = "crate::few::write", deserialize_with = "crate::few::read")]
     pub places: Few<Place>,
-    pub standing: Standing,
+    pub hint: PolicyHint,
     pub terms: Terms,
 }
 
 /// What the eviction policy should know of a new object. The catalog only passes it on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct PolicyHint {
     pub rank: u32,
     /// The block before this one in its prefix.
     pub parent: Option<KeyDigest>,
@@ -169,7 +171,7 @@ impl Place {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Doomed {
+pub struct CopyName {
     pub name: Name,
     pub copy: CopyId,
 }
@@ -197,7 +199,7 @@ impl Command {
         match self {
             Self::Save(save) => visit(Name { tenant: save.tenant, key: save.identity.key }),
             Self::Remove { name, .. } => visit(*name),
-            Self::Drop { copies, .. } => copies.iter().for_each(|doomed| visit(doomed.name)),
+            Self::Drop { copies, .. } => copies.iter().for_each(|named| visit(named.name)),
             _ => {}
         }
     }
@@ -236,6 +238,15 @@ impl Save {
     pub fn append_to(&self, entry: &mut Vec<u8>) {
         append(&(Self::VARIANT, self), entry);
     }
+}
+
+/// Whether the extents are one copy's worth, in a form that a record can hold.
+pub(crate) fn well_formed(size: u64, extents: &[Extent]) -> bool {
+    (1..=MAX_OBJECT_BYTES).contains(&size) && extents.len() <= MAX_EXTENTS && is_footprint(size, total_length(extents))
+}
+
+pub(crate) fn total_length(extents: &[Extent]) -> u64 {
+    extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.length))
 }
 
 fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {

@@ -18,19 +18,19 @@ impl Catalog {
     pub fn compact(&mut self) -> Option<Vec<Move>> {
         let (home, page) = loop {
             let home = *self.sparse.first()?;
-            // A condemned namespace is about to lose every record anyway.
-            let kept = self.namespaces[home.0 as usize].as_mut().filter(|namespace| !namespace.mounted.condemned);
-            match kept.and_then(|namespace| self.pages.take_sparsest(&mut namespace.shelf)) {
+            // A namespace that is being forgotten is about to lose every record anyway.
+            let kept = self.namespaces[home.0 as usize].as_mut().filter(|namespace| !namespace.mounted.forgetting);
+            match kept.and_then(|namespace| self.pages.take_sparsest(&mut namespace.list)) {
                 Some(page) => break (home, page),
                 None => self.sparse.remove(&home),
             };
         };
         let hashes: Vec<_> = page.records().map(|(_, record)| self.hash(record.tenant, record.key)).collect();
-        self.index.warm(&hashes);
-        let shelf = &mut self.namespaces[home.0 as usize].as_mut().expect("it was just found").shelf;
+        self.index.prefetch(&hashes);
+        let list = &mut self.namespaces[home.0 as usize].as_mut().expect("it was just found").list;
         let mut moves = Vec::with_capacity(hashes.len());
         for ((from, record), hash) in page.records().zip(hashes) {
-            let to = self.pages.insert(shelf, home, *record, &page.extents(record).collect::<Few<_>>());
+            let to = self.pages.insert(list, home, *record, &page.extents(record).collect::<Few<_>>());
             self.index.remove(hash, from);
             self.index.insert(hash, to);
             moves.push(Move { from, to });

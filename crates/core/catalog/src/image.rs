@@ -13,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Identity, MountGeneration, TenantId, admin::StoredExtent};
 
 use crate::{
-    Catalog, Doomed, FORMAT_VERSION, Few, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
-    history::History, load::shares, pages::FrozenPage, run_in_turn,
+    Catalog, CopyName, FORMAT_VERSION, Few, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
+    history::History, pages::FrozenPage, run_in_turn, tasks::shares,
 };
 
 /// One namespace's records at one moment.
@@ -46,9 +46,9 @@ impl Frozen {
     }
 
     /// How a command would name this record.
-    pub fn doom(&self, record: &Record) -> Doomed {
+    pub fn name_of(&self, record: &Record) -> CopyName {
         let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].0, key: record.key };
-        Doomed { name, copy: record.copy_id() }
+        CopyName { name, copy: record.copy_id() }
     }
 }
 

@@ -18,7 +18,7 @@ const SHARDS: usize = 1024;
 const VACANT: u64 = u64::MAX;
 /// These words lie in two cache lines.
 const WINDOW: usize = 9;
-const WARMED: usize = 64;
+const PREFETCHED: usize = 64;
 
 #[derive(Clone, Debug)]
 struct Shard {
@@ -130,10 +130,10 @@ impl Index {
     }
 
     /// Asks for the first words that each hash leads to.
-    pub fn warm(&self, hashes: &[u64]) {
+    pub fn prefetch(&self, hashes: &[u64]) {
         let shard = |hash: u64| &self.shards[hash as usize % SHARDS];
-        for hashes in hashes.chunks(WARMED) {
-            let mut windows = [&[VACANT; WINDOW]; WARMED];
+        for hashes in hashes.chunks(PREFETCHED) {
+            let mut windows = [&[VACANT; WINDOW]; PREFETCHED];
             for (window, &hash) in windows.iter_mut().zip(hashes) {
                 *window =
                     shard(hash).words[shard(hash).home(hash)..].first_chunk().expect("a window follows each home");

@@ -12,10 +12,11 @@ mod image;
 mod index;
 mod load;
 mod pages;
+mod prefetch;
 mod record;
 mod rows;
+mod tasks;
 mod unapplied;
-mod warm;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -29,21 +30,21 @@ use kvkeep_space::Occupied;
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
-pub use apply::{Change, Gone};
+pub use apply::{Change, Removal};
 pub use command::*;
 pub use compact::Move;
 pub use few::Few;
 pub use image::{Frozen, Image};
-pub use load::{RunAll, Task, run_in_turn};
+pub use prefetch::{Ahead, Held, Holdings};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
+pub use tasks::{RunAll, Task, run_in_turn};
 pub use unapplied::Unapplied;
-pub use warm::{Ahead, Held, Holdings};
 
 use crate::{
     history::History,
     image::FrozenTenants,
     index::Index,
-    pages::{Pages, Shelf},
+    pages::{PageList, Pages},
 };
 
 /// Tenants that have ever stored an object or been given a quota. Records name theirs in 16 bits.
@@ -64,7 +65,7 @@ pub struct Mounted {
     pub dormant_since_unix_s: Option<u32>,
     pub draining: bool,
     /// Being forgotten. It is dormant, and can't be mounted until its records are gone.
-    pub condemned: bool,
+    pub forgetting: bool,
     // Version 1 snapshots end here, so the rest is stored apart.
     /// Empty until a node has given it.
     #[borsh(skip)]
@@ -89,7 +90,7 @@ impl Mounted {
 
     /// The compare-and-swap of a mount: another instance must name this generation, and this one must have expired.
     pub fn yields_to(&self, instance: InstanceId, replaces: Option<MountGeneration>) -> bool {
-        !self.condemned && if self.instance == instance { self.is_dormant() } else { replaces == Some(self.mount) }
+        !self.forgetting && if self.instance == instance { self.is_dormant() } else { replaces == Some(self.mount) }
     }
 }
 
@@ -113,7 +114,7 @@ pub struct Namespace {
     pub mounted: Mounted,
     pub usage: Usage,
     occupied: Occupied,
-    shelf: Shelf,
+    list: PageList,
 }
 
 impl Namespace {
@@ -215,7 +216,7 @@ impl Catalog {
     /// Whether the record is not dead, and its namespace is not being forgotten. A key with no such record is a miss.
     #[inline]
     pub fn is_live(&self, slot: Slot) -> bool {
-        !self.is_dead(self.record(slot)) && !self.namespace(self.namespace_of(slot)).mounted.condemned
+        !self.is_dead(self.record(slot)) && !self.namespace(self.namespace_of(slot)).mounted.forgetting
     }
 
     /// The latest purge of a tenant whose objects this namespace may hold.
@@ -337,7 +338,7 @@ impl Catalog {
         let namespace = self.namespace(number);
         Frozen {
             mounted: namespace.mounted.clone(),
-            pages: self.pages.freeze(&namespace.shelf),
+            pages: self.pages.freeze(&namespace.list),
             tenants,
             clock_unix_s: self.clock_unix_s,
         }

@@ -10,27 +10,12 @@ use kvkeep_protocol::{
 use kvkeep_space::Occupied;
 
 use crate::{
-    Catalog, Mounted, NamespaceNumber, Record, Slot, TenantNumber,
-    apply::well_formed,
-    command::check_version,
+    Catalog, Mounted, NamespaceNumber, Record, RunAll, Slot, Task, TenantNumber,
+    command::{check_version, well_formed},
     image::{Additions, Header, Row},
     index::{Index, IndexPart},
+    tasks::shares,
 };
-
-pub type Task<'a> = Box<dyn FnMut() + Send + 'a>;
-/// Calls each task once, on any threads and in any order, and returns when all are done.
-pub type RunAll = fn(&mut [Task]);
-
-/// The [`RunAll`] that needs no thread.
-pub fn run_in_turn(tasks: &mut [Task]) {
-    tasks.iter_mut().for_each(|task| task());
-}
-
-/// Deals the namespaces out to a few tasks.
-pub(crate) fn shares(numbers: &[NamespaceNumber]) -> impl Iterator<Item = &[NamespaceNumber]> {
-    const TASKS: usize = 16;
-    numbers.chunks(numbers.len().div_ceil(TASKS).max(1))
-}
 
 /// No sound [`Row`] is longer.
 const LONGEST_ROW_BYTES: usize = size_of::<Row>() + MAX_EXTENTS * size_of::<Extent>();
@@ -87,15 +72,15 @@ impl Catalog {
 
         let numbers: Vec<_> = ranks.iter().map(|&(number, _)| number).collect();
         let mut derived: Vec<_> = shares(&numbers).map(|share| (share, Default::default())).collect();
-        let shelved = &catalog;
+        let stored = &catalog;
         let mut tasks: Vec<Task> = vec![Box::new(|| {
             for (number, ranks) in &ranks {
-                let pages = shelved.pages.freeze(&shelved.namespace(*number).shelf);
+                let pages = stored.pages.freeze(&stored.namespace(*number).list);
                 let records = pages.iter().flat_map(|page| page.records());
-                records.zip(ranks).for_each(|((slot, _), &rank)| loaded(shelved, slot, rank));
+                records.zip(ranks).for_each(|((slot, _), &rank)| loaded(stored, slot, rank));
             }
         })];
-        tasks.extend(derived.iter_mut().map(|(share, out)| Box::new(move || *out = shelved.derive(share)) as Task));
+        tasks.extend(derived.iter_mut().map(|(share, out)| Box::new(move || *out = stored.derive(share)) as Task));
         run_all(&mut tasks);
         drop(tasks);
 
@@ -130,7 +115,7 @@ impl Catalog {
                     // No more than there are already, since the count of objects has not been checked.
                     self.pages.make_ahead(self.objects.saturating_sub(self.records).min(self.records), record, run_all);
                 }
-                self.shelve(home, record, &row.extents);
+                self.store(home, record, &row.extents);
                 ranks.push(row.rank);
             }
         }
@@ -142,7 +127,7 @@ impl Catalog {
         let (mut part, mut ranges) = (IndexPart::expecting(records as usize), Vec::new());
         for &number in share {
             let mut extents = Vec::new();
-            for page in self.pages.freeze(&self.namespace(number).shelf) {
+            for page in self.pages.freeze(&self.namespace(number).list) {
                 for (slot, record) in page.records() {
                     part.add(self.hash(record.tenant, record.key), slot);
                     extents.extend(page.extents(record));

@@ -10,7 +10,7 @@ use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
     NamespaceNumber, Record, RunAll, Slot, Task,
-    apply::total_length,
+    command::total_length,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
 
@@ -86,15 +86,15 @@ impl FrozenPage {
 
 /// The pages of one namespace.
 #[derive(Debug, Default)]
-pub(crate) struct Shelf {
+pub(crate) struct PageList {
     pages: Vec<usize>,
     /// Which of them is being filled.
     filling: usize,
     vacancies: usize,
 }
 
-impl Shelf {
-    pub fn warm(&self) {
+impl PageList {
+    pub fn prefetch(&self) {
         self.pages.get(self.filling).into_iter().for_each(prefetch);
     }
 
@@ -128,26 +128,26 @@ impl Pages {
     }
 
     #[inline]
-    pub fn warm_page(&self, slot: Slot) {
+    pub fn prefetch_page(&self, slot: Slot) {
         prefetch(&self.pages[slot.page()]);
     }
 
-    pub fn warm_removal(&self, slot: Slot) {
-        self.warm_page(slot);
+    pub fn prefetch_removal(&self, slot: Slot) {
+        self.prefetch_page(slot);
         prefetch_whole(&self.live[slot.page()]);
     }
 
-    /// The step before [`Self::warm_vacancies`].
-    pub fn warm_filling(&self, shelf: &Shelf) {
-        shelf.upcoming().for_each(|page| self.warm_removal(Slot((page * PAGE_SLOTS) as u32)));
+    /// The step before [`Self::prefetch_vacancies`].
+    pub fn prefetch_filling(&self, list: &PageList) {
+        list.upcoming().for_each(|page| self.prefetch_removal(Slot((page * PAGE_SLOTS) as u32)));
     }
 
     /// Asks for the rows that this many inserts will write.
-    pub fn warm_vacancies(&self, shelf: &Shelf, mut count: usize) {
-        for page in shelf.upcoming() {
+    pub fn prefetch_vacancies(&self, list: &PageList, mut count: usize) {
+        for page in list.upcoming() {
             if count > 0 {
-                self.pages[page].rows.warm();
-                count -= self.pages[page].rows.warm_vacant(self.live[page], count);
+                self.pages[page].rows.prefetch();
+                count -= self.pages[page].rows.prefetch_vacant(self.live[page], count);
             }
         }
     }
@@ -169,18 +169,18 @@ impl Pages {
 
     pub fn insert(
         &mut self,
-        shelf: &mut Shelf,
+        list: &mut PageList,
         namespace: NamespaceNumber,
         mut record: Record,
         extents: &[Extent],
     ) -> Slot {
-        let (page, row) = self.vacancy(shelf, namespace);
+        let (page, row) = self.vacancy(list, namespace);
         record.extent_count = extents.len() as u8;
         record.footprint = total_length(extents) as u32;
         record.at = if let [only] = extents { Blocks::of(only).0 } else { self.spill(page, extents) };
         self.pages[page].rows.set(row, record);
         self.live[page].flip(row);
-        shelf.vacancies -= 1;
+        list.vacancies -= 1;
         Slot((page * PAGE_SLOTS + row) as u32)
     }
 
@@ -211,27 +211,27 @@ impl Pages {
         (spill.len() - extents.len()) as u32
     }
 
-    fn vacancy(&mut self, shelf: &mut Shelf, namespace: NamespaceNumber) -> (usize, usize) {
+    fn vacancy(&mut self, list: &mut PageList, namespace: NamespaceNumber) -> (usize, usize) {
         let mut viewed = 0;
         loop {
-            if let Some(&page) = shelf.pages.get(shelf.filling) {
+            if let Some(&page) = list.pages.get(list.filling) {
                 if let Some(row) = self.pages[page].rows.first_writable(&self.live[page]) {
                     return (page, row);
                 }
                 let vacancies = PAGE_RECORDS - self.live[page].count();
-                if vacancies > 0 && shelf.vacancies > shelf.pages.len() * MOST_VACANCIES_PER_PAGE {
+                if vacancies > 0 && list.vacancies > list.pages.len() * MOST_VACANCIES_PER_PAGE {
                     self.pages[page].rows.unshare();
                     continue;
                 }
                 viewed += usize::from(vacancies > 0);
             }
-            if shelf.vacancies > shelf.pages.len() * VACANCIES_PER_PAGE && viewed < VIEWED_PAGES_TRIED {
-                shelf.filling = (shelf.filling + 1) % shelf.pages.len();
+            if list.vacancies > list.pages.len() * VACANCIES_PER_PAGE && viewed < VIEWED_PAGES_TRIED {
+                list.filling = (list.filling + 1) % list.pages.len();
             } else {
                 // It goes in here, so that the round of the others carries on where it left off.
-                shelf.filling = shelf.pages.len().min(shelf.filling + 1);
-                shelf.pages.insert(shelf.filling, self.new_page(namespace, !shelf.pages.is_empty()));
-                shelf.vacancies += PAGE_RECORDS;
+                list.filling = list.pages.len().min(list.filling + 1);
+                list.pages.insert(list.filling, self.new_page(namespace, !list.pages.is_empty()));
+                list.vacancies += PAGE_RECORDS;
             }
         }
     }
@@ -266,27 +266,27 @@ impl Pages {
         self.spare = Vec::new();
     }
 
-    pub fn remove(&mut self, shelf: &mut Shelf, slot: Slot) {
+    pub fn remove(&mut self, list: &mut PageList, slot: Slot) {
         self.live[slot.page()].flip(slot.row());
-        shelf.vacancies += 1;
+        list.vacancies += 1;
     }
 
     /// Takes back the pages of a namespace that has no records left.
-    pub fn reclaim(&mut self, shelf: Shelf) {
-        shelf.pages.into_iter().for_each(|page| self.disown(page));
+    pub fn reclaim(&mut self, list: PageList) {
+        list.pages.into_iter().for_each(|page| self.disown(page));
     }
 
-    /// Takes a page off a sparse shelf. Insert its records again, which needs no new page, and then give it back.
-    pub fn take_sparsest(&mut self, shelf: &mut Shelf) -> Option<FrozenPage> {
+    /// Takes a page off a sparse list. Insert its records again, which needs no new page, and then give it back.
+    pub fn take_sparsest(&mut self, list: &mut PageList) -> Option<FrozenPage> {
         // A view may hold the vacancies, and only copying its pages frees them. A snapshot lets go of the last page last.
-        let is_viewed = || shelf.pages.iter().rev().any(|&page| self.pages[page].rows.is_viewed());
-        if !shelf.is_sparse() || !shelf.has_page_to_spare(MOST_VACANCIES_PER_PAGE) && is_viewed() {
+        let is_viewed = || list.pages.iter().rev().any(|&page| self.pages[page].rows.is_viewed());
+        if !list.is_sparse() || !list.has_page_to_spare(MOST_VACANCIES_PER_PAGE) && is_viewed() {
             return None;
         }
-        let at = (0..shelf.pages.len()).min_by_key(|&at| self.live[shelf.pages[at]].count())?;
-        let page = shelf.pages.remove(at);
-        shelf.filling -= usize::from(at < shelf.filling);
-        shelf.vacancies -= PAGE_RECORDS - self.live[page].count();
+        let at = (0..list.pages.len()).min_by_key(|&at| self.live[list.pages[at]].count())?;
+        let page = list.pages.remove(at);
+        list.filling -= usize::from(at < list.filling);
+        list.vacancies -= PAGE_RECORDS - self.live[page].count();
         Some(self.frozen(page))
     }
 
@@ -304,11 +304,11 @@ impl Pages {
         FrozenPage { rows, spill, first: Slot((page * PAGE_SLOTS) as u32) }
     }
 
-    pub fn freeze(&self, shelf: &Shelf) -> Vec<FrozenPage> {
+    pub fn freeze(&self, list: &PageList) -> Vec<FrozenPage> {
         // Raising a count holds up all that follows, so its cache miss would overlap with no other.
-        shelf.pages.iter().for_each(|&page| self.warm_removal(Slot((page * PAGE_SLOTS) as u32)));
-        shelf.pages.iter().for_each(|&page| self.pages[page].rows.warm());
-        shelf.pages.iter().map(|&page| self.frozen(page)).collect()
+        list.pages.iter().for_each(|&page| self.prefetch_removal(Slot((page * PAGE_SLOTS) as u32)));
+        list.pages.iter().for_each(|&page| self.pages[page].rows.prefetch());
+        list.pages.iter().map(|&page| self.frozen(page)).collect()
     }
 }
 
@@ -334,7 +334,7 @@ mod tests {
     #[test]
     fn churn_reuses_rows_and_leaves_a_frozen_view_as_it_was() {
         const HELD: u64 = 5000;
-        let (mut pages, mut shelf, mut model) = (Pages::default(), Shelf::default(), Contents::new());
+        let (mut pages, mut list, mut model) = (Pages::default(), PageList::default(), Contents::new());
         let mut views = VecDeque::new();
         for number in 0..10 * HELD {
             let extents: Vec<_> = (0..1 + number % 3)
@@ -343,17 +343,17 @@ mod tests {
             let identity = Identity { key: 0.into(), object: 0.into(), size: extents.len() as u64 * BLOCK_BYTES - 8 };
             let terms = Terms { expires_unix_s: 0, copies: 1, pinned: false };
             let record = Record::new(TenantNumber(0), identity, ExtentGeneration(number), terms);
-            let slot = pages.insert(&mut shelf, NamespaceNumber(0), record, &extents);
+            let slot = pages.insert(&mut list, NamespaceNumber(0), record, &extents);
             assert!(model.insert(slot, (number, extents)).is_none());
             if number >= HELD {
                 let from = Slot((number * 7919 % HELD) as u32);
                 let victim = *model.range(from..).next().map_or(&slot, |(victim, _)| victim);
                 model.remove(&victim);
-                pages.remove(&mut shelf, victim);
+                pages.remove(&mut list, victim);
             }
             // Two views at a time, each for as long as a twentieth of the records take to change.
             if number % (HELD / 40) == 7 {
-                views.push_back((pages.freeze(&shelf), model.clone()));
+                views.push_back((pages.freeze(&list), model.clone()));
                 if views.len() > 2 {
                     let (frozen, then) = views.pop_front().unwrap();
                     assert!(contents(&frozen) == then);

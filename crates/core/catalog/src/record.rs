@@ -86,7 +86,7 @@ impl Record {
     }
 
     #[inline]
-    pub(crate) fn warm(&self) {
+    pub(crate) fn prefetch(&self) {
         prefetch_whole(self);
     }
 

@@ -117,13 +117,13 @@ impl Rows {
     }
 
     /// Asks for what a freeze or a write looks at first. The reference count lies just before the cells.
-    pub fn warm(&self) {
+    pub fn prefetch(&self) {
         prefetch(&*self.cells);
         prefetch_whole(&*self.viewed);
     }
 
     /// Asks for the first `count` rows that are not live, and says how many there were.
-    pub fn warm_vacant(&self, mut live: RowSet, count: usize) -> usize {
+    pub fn prefetch_vacant(&self, mut live: RowSet, count: usize) -> usize {
         let vacant = iter::from_fn(|| live.first_absent().inspect(|&row| live.flip(row)));
         vacant.take(count).filter_map(|row| self.cells.get(row)).map(prefetch_whole).count()
     }

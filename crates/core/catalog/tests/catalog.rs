@@ -30,7 +30,7 @@ fn save(key: u128, blocks: &[u64]) -> Save {
         identity: Identity { key: key.into(), object: (key + 1000).into(), size: blocks.len() as u64 * 4096 - 8 },
         replaces: None,
         places: vec![Place { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
-        standing: Standing::default(),
+        hint: PolicyHint::default(),
         terms: Terms { expires_unix_s: 0, copies: 1, pinned: false },
     }
 }
@@ -40,7 +40,7 @@ fn name(key: u128) -> Name {
 }
 
 fn opening() -> Vec<Command> {
-    vec![Command::Promote { reign: 7, at_least: Epoch(0) }, mount(1, None), reported(1)]
+    vec![Command::Promote { nonce: 7, at_least: Epoch(0) }, mount(1, None), reported(1)]
 }
 
 fn after(commands: impl IntoIterator<Item = Command>) -> Catalog {
@@ -76,7 +76,7 @@ fn a_save_is_refused_whatever_the_primary_thought() {
             identity: Identity { object: 5.into(), ..save(1, &[6]).identity },
             ..save(1, &[6])
         })],
-        vec![Command::Promote { reign: 8, at_least: Epoch(0) }, Command::Save(save(2, &[6]))],
+        vec![Command::Promote { nonce: 8, at_least: Epoch(0) }, Command::Save(save(2, &[6]))],
         vec![mount(2, Some(1)), reported(2), Command::Save(save(2, &[6]))],
     ];
     for commands in refused {
@@ -88,7 +88,7 @@ fn a_save_is_refused_whatever_the_primary_thought() {
 fn a_late_mount_expiry_or_loss_changes_nothing() {
     let object = save(1, &[5]);
     let copy = mount::CopyId { generation: object.places[0].generation, object: object.identity.object };
-    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![Doomed { name: name(1), copy }] };
+    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };
     let catalog = after([
         Command::Save(object),
         mount(2, Some(1)),
@@ -121,7 +121,7 @@ fn with_second_copy(commands: impl IntoIterator<Item = Command>) -> Catalog {
 #[test]
 fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
     let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), 1), object: 1001.into() };
-    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![Doomed { name: name(1), copy }] };
+    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };
     assert_eq!(with_second_copy([drop(Cause::Surplus)]).records(), 1);
     let expire = Command::Expire { namespace: 2.into(), mount: MountGeneration(2), unix_s: 1 };
     for leaving in [expire, Command::Drain { namespace: 2.into(), on: true }] {

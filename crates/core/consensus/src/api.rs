@@ -8,18 +8,7 @@ use kvkeep_protocol::{
     admin::{MasterStatus, Problem},
 };
 
-use crate::{PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
-
-/// A position in the log. The first is 1.
-pub type LogIndex = u64;
-
-/// The largest proposal. With a message's worth of others before it, it still fits in a frame.
-pub const MAX_ENTRY_BYTES: usize = 8 << 20;
-
-/// The most masters in a cluster, learners included.
-pub const MAX_MASTERS: usize = 9;
-
-pub(crate) const LOG_MEMORY_BYTES: u64 = 64 << 20;
+use crate::{LOG_MEMORY_BYTES, LogIndex, PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -19,6 +19,7 @@
 mod api;
 mod disk;
 mod entry;
+mod limits;
 mod log;
 mod membership;
 mod message;
@@ -30,5 +31,6 @@ pub use disk::{
     StoreBatch, Stored, TransferDone, TransferJob, open,
 };
 pub use entry::SnapshotMeta;
+pub use limits::*;
 pub use message::PeerMessage;
 pub use replica::Consensus;

@@ -23,12 +23,9 @@ use kvkeep_protocol::KeyDigest;
 
 pub use budget::WriteBudget;
 pub use history::Rank;
+pub use kvkeep_catalog::Slot;
 pub use pins::PIN_LIFETIME;
 pub use policy::{End, Policy, Victims};
-
-/// The master's dense number for one stored copy. It may be reused once removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Slot(pub u32);
 
 /// The master's dense number, below [`Queue::LIMIT`], for a set of copies that compete for the same space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use kvkeep_catalog::{Catalog, Held, Holdings, TenantNumber};
 use kvkeep_protocol::{KeyDigest, TenantId};
 
-use crate::WARMED_KEYS;
+use crate::PREFETCHED_KEYS;
 
 /// Keeps its room from one group to the next.
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Finder {
                 self.keys.extend(keys.map(|key| (tenant, key)));
             }
             self.spans.push(first..self.keys.len());
-            if self.keys.len().max(self.spans.len()) >= WARMED_KEYS {
+            if self.keys.len().max(self.spans.len()) >= PREFETCHED_KEYS {
                 break;
             }
         }

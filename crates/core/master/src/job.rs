@@ -1,6 +1,6 @@
 //! Work that walks a whole namespace. It reads a frozen view on another thread, so that no request waits for it.
 
-use kvkeep_catalog::{Doomed, Frozen, Record};
+use kvkeep_catalog::{CopyName, Frozen, Record};
 use kvkeep_namespace::{Rebuild, Rebuilt};
 use kvkeep_protocol::{
     limits::REPORT_PAGE,
@@ -61,11 +61,11 @@ pub struct Finished {
 pub(crate) enum Outcome {
     /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
     Merged {
-        missing: Vec<Doomed>,
+        missing: Vec<CopyName>,
         unknown: Vec<CopyId>,
     },
     Rebuilt(Rebuilt),
-    Scanned(Vec<Doomed>),
+    Scanned(Vec<CopyName>),
 }
 
 impl Job {
@@ -75,7 +75,7 @@ impl Job {
             Work::Rebuild(rebuild) => Outcome::Rebuilt(rebuild.run()),
             Work::Scan(frozen, filter) => {
                 let chosen = frozen.records().filter(|(_, record)| filter.matches(&frozen, record));
-                Outcome::Scanned(chosen.map(|(_, record)| frozen.doom(record)).collect())
+                Outcome::Scanned(chosen.map(|(_, record)| frozen.name_of(record)).collect())
             }
         };
         Finished { id: self.id, outcome }
@@ -104,7 +104,7 @@ fn merge(frozen: &Frozen, Report { pages, copies, .. }: Report) -> Outcome {
     for (_, record) in records {
         unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record.copy_id())));
         if report.next_if_eq(&record.copy_id()).is_none() && !probe::broken(Guard::ReportReplaces) {
-            missing.push(frozen.doom(record));
+            missing.push(frozen.name_of(record));
         }
     }
     unknown.extend(report);

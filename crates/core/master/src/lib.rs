@@ -8,22 +8,23 @@
 
 mod clock;
 mod config;
+mod context;
 mod effect;
 mod finder;
 mod job;
 mod log;
 mod lookups;
-mod office;
 mod primary;
+mod ranking;
 mod requests;
-mod retention;
+mod role;
 mod saving;
 mod secrets;
 mod slow_disks;
 mod snapshot;
+mod snapshotting;
 mod status;
 mod tenant_names;
-mod turn;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
 
@@ -42,18 +43,18 @@ pub use kvkeep_catalog::Task;
 pub use lookups::Lookups;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{office::Office, retention::Retention, secrets::derive, turn::Outbox};
+use crate::{context::Outbox, ranking::Ranking, role::Role, secrets::derive};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
-const WARMED_KEYS: usize = 64;
+const PREFETCHED_KEYS: usize = 64;
 
 pub struct Master {
     config: Config,
     consensus: Consensus,
     /// Holds the catalog.
     lookups: Lookups,
-    retention: Retention,
-    office: Office,
+    ranking: Ranking,
+    role: Role,
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
@@ -78,17 +79,17 @@ impl Master {
     /// `seed` must be secret, and fresh at each start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, unix_s: u32) -> Self {
         let consensus = Consensus::new(config.consensus.clone(), restored, derive(&seed, "consensus"), now);
-        let State { catalog, retention } = State::new(&seed);
+        let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
             forced_at_start: consensus.forced_recoveries(),
             news: true,
             lookups: Lookups::new(catalog),
-            retention,
+            ranking,
             config,
             consensus,
-            office: Office::Standby,
+            role: Role::Standby,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
             snapshot: None,
@@ -129,7 +130,7 @@ impl Master {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
-        if let Office::Primary(primary) = &mut self.office {
+        if let Role::Primary(primary) = &mut self.role {
             primary.closed(connection);
         }
     }
@@ -151,7 +152,7 @@ impl Master {
     }
 
     pub fn finished(&mut self, now: Time, finished: Finished) {
-        self.as_primary(now, |primary, turn| primary.finished(turn, finished));
+        self.as_primary(now, |primary, cx| primary.finished(cx, finished));
     }
 
     /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock serves only for times to live and
@@ -164,8 +165,8 @@ impl Master {
         }
         self.news = true;
         self.consensus.tick(now);
-        self.as_primary(now, |primary, turn| primary.tick(turn));
-        self.advance_snapshot(snapshot::LOTS_PER_TICK);
+        self.as_primary(now, |primary, cx| primary.tick(cx));
+        self.advance_snapshot(snapshotting::BATCHES_PER_TICK);
         self.slow_disks.tick(now);
         self.log_new_problems(now);
     }
@@ -185,14 +186,14 @@ impl Master {
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
         let reads = self.lookups.take_reads();
-        self.as_primary(now, |primary, turn| primary.used(turn, &reads));
+        self.as_primary(now, |primary, cx| primary.used(cx, &reads));
         self.drain_consensus(now, watch)?;
-        self.advance_snapshot(snapshot::LOTS_PER_FLUSH);
-        self.as_primary(now, |primary, turn| primary.flush(turn));
+        self.advance_snapshot(snapshotting::BATCHES_PER_FLUSH);
+        self.as_primary(now, |primary, cx| primary.flush(cx));
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.lookups.publish(&self.consensus, self.office.role(), self.unix_s);
+        self.lookups.publish(&self.consensus, self.role.source(), self.unix_s);
         if mem::take(&mut self.news) {
             self.announce();
         }

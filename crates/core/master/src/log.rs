@@ -7,14 +7,15 @@ use kvkeep_consensus::Output;
 use kvkeep_protocol::{Epoch, Time};
 
 use crate::{
-    Effect, LoadJob, Master, WARMED_KEYS, lookups::Role, office::Office, primary::Primary, secrets::derive, turn::Turn,
+    Effect, LoadJob, Master, PREFETCHED_KEYS, context::Context, lookups::Source, primary::Primary, role::Role,
+    secrets::derive,
 };
 
 impl Master {
     /// Returns whether the log was given anything.
     pub(crate) fn feed_consensus(&mut self, now: Time) -> bool {
         let proposed = self.out.propose_entries(now, &mut self.consensus);
-        let Office::Primary(primary) = &mut self.office else { return proposed };
+        let Role::Primary(primary) = &mut self.role else { return proposed };
         primary.reads.request_confirmation(&mut self.consensus) | proposed
     }
 
@@ -36,7 +37,7 @@ impl Master {
                     self.out.discard_entries();
                 }
                 Output::ReadsConfirmed { up_to } => {
-                    self.as_primary(now, |primary, turn| primary.confirmed(turn, up_to));
+                    self.as_primary(now, |primary, cx| primary.confirmed(cx, up_to));
                 }
                 Output::TakeSnapshot(meta) => self.begin_snapshot(meta),
                 Output::LoadSnapshot(meta) => self.out.effects.push(Effect::LoadSnapshot(LoadJob {
@@ -51,8 +52,8 @@ impl Master {
 
     fn compact(&mut self) {
         while let Some(moves) = { self.lookups.write().catalog.compact() } {
-            self.retention.moved(&moves);
-            if let Office::Primary(primary) = &mut self.office {
+            self.ranking.moved(&moves);
+            if let Role::Primary(primary) = &mut self.role {
                 primary.moved(&moves);
             }
         }
@@ -64,7 +65,7 @@ impl Master {
             let command = command?;
             weight += command.weight();
             group.push(command);
-            if weight >= WARMED_KEYS {
+            if weight >= PREFETCHED_KEYS {
                 self.apply_group(now, position, &mut group);
                 weight = 0;
             }
@@ -75,46 +76,46 @@ impl Master {
     }
 
     fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
-        self.lookups.read().catalog.warm_for(commands, &mut self.ahead);
-        if let Office::Primary(primary) = &self.office {
-            primary.warm_releases(&self.ahead.leaving);
+        self.lookups.read().catalog.prefetch_for(commands, &mut self.ahead);
+        if let Role::Primary(primary) = &self.role {
+            primary.prefetch_releases(&self.ahead.leaving);
         }
         let lookups = self.lookups.clone();
         let applied = &mut *lookups.write();
         commands.iter().for_each(|command| self.apply(now, &mut applied.catalog, position, command));
         // A lookup must never see a new mount's records through the old mount's state.
-        if let (Role::Primary { .. }, Some(role)) = (&applied.role, self.office.role()) {
-            applied.role = role;
+        if let (Source::Primary { .. }, Some(source)) = (&applied.source, self.role.source()) {
+            applied.source = source;
         }
         commands.clear();
     }
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {
         // The primary noted each use when it happened.
-        if let (&Command::Used { tenant, ref chain, pin }, Office::Standby | Office::Promoting { .. }) =
-            (command, &self.office)
+        if let (&Command::Used { tenant, ref chain, pin }, Role::Standby | Role::Promoting { .. }) =
+            (command, &self.role)
         {
-            self.retention.told(now, catalog, tenant, chain, pin);
+            self.ranking.told(now, catalog, tenant, chain, pin);
         }
         let mut changes = mem::take(&mut self.changes);
         catalog.apply(position, command, &mut changes);
         for change in &changes {
-            if let Change::Removed(gone) = change {
-                self.out.count_drop(gone.cause);
+            if let Change::Removed(removal) = change {
+                self.out.count_drop(removal.cause);
             }
-            self.retention.observe(now, catalog, change);
-            match (change, &mut self.office) {
-                (&Change::Promoted { reign }, &mut Office::Promoting { reign: ours }) if reign == ours => {
+            self.ranking.observe(now, catalog, change);
+            match (change, &mut self.role) {
+                (&Change::Promoted { nonce }, &mut Role::Promoting { nonce: ours }) if nonce == ours => {
                     tracing::info!(epoch = %catalog.epoch(), "promoted to primary");
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
-                    let secret = derive(&self.seed, &format!("reign {reign}"));
-                    self.office = Office::Primary(Box::new(Primary::new(now, catalog, secret)));
+                    let secret = derive(&self.seed, &format!("nonce {nonce}"));
+                    self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;
                 }
                 (Change::Inserted { .. }, _) => {}
-                (change, Office::Primary(primary)) => {
-                    let Self { unix_s, config, retention, out, .. } = self;
-                    primary.observe(&mut Turn { now, unix_s: *unix_s, config, catalog, retention, out }, change);
+                (change, Role::Primary(primary)) => {
+                    let Self { unix_s, config, ranking, out, .. } = self;
+                    primary.observe(&mut Context { now, unix_s: *unix_s, config, catalog, ranking, out }, change);
                 }
                 _ => {}
             }

@@ -17,7 +17,7 @@ use kvkeep_protocol::{
     KeyDigest, TenantId,
     admin::Totals,
     limits::MAX_BATCH,
-    objects::{Found, Lookup, Reply, Seat, View},
+    objects::{Found, Lookup, RaftStatus, Reply, View},
     probe::{self, Guard},
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -37,19 +37,19 @@ struct Shared {
     /// Only the master's own thread writes, for a few dozen commands at a time.
     applied: RwLock<Applied>,
     /// A copy for witnesses, who need not wait while the log is applied.
-    seat: RwLock<Seat>,
+    status: RwLock<RaftStatus>,
     usage: Mutex<Usage>,
 }
 
 pub(crate) struct Applied {
     pub catalog: Catalog,
-    pub role: Role,
-    seat: Seat,
+    pub source: Source,
+    status: RaftStatus,
     unix_s: u32,
 }
 
-/// What a master knows beside its catalog.
-pub(crate) enum Role {
+/// What a master answers from, beside its catalog.
+pub(crate) enum Source {
     Primary { directory: Arc<Directory>, saving: Saving },
     Standby(Unapplied),
     Abstaining,
@@ -78,31 +78,31 @@ pub(crate) struct Reads {
 
 impl Lookups {
     pub(crate) fn new(catalog: Catalog) -> Self {
-        let applied = Applied { catalog, role: Role::Abstaining, seat: Seat::default(), unix_s: 0 };
-        Self(Arc::new(Shared { applied: RwLock::new(applied), seat: RwLock::default(), usage: Mutex::default() }))
+        let applied = Applied { catalog, source: Source::Abstaining, status: RaftStatus::default(), unix_s: 0 };
+        Self(Arc::new(Shared { applied: RwLock::new(applied), status: RwLock::default(), usage: Mutex::default() }))
     }
 
     /// `timer` says how long the lookup has taken, for the totals.
     pub fn answer(&self, tenant: TenantId, lookup: &Lookup, timer: impl FnOnce() -> Duration) -> Reply {
         if lookup.keys.is_empty() {
-            return Reply::View(View { seat: self.0.seat.read().clone(), found: None });
+            return Reply::View(View { status: self.0.status.read().clone(), found: None });
         } else if lookup.keys.len() > MAX_BATCH {
             return Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys"));
         }
         let applied = self.read();
         let found = applied.find_all(tenant, lookup);
-        let seat = Seat { leads: matches!(applied.role, Role::Primary { .. }), ..applied.seat.clone() };
+        let status = RaftStatus { leads: matches!(applied.source, Source::Primary { .. }), ..applied.status.clone() };
         drop(applied);
         match found {
-            Some(found) if seat.leads => {
+            Some(found) if status.leads => {
                 let took = timer();
                 self.0.usage.lock().count(tenant, lookup, &found, took);
-                match seat.is_majority(|master| master == seat.master) || probe::broken(Guard::ReadBarrier) {
+                match status.is_majority(|master| master == status.master) || probe::broken(Guard::ReadBarrier) {
                     true => Reply::Found(found),
-                    false => Reply::View(View { seat, found: Some(found) }),
+                    false => Reply::View(View { status, found: Some(found) }),
                 }
             }
-            found => Reply::View(View { seat, found }),
+            found => Reply::View(View { status, found }),
         }
     }
 
@@ -115,12 +115,12 @@ impl Lookups {
     }
 
     /// `primary` is given if this master is the primary.
-    pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Role>, unix_s: u32) {
-        let (seat, role) =
-            (consensus.seat(), primary.unwrap_or_else(|| Role::of_standby(consensus, &self.read().catalog)));
-        self.0.seat.write().clone_from(&seat);
+    pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Source>, unix_s: u32) {
+        let (status, source) =
+            (consensus.raft_status(), primary.unwrap_or_else(|| Source::of_standby(consensus, &self.read().catalog)));
+        self.0.status.write().clone_from(&status);
         let applied = &mut *self.write();
-        (applied.seat, applied.role, applied.unix_s) = (seat, role, unix_s);
+        (applied.status, applied.source, applied.unix_s) = (status, source, unix_s);
     }
 
     pub(crate) fn take_reads(&self) -> Reads {
@@ -137,9 +137,9 @@ impl Lookups {
 impl Applied {
     fn find_all(&self, tenant: TenantId, lookup: &Lookup) -> Option<Vec<Found>> {
         let name = |key: &KeyDigest| Name { tenant, key: *key };
-        match &self.role {
-            Role::Abstaining => return None,
-            Role::Standby(unapplied)
+        match &self.source {
+            Source::Abstaining => return None,
+            Source::Standby(unapplied)
                 if lookup.keys.iter().any(|key| unapplied.may_change(&self.catalog, name(key))) =>
             {
                 return None;
@@ -151,10 +151,10 @@ impl Applied {
         let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
         for (at, key) in lookup.keys.iter().enumerate() {
             found.push(self.find(held.copies(at)));
-            match (found.last(), &self.role) {
+            match (found.last(), &self.source) {
                 (Some(Found::Hit(_)), _) => continue,
                 _ if !lookup.prefix => continue,
-                (Some(Found::Miss), Role::Primary { saving, .. }) if !lookup.probe && saving.has(name(key)) => {
+                (Some(Found::Miss), Source::Primary { saving, .. }) if !lookup.probe && saving.has(name(key)) => {
                     found.push(Found::EXPECTED[1].clone());
                 }
                 _ => {}
@@ -165,8 +165,8 @@ impl Applied {
     }
 
     fn find(&self, slots: &[Slot]) -> Found {
-        let found = match &self.role {
-            Role::Primary { directory, .. } => directory.look_up(&self.catalog, slots),
+        let found = match &self.source {
+            Source::Primary { directory, .. } => directory.look_up(&self.catalog, slots),
             _ => look_up_on_standby(&self.catalog, slots),
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
@@ -179,7 +179,7 @@ impl Applied {
     }
 }
 
-impl Role {
+impl Source {
     fn of_standby(consensus: &Consensus, catalog: &Catalog) -> Self {
         // The next primary will forget every record, since a forced recovery may have lost its removal.
         if catalog.times_forced() != Some(consensus.forced_recoveries()) {

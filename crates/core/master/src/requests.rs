@@ -13,7 +13,7 @@ use kvkeep_protocol::{
     objects::{Reply, Request},
 };
 
-use crate::{Master, office::Office, primary::Primary, turn::Caller};
+use crate::{Master, context::Caller, primary::Primary, role::Role};
 
 impl Master {
     pub fn receive(&mut self, now: Time, connection: ConnectionId, message: ToMaster) {
@@ -33,7 +33,7 @@ impl Master {
             }
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
-                self.as_primary(now, |primary, turn| primary.node_message(turn, connection, owner, namespace, message));
+                self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
             }
             (ToMaster::Node(namespace, _), _) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::NotAllowed));
@@ -56,9 +56,7 @@ impl Master {
                 self.slow_disks.report(&self.lookups.read().catalog, tenant, reads);
             }
             let answered = !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_));
-            if self.as_primary(now, |primary, turn| primary.request(turn, caller, tenant, request)).is_none()
-                && answered
-            {
+            if self.as_primary(now, |primary, cx| primary.request(cx, caller, tenant, request)).is_none() && answered {
                 self.out.reply(caller, Reply::NotPrimary);
             }
         }
@@ -66,7 +64,7 @@ impl Master {
 
     fn admin(&mut self, now: Time, connection: ConnectionId, request: RequestId, body: AdminRequest) {
         let caller = Caller { connection, request };
-        let begun = match (body, &self.office) {
+        let begun = match (body, &self.role) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
             (AdminRequest::NameTenant(name), _) => {
                 self.learn_tenant_name(name);
@@ -74,7 +72,7 @@ impl Master {
             }
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
-            (AdminRequest::Recover, Office::Standby) => self.consensus.force_recovery(),
+            (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
             (AdminRequest::Recover, _) => {
                 if let Some(lost) = self.as_primary(now, |primary, _| primary.lost_epoch()).flatten() {
                     self.out.propose(&Command::Recover);
@@ -82,7 +80,7 @@ impl Master {
                 }
                 Ok(())
             }
-            (body, _) => match self.as_primary(now, |primary, turn| primary.admin(turn, caller, body)) {
+            (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {
                 Some(()) => return,
                 None => Err(Refused::NotPrimary),
             },

@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     Time,
-    admin::{ClusterStatus, NamespaceState, NamespaceStatus, Problem, Role, TenantStatus},
+    admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus},
 };
 
-use crate::{Master, office::Office};
+use crate::{Master, role::Role};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -27,7 +27,7 @@ impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
     fn problems(&self, catalog: &Catalog) -> Vec<Problem> {
         let mut problems = self.consensus.status().problems;
-        if let Office::Primary(primary) = &self.office {
+        if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
         }
@@ -53,7 +53,7 @@ impl Master {
 
     pub fn status(&self) -> ClusterStatus {
         let (group, catalog) = (self.consensus.status(), &*self.catalog());
-        let primary = if let Office::Primary(primary) = &self.office { Some(primary) } else { None };
+        let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
         let mut namespaces = Vec::new();
         for (number, namespace) in catalog.namespaces() {
@@ -67,8 +67,10 @@ impl Master {
         let mut masters = group.masters;
         // Until its first entry commits, an elected master has no epoch and serves nothing.
         let serving = |address: &_| primary.is_some() || *address != self.config.consensus.me;
-        for master in masters.iter_mut().filter(|master| master.role == Role::Primary && !serving(&master.address)) {
-            master.role = Role::Standby;
+        for master in
+            masters.iter_mut().filter(|master| master.role == admin::Role::Primary && !serving(&master.address))
+        {
+            master.role = admin::Role::Standby;
         }
         ClusterStatus {
             cluster: group.cluster,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use kvkeep_catalog::{Catalog, Command, MAX_TENANTS, Tenant};
 use kvkeep_protocol::{TenantId, limits::MAX_TENANT_BYTES};
 
-use crate::{Master, office::Office};
+use crate::{Master, role::Role};
 
 /// The names that the log lacks.
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Master {
         let catalog = &self.lookups.read().catalog;
         self.tenant_names.0.retain(|id, name| {
             let Some(tenant) = known(catalog, *id) else { return true };
-            if tenant.name.is_none() && matches!(self.office, Office::Primary(_)) {
+            if tenant.name.is_none() && matches!(self.role, Role::Primary(_)) {
                 self.out.propose(&Command::NameTenant(name.clone()));
             }
             tenant.name.is_none()

@@ -2,14 +2,13 @@
 
 use kvkeep_catalog::{Catalog, NamespaceNumber, Slot};
 use kvkeep_protocol::{
-    NamespaceId,
+    Address, NamespaceId,
     mount::Health,
     objects::{CopyAt, Found, Stored},
     probe::{self, Guard},
 };
 
-use crate::Site;
-use crate::{Namespace, Visibility};
+use crate::{Namespace, Visibility, serving::Site};
 
 #[derive(Default)]
 pub struct Directory {
@@ -31,7 +30,7 @@ impl Directory {
         let entry = |namespace: &Namespace| match namespace.visibility() {
             Visibility::Visible(serving) => Entry::Open(serving.site.clone()),
             Visibility::Soon if probe::broken(Guard::Quarantine) => {
-                Entry::Open(Site::new(namespace.id, &namespace.address))
+                Entry::Open(Site { namespace: namespace.id, address: namespace.address.clone() })
             }
             Visibility::Soon => Entry::Soon,
             Visibility::Hidden if namespace.is_lent && namespace.health == Health::Good => {
@@ -42,12 +41,6 @@ impl Directory {
         Self { entries: namespaces.iter().map(|namespace| namespace.as_ref().map_or(Entry::Hidden, entry)).collect() }
     }
 
-    /// Where to read, if the namespace is open and its node answers.
-    #[inline]
-    pub fn site(&self, number: NamespaceNumber) -> Option<&Site> {
-        if let Entry::Open(site) = self.entries.get(number.0 as usize)? { Some(site) } else { None }
-    }
-
     /// The primary's answer for a key with these copies.
     pub fn look_up(&self, catalog: &Catalog, copies: &[Slot]) -> Found {
         answer(catalog, copies, |home| self.access(home))
@@ -55,12 +48,12 @@ impl Directory {
 
     /// Adds those of a key's copies that can be read now to `readable`. If there are none, the error is the answer.
     pub fn find(&self, catalog: &Catalog, copies: &[Slot], readable: &mut Vec<Slot>) -> Result<(), Found> {
-        each_readable(catalog, copies, |home| self.access(home), |slot| readable.push(slot))
+        each_readable(catalog, copies, |home| self.access(home), |slot, _| readable.push(slot))
     }
 
-    fn access(&self, home: NamespaceNumber) -> Result<(), Found> {
+    fn access(&self, home: NamespaceNumber) -> Access<'_> {
         match self.entries.get(home.0 as usize) {
-            Some(Entry::Open(_)) => Ok(()),
+            Some(Entry::Open(site)) => Ok((site.namespace, &site.address)),
             Some(Entry::Soon) | None => Err(Found::Later),
             Some(Entry::Hidden) => Err(Found::Hidden),
             Some(&Entry::Unmounted(id)) => Err(Found::Unmounted(id)),
@@ -71,21 +64,19 @@ impl Directory {
 /// A standby has no table, and goes by the log. A node that has been fenced and not yet opened refuses the read itself.
 pub fn look_up_on_standby(catalog: &Catalog, copies: &[Slot]) -> Found {
     answer(catalog, copies, |home| match &catalog.namespace(home).mounted {
-        mounted if mounted.is_confirmed() => Ok(()),
+        mounted if mounted.is_confirmed() => Ok((mounted.id, &mounted.disk.address)),
         mounted if mounted.is_dormant() => Err(Found::Hidden),
         _ => Err(Found::Later),
     })
 }
 
-fn answer(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Result<(), Found>) -> Found {
+/// Where a namespace is read, or else the answer for a key that has no other copy.
+type Access<'a> = Result<(NamespaceId, &'a Address), Found>;
+
+fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Access<'a>) -> Found {
     let mut located = Vec::new();
-    let locate = |slot| {
-        let (mounted, record) = (&catalog.namespace(catalog.namespace_of(slot)).mounted, catalog.record(slot));
-        located.push(CopyAt {
-            namespace: mounted.id,
-            address: mounted.disk.address.clone(),
-            generation: record.generation,
-        });
+    let locate = |slot, (namespace, address): (_, &Address)| {
+        located.push(CopyAt { namespace, address: address.clone(), generation: catalog.record(slot).generation });
     };
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);
@@ -94,16 +85,16 @@ fn answer(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -
     })
 }
 
-fn each_readable(
+fn each_readable<'a>(
     catalog: &Catalog,
     copies: &[Slot],
-    access: impl Fn(NamespaceNumber) -> Result<(), Found>,
-    mut visit: impl FnMut(Slot),
+    access: impl Fn(NamespaceNumber) -> Access<'a>,
+    mut visit: impl FnMut(Slot, (NamespaceId, &'a Address)),
 ) -> Result<(), Found> {
     // The best that any copy offers.
     let mut best = Err(Found::Miss);
     for &slot in copies.iter().filter(|&&slot| catalog.is_live(slot)) {
-        let this = access(catalog.namespace_of(slot)).map(|()| visit(slot));
+        let this = access(catalog.namespace_of(slot)).map(|site| visit(slot, site));
         if matches!((&best, &this), (_, Ok(())) | (Err(Found::Miss | Found::Hidden), _) | (Err(_), Err(Found::Later))) {
             best = this;
         }

@@ -10,7 +10,7 @@
 //! let rebuild = namespaces.begin_rebuild(catalog, number, key).unwrap();
 //! namespaces.finish_rebuild(rebuild.run());
 //! let place = namespaces.serving(number).unwrap().allocate(catalog.namespace(number), 4096);
-//! let site = namespaces.directory().site(number).cloned();
+//! let found = namespaces.directory().look_up(catalog, &[]);
 //! # }
 //! ```
 //!
@@ -63,8 +63,8 @@
 //! ```
 //! Freeing the range of a record that the log has not removed:
 //! ```compile_fail,E0639
-//! # fn wrong(gone: kvkeep_catalog::Gone, extents: kvkeep_catalog::Few<kvkeep_protocol::Extent>) {
-//! let forged = kvkeep_catalog::Gone { extents, ..gone };
+//! # fn wrong(removal: kvkeep_catalog::Removal, extents: kvkeep_catalog::Few<kvkeep_protocol::Extent>) {
+//! let forged = kvkeep_catalog::Removal { extents, ..removal };
 //! # }
 //! ```
 //! Showing lookups a namespace that is not open:
@@ -84,5 +84,5 @@ mod table;
 pub use directory::{Directory, look_up_on_standby};
 pub use namespace::{Namespace, Visibility};
 pub use rebuild::{Rebuild, Rebuilt};
-pub use serving::{Serving, Site};
+pub use serving::Serving;
 pub use table::{Namespaces, Opening};

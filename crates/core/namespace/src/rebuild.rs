@@ -1,6 +1,6 @@
 //! Deriving a free map from a namespace's records, on any thread.
 
-use kvkeep_catalog::{Doomed, Frozen, NamespaceNumber};
+use kvkeep_catalog::{CopyName, Frozen, NamespaceNumber};
 use kvkeep_protocol::{
     Extent, MountGeneration,
     data::GrantKey,
@@ -11,7 +11,7 @@ use kvkeep_space::FreeMap;
 /// Tells a rebuild from any other, of this primary or an earlier one.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Ticket {
-    pub reign: u64,
+    pub nonce: u64,
     pub serial: u64,
     pub number: NamespaceNumber,
 }
@@ -35,7 +35,7 @@ pub struct Rebuild {
 pub struct Rebuilt {
     pub(crate) ticket: Ticket,
     /// The error lists the records that overlap or lie out of bounds.
-    pub(crate) free: Result<FreeMap, Vec<Doomed>>,
+    pub(crate) free: Result<FreeMap, Vec<CopyName>>,
 }
 
 impl Rebuild {
@@ -46,7 +46,7 @@ impl Rebuild {
             FreeMap::excluding(records.mounted.disk.geometry.data, extents.map(|(slot, extent)| (extent, slot.0)));
         let free = free.map_err(|conflict| {
             let involved = records.records().filter(|(slot, _)| conflict.tags.binary_search(&slot.0).is_ok());
-            involved.map(|(_, record)| records.doom(record)).collect()
+            involved.map(|(_, record)| records.name_of(record)).collect()
         });
         Rebuilt { ticket, free }
     }

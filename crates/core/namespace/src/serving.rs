@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::{Mounted, Namespace as Logged, Place, Record};
+use kvkeep_catalog::{Namespace as Logged, Place, Record};
 use kvkeep_protocol::{
     Address, ExtentGeneration, MountGeneration, NamespaceId, data::GrantKey, limits::MAX_EXTENTS, objects::CopyAt,
 };
@@ -10,18 +10,11 @@ use kvkeep_space::FreeMap;
 
 use crate::rebuild::Rebuilding;
 
-/// Where an open namespace is read. Only this crate can make one.
+/// Where an open namespace is read.
 #[derive(Clone)]
-#[non_exhaustive]
-pub struct Site {
+pub(crate) struct Site {
     pub namespace: NamespaceId,
     pub address: Address,
-}
-
-impl Site {
-    pub(crate) fn new(namespace: NamespaceId, address: &Address) -> Self {
-        Self { namespace, address: address.clone() }
-    }
 }
 
 pub struct Serving {
@@ -42,12 +35,8 @@ impl Serving {
         Self { free, site, last_grant, mount, key, grants: VecDeque::new(), granted_extents: 0 }
     }
 
-    pub fn locate(&self, mounted: &Mounted, record: &Record) -> CopyAt {
-        CopyAt { namespace: mounted.id, address: mounted.disk.address.clone(), generation: record.generation }
-    }
-
-    pub fn site(&self) -> &Site {
-        &self.site
+    pub fn locate(&self, record: &Record) -> CopyAt {
+        CopyAt { namespace: self.site.namespace, address: self.site.address.clone(), generation: record.generation }
     }
 
     pub fn mount(&self) -> MountGeneration {

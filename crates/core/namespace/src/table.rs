@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
-use kvkeep_catalog::{Catalog, Doomed, Gone, Mounted, NamespaceNumber, Place};
+use kvkeep_catalog::{Catalog, CopyName, Mounted, NamespaceNumber, Place, Removal};
 use kvkeep_protocol::{
     ConnectionId, ExtentGeneration, NamespaceId, ObjectId, Time,
     data::GrantKey,
@@ -10,12 +10,12 @@ use kvkeep_protocol::{
     mount::{CopyId, Health, NodeOrder},
 };
 
-use crate::Site;
 use crate::{
     Directory, Namespace, Rebuild, Rebuilt, Serving,
     namespace::State,
     rebuild::{Rebuilding, Ticket},
     releases::WINDOW_PING,
+    serving::Site,
 };
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub struct Namespaces {
 pub enum Opening {
     Open(NamespaceNumber),
     /// These records overlap or lie out of bounds. The namespace stays in quarantine.
-    Corrupt(NamespaceNumber, Vec<Doomed>),
+    Corrupt(NamespaceNumber, Vec<CopyName>),
     /// The namespace was mounted again or went dormant meanwhile.
     Overtaken,
 }
@@ -106,7 +106,7 @@ impl Namespaces {
     /// have answered the fence that gave it `key`.
     pub fn begin_rebuild(&mut self, catalog: &Catalog, number: NamespaceNumber, key: GrantKey) -> Option<Rebuild> {
         self.rebuilds += 1;
-        let ticket = Ticket { reign: catalog.mark().reign, serial: self.rebuilds, number };
+        let ticket = Ticket { nonce: catalog.mark().nonce, serial: self.rebuilds, number };
         let mounted = &catalog.namespace(number).mounted;
         let State::Quarantined(rebuilding @ None) = &mut self.at(number).state else { return None };
         mounted.is_confirmed().then(|| {
@@ -122,7 +122,7 @@ impl Namespaces {
             (None, _) => Opening::Overtaken,
             (Some(_), Err(involved)) => Opening::Corrupt(ticket.number, involved),
             (Some(rebuilding), Ok(free)) => {
-                let site = Site::new(namespace.id, &namespace.address);
+                let site = Site { namespace: namespace.id, address: namespace.address.clone() };
                 namespace.state = State::Serving(Serving::new(free, rebuilding, site, self.past_grants));
                 self.version += 1;
                 Opening::Open(ticket.number)
@@ -152,13 +152,13 @@ impl Namespaces {
     }
 
     /// The one place where a record's range becomes free: when the entry that removes it has committed.
-    pub fn free_record(&mut self, gone: &Gone) {
-        match &mut self.at(gone.namespace).state {
-            State::Serving(serving) => gone.extents.iter().for_each(|&extent| serving.free.release(extent)),
-            State::Quarantined(Some(rebuilding)) => rebuilding.freed.extend(&gone.extents),
+    pub fn free_record(&mut self, removal: &Removal) {
+        match &mut self.at(removal.namespace).state {
+            State::Serving(serving) => removal.extents.iter().for_each(|&extent| serving.free.release(extent)),
+            State::Quarantined(Some(rebuilding)) => rebuilding.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }
-        self.release(gone.namespace, gone.record.copy_id());
+        self.release(removal.namespace, removal.record.copy_id());
     }
 
     /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.

@@ -64,7 +64,7 @@ impl Flusher {
 impl Node {
     pub(crate) fn fence_is_durable(&self) -> bool {
         let fence = |superblock: &Superblock| {
-            (superblock.cluster, superblock.mount, superblock.mark.map(|mark| (mark.epoch, mark.reign)))
+            (superblock.cluster, superblock.mount, superblock.mark.map(|mark| (mark.epoch, mark.nonce)))
         };
         fence(&self.superblock) == fence(&self.flusher.durable)
     }

@@ -284,5 +284,5 @@ impl Node {
 }
 
 fn same_reign(a: Mark, b: Mark) -> bool {
-    (a.epoch, a.reign) == (b.epoch, b.reign)
+    (a.epoch, a.nonce) == (b.epoch, b.nonce)
 }

@@ -136,7 +136,7 @@ pub struct Mark {
     pub epoch: Epoch,
     pub position: u64,
     /// Random for each epoch, since a history that was lost may have used the same number.
-    pub reign: u64,
+    pub nonce: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -115,14 +115,14 @@ pub struct CopyAt {
 ///   holds each committed entry, and would not have answered had it yet to apply one that bears on these keys.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct View {
-    pub seat: Seat,
+    pub status: RaftStatus,
     /// As in [`Reply::Found`]. `None` if the master can't vouch for these keys.
     pub found: Option<Vec<Found>>,
 }
 
 /// Where a master stands in its group.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Seat {
+pub struct RaftStatus {
     /// A hash of its name, so that a master dialled under two addresses counts once.
     pub master: u64,
     /// Its Raft term. Zero while it is recovering, since it may have forgotten a later one.
@@ -136,7 +136,7 @@ pub struct Seat {
     pub voters: Arc<Vec<Vec<u64>>>,
 }
 
-impl Seat {
+impl RaftStatus {
     /// Whether the masters that pass the test are a majority of each set of voters.
     pub fn is_majority(&self, test: impl Fn(u64) -> bool) -> bool {
         let carries = |voters: &Vec<u64>| voters.iter().filter(|&&voter| test(voter)).count() > voters.len() / 2;

@@ -198,7 +198,7 @@ impl FreeMap {
     }
 
     /// Reads ahead for these releases, so that their cache misses overlap.
-    pub fn warm_releases(releases: &[(&Self, Extent)]) {
+    pub fn prefetch_releases(releases: &[(&Self, Extent)]) {
         for releases in releases.chunks(LOCKSTEP) {
             let mut by_start = Searches::new();
             for &(map, extent) in releases {

@@ -27,7 +27,7 @@ impl Occupied {
     }
 
     /// Reads ahead for any call on these ranges, so that their cache misses overlap. The extents may be nonsense.
-    pub fn warm(ranges: &[(&Self, Extent)]) {
+    pub fn prefetch(ranges: &[(&Self, Extent)]) {
         for ranges in ranges.chunks(LOCKSTEP) {
             let (mut searches, mut last_end) = (Searches::new(), u64::MAX);
             for &(occupied, extent) in ranges {

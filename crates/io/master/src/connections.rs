@@ -4,12 +4,7 @@
 //! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
 //! peer can make the master hold more than a bounded amount for it.
 
-use std::{
-    convert::Infallible,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, io, sync::Arc, time::Instant};
 
 use kvkeep_master::{Effect, Lookups};
 use kvkeep_net::{Accepted, FrameSender, Link, Role};
@@ -29,13 +24,11 @@ use tokio::{
 };
 
 use crate::{
-    dumps::Dumps,
+    dumps::{Dumps, UNREAD_LIMIT},
     event::{Event, Events},
     inbox::TURN_WORK,
 };
 
-/// A peer that reads nothing for this long is cut off.
-pub const UNREAD_LIMIT: Duration = Duration::from_secs(60);
 const MAX_UNREAD_BYTES: usize = 256 << 10;
 /// Both of a client's windows, each with one request over.
 const WINDOW_WORK: u32 = 2 * (REQUEST_WINDOW + MAX_BATCH) as u32;

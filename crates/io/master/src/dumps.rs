@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, mpsc::Sender},
+    time::Duration,
 };
 
 use kvkeep_catalog::Image;
@@ -14,8 +15,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{connections::UNREAD_LIMIT, threads::Threads};
+use crate::threads::Threads;
 
+/// A peer that reads nothing for this long is cut off.
+pub const UNREAD_LIMIT: Duration = Duration::from_secs(60);
 /// Each dump can pin a copy of every record.
 const MAX_DUMPS: usize = 2;
 

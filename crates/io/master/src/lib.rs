@@ -71,8 +71,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let share = |eighths: usize| (cores * eighths / 8).clamp(1, 2 * eighths);
     // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.
     let trial = std::env::var("TRIAL_IO").map_or(share(6), |it| it.parse().unwrap());
-    let [greeter, io, peer] = [("greeter", share(2)), ("io", trial), ("peer", 1)].map(start_runtime);
-    let (runtime, io, peer) = (greeter?, io?, peer?);
+    let [accept, io, peer] = [("accept", share(2)), ("io", trial), ("peer", 1)].map(start_runtime);
+    let (runtime, io, peer) = (accept?, io?, peer?);
     // It fails only if the pool exists, as it may in a test.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());

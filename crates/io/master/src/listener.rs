@@ -37,7 +37,7 @@ impl Listener {
             match socket.accept().await {
                 Ok((socket, _)) => {
                     connection.0 += 1;
-                    tokio::spawn(listener.clone().greet(connection, socket, permit));
+                    tokio::spawn(listener.clone().handshake(connection, socket, permit));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -47,7 +47,12 @@ impl Listener {
         }
     }
 
-    async fn greet(self: Arc<Self>, connection: ConnectionId, socket: TcpStream, _descriptor: OwnedSemaphorePermit) {
+    async fn handshake(
+        self: Arc<Self>,
+        connection: ConnectionId,
+        socket: TcpStream,
+        _descriptor: OwnedSemaphorePermit,
+    ) {
         let mut place = None;
         let has_room = |peer: &Principal| match peer {
             Principal::Master(_) | Principal::Operator => true,

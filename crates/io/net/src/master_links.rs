@@ -88,14 +88,15 @@ impl MasterLinks {
         let sender = LinkSender::default();
         let (links, seeds) = (sender.clone(), masters.iter().cloned().collect::<BTreeSet<_>>());
         let thread = thread::Builder::new().name("kvkeep-links".into()).spawn(move || {
-            let keeper = Rc::new(Keeper { endpoint, links, sink: RefCell::new(Box::new(sink)), state: <_>::default() });
+            let dialler =
+                Rc::new(Dialler { endpoint, links, sink: RefCell::new(Box::new(sink)), state: <_>::default() });
             LocalSet::new().block_on(&runtime, async {
                 for seed in seeds {
-                    keeper.state.borrow_mut().seeds.insert(seed.clone(), None);
-                    spawn_local(keeper.clone().keep(seed));
+                    dialler.state.borrow_mut().seeds.insert(seed.clone(), None);
+                    spawn_local(dialler.clone().keep(seed));
                 }
                 let _ = stopped.await;
-                *keeper.sink.borrow_mut() = Box::new(|_, _| {});
+                *dialler.sink.borrow_mut() = Box::new(|_, _| {});
             });
             // A name lookup may be stuck, and can't be cancelled.
             runtime.shutdown_background();
@@ -130,7 +131,7 @@ impl Drop for MasterLinks {
 
 type Sink = Box<dyn FnMut(&LinkSender, LinkEvent)>;
 
-struct Keeper {
+struct Dialler {
     endpoint: Endpoint,
     links: LinkSender,
     sink: RefCell<Sink>,
@@ -149,7 +150,7 @@ struct State {
 }
 
 /// Reports `Down` however its link's task ends.
-struct Connected<'a>(&'a Keeper, ConnectionId);
+struct Connected<'a>(&'a Dialler, ConnectionId);
 
 impl Drop for Connected<'_> {
     fn drop(&mut self) {
@@ -160,7 +161,7 @@ impl Drop for Connected<'_> {
     }
 }
 
-impl Keeper {
+impl Dialler {
     fn emit(&self, event: LinkEvent) {
         self.sink.borrow_mut()(&self.links, event);
     }

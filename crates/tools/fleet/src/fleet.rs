@@ -20,7 +20,11 @@ use kvkeep_protocol::{
 };
 use tempfile::TempDir;
 
-use crate::{Worker, ballast::{self, Ballast}, ledger::Ledger};
+use crate::{
+    Worker,
+    ballast::{self, Ballast},
+    ledger::Ledger,
+};
 
 pub const TENANT: &str = "fleet";
 /// How long anything may take before the run fails.
@@ -94,8 +98,7 @@ impl Fleet {
             disk_size: shape.disk_bytes,
             tenants: if shape.tls { vec![TENANT.into(), ballast::TENANT.into()] } else { Vec::new() },
             scratch: shape.disks_dir.clone(),
-            master_args: [vec!["--max-records".into(), limit.to_string().into()], shape.master_args.clone()]
-                .concat(),
+            master_args: [vec!["--max-records".into(), limit.to_string().into()], shape.master_args.clone()].concat(),
             ..Spec::default()
         })?;
         for master in &mut cluster.masters {

@@ -256,7 +256,8 @@ impl<'a> Run<'a> {
         let (duration, mut rates) = (self.args.duration, (0.0, 0.0));
         self.fleet.ballast.save(u64::MAX);
         self.timed_while("ballast_", &[Stream::prefixes(Lookup, PEAK_GETS * self.args.load)], |fleet| {
-            let counts = |fleet: &mut Fleet| Ok::<_, anyhow::Error>((fleet.status()?.totals.evicted, fleet.ballast.saved()));
+            let counts =
+                |fleet: &mut Fleet| Ok::<_, anyhow::Error>((fleet.status()?.totals.evicted, fleet.ballast.saved()));
             let (before, began) = (counts(fleet)?, Instant::now());
             sleep(duration);
             let (after, took_s) = (counts(fleet)?, began.elapsed().as_secs_f64());
@@ -367,7 +368,10 @@ impl<'a> Run<'a> {
         let (primary, epoch) = self.fleet.primary()?;
         let masters = &mut self.fleet.cluster.masters;
         let before = Resources::of(&masters[primary])?;
-        self.report.measured("peak_bytes_per_record", before.peak_bytes as f64 / (self.args.records + self.args.ballast) as f64)?;
+        self.report.measured(
+            "peak_bytes_per_record",
+            before.peak_bytes as f64 / (self.args.records + self.args.ballast) as f64,
+        )?;
         self.report.set("master_threads", before.threads)?;
         self.report.set("master_disk_bytes", masters[primary].folder_bytes()?)?;
         masters.iter_mut().for_each(Process::kill);

@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     control::FromMaster,
     data::Grant,
     mount::NodeOrder,
-    objects::{Found, Reply, Reserved, Seat, View},
+    objects::{Found, RaftStatus, Reply, Reserved, View},
     probe,
 };
 use rand::Rng;
@@ -234,7 +234,7 @@ impl World {
             }
             FromMaster::Reply(
                 _,
-                Reply::Found(found) | Reply::View(View { seat: Seat { leads: true, .. }, found: Some(found) }),
+                Reply::Found(found) | Reply::View(View { status: RaftStatus { leads: true, .. }, found: Some(found) }),
             ) => {
                 for found in found {
                     if let Found::Hit(stored) = found {

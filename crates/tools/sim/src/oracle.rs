@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Name, Slot};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Name, Removal, Slot};
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, MountGeneration, NamespaceId, ObjectId,
@@ -292,7 +292,7 @@ impl Oracle {
         }
     }
 
-    fn removed(&mut self, gone: &Gone, replaced: bool) {
+    fn removed(&mut self, gone: &Removal, replaced: bool) {
         // It has no home here if it outlived the loss of history.
         let Some(namespace) = self.homes.remove(&gone.slot) else { return };
         let (copy, now) = (gone.record.copy_id(), self.moment());

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kvkeep_protocol::{
     ConnectionId, RequestId, Time,
     control::{PrimaryFinder, ToMaster},
-    objects::{Found, Lookup, Reply, Request, Seat, View},
+    objects::{Found, Lookup, RaftStatus, Reply, Request, View},
     probe,
 };
 
@@ -45,7 +45,7 @@ struct Round {
     first: RequestId,
     lookups: BTreeMap<RequestId, Pending>,
     /// Where each master that has replied stood.
-    seats: Vec<(ConnectionId, Seat)>,
+    statuses: Vec<(ConnectionId, RaftStatus)>,
     keys: usize,
     ask_all_at: Time,
     times_asked_all: u32,
@@ -56,7 +56,7 @@ struct Pending {
     lookup: Lookup,
     /// The masters that asking again would only burden: they have yet to reply, or replied as the primary.
     asked: Vec<ConnectionId>,
-    answers: Vec<(Seat, Vec<Found>)>,
+    answers: Vec<(RaftStatus, Vec<Found>)>,
 }
 
 impl Lookups {
@@ -108,7 +108,7 @@ impl Lookups {
                 lookups.insert(id, pending);
             }
             let name = RequestId(lookups.keys().last().expect("one was waiting").0 + 1);
-            let mut round = Round { first, lookups, keys, seats: Vec::new(), ask_all_at: now, times_asked_all: 0 };
+            let mut round = Round { first, lookups, keys, statuses: Vec::new(), ask_all_at: now, times_asked_all: 0 };
             if let Some((primary, _)) = masters.primary().filter(|&(primary, _)| self.silent != Some(primary)) {
                 round.ask(primary, out);
                 round.ask_all_at = now + patience;
@@ -174,41 +174,42 @@ impl Round {
         }
     }
 
-    fn add(&mut self, from: ConnectionId, id: RequestId, View { seat, found }: View) -> Vec<Settled> {
+    fn add(&mut self, from: ConnectionId, id: RequestId, View { status, found }: View) -> Vec<Settled> {
         if let Some(pending) = self.lookups.get_mut(&id) {
-            pending.asked.retain(|&asked| asked != from || seat.leads);
+            pending.asked.retain(|&asked| asked != from || status.leads);
             if let Some(found) = found {
-                pending.answers.retain(|(earlier, _)| earlier.master != seat.master);
-                pending.answers.push((seat.clone(), found));
+                pending.answers.retain(|(earlier, _)| earlier.master != status.master);
+                pending.answers.push((status.clone(), found));
             }
         }
         // A new witness may bear out every answer that the primary has given.
-        let is_news = !self.seats.iter().any(|(_, known)| (known.master, known.term) == (seat.master, seat.term));
+        let is_news =
+            !self.statuses.iter().any(|(_, known)| (known.master, known.term) == (status.master, status.term));
         if is_news {
-            self.seats.push((from, seat));
+            self.statuses.push((from, status));
         }
         let affected = self.lookups.range_mut(if is_news { self.first..=RequestId(u64::MAX) } else { id..=id });
-        affected.filter_map(|(&id, pending)| pending.settle(id, &self.seats)).collect()
+        affected.filter_map(|(&id, pending)| pending.settle(id, &self.statuses)).collect()
     }
 }
 
 impl Pending {
-    fn settle(&mut self, id: RequestId, seats: &[(ConnectionId, Seat)]) -> Option<Settled> {
-        let in_term_of = |primary: &Seat| {
+    fn settle(&mut self, id: RequestId, statuses: &[(ConnectionId, RaftStatus)]) -> Option<Settled> {
+        let in_term_of = |primary: &RaftStatus| {
             let term = primary.term;
-            seats.iter().filter(move |(_, seat)| seat.term == term)
+            statuses.iter().filter(move |(_, status)| status.term == term)
         };
-        let is_borne_out = |(primary, _): &(Seat, _)| {
-            primary.leads && primary.is_majority(|voter| in_term_of(primary).any(|(_, seat)| seat.master == voter))
+        let is_borne_out = |(primary, _): &(RaftStatus, _)| {
+            primary.leads && primary.is_majority(|voter| in_term_of(primary).any(|(_, status)| status.master == voter))
         };
         if let Some(at) = self.answers.iter().position(is_borne_out) {
             let (primary, found) = self.answers.swap_remove(at);
             return Some((id, Reply::Found(found), Some(in_term_of(&primary).map(|&(link, _)| link).collect())));
         }
-        let standbys = || self.answers.iter().enumerate().filter(|(_, (seat, _))| !seat.leads);
-        let (at, (newest, _)) = standbys().max_by_key(|(_, (seat, _))| seat.applied)?;
+        let standbys = || self.answers.iter().enumerate().filter(|(_, (status, _))| !status.leads);
+        let (at, (newest, _)) = standbys().max_by_key(|(_, (status, _))| status.applied)?;
         let has_answered =
-            |voter| standbys().any(|(_, (seat, _))| (seat.master, seat.membership) == (voter, newest.membership));
+            |voter| standbys().any(|(_, (status, _))| (status.master, status.membership) == (voter, newest.membership));
         newest.is_majority(has_answered).then(|| {
             probe::reached("client: a majority answered a lookup");
             metrics::counter!("kvkeep_client_majority_lookups_total").increment(1);

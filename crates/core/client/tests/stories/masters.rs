@@ -28,14 +28,14 @@ fn group() -> Stage {
     stage
 }
 
-fn seat(master: u64) -> Seat {
-    Seat { master, term: 1, leads: master == 0, applied: 9, membership: 1, voters: vec![vec![0, 1, 2]].into() }
+fn status(master: u64) -> RaftStatus {
+    RaftStatus { master, term: 1, leads: master == 0, applied: 9, membership: 1, voters: vec![vec![0, 1, 2]].into() }
 }
 
 /// Answers the oldest request on this connection.
-fn answer(stage: &mut Stage, connection: u64, seat: Seat, found: Option<Found>) {
+fn answer(stage: &mut Stage, connection: u64, status: RaftStatus, found: Option<Found>) {
     let sent = stage.sent.remove(stage.sent.iter().position(|sent| sent.master == connection).unwrap());
-    stage.reply(&sent, Reply::View(View { seat, found: found.map(|found| vec![found]) }));
+    stage.reply(&sent, Reply::View(View { status, found: found.map(|found| vec![found]) }));
 }
 
 /// The connection and the number of keys of each request that waits.
@@ -48,24 +48,25 @@ fn the_primary_and_one_witness_answer_in_one_round_trip() {
     let mut stage = group();
     let call = exists(&mut stage);
     assert_eq!(asked(&stage), [(0, 1), (1, 0), (2, 0)]);
-    answer(&mut stage, 0, seat(0), Some(Found::Miss));
+    answer(&mut stage, 0, status(0), Some(Found::Miss));
     assert_eq!(stage.result(call), None);
-    answer(&mut stage, 2, seat(2), None);
+    answer(&mut stage, 2, status(2), None);
     assert_eq!(stage.statuses(call), [Miss]);
 
     let late = stage.next();
     let call = exists(&mut stage);
     assert_eq!(asked(&stage), [(0, 1), (2, 0)]);
-    answer(&mut stage, 0, seat(0), Some(Found::Miss));
-    stage.reply(&late, Reply::View(View { seat: seat(1), found: None }));
+    answer(&mut stage, 0, status(0), Some(Found::Miss));
+    stage.reply(&late, Reply::View(View { status: status(1), found: None }));
     assert_eq!(stage.result(call), None, "a witness vouches only for lookups that began before it was asked");
 }
 
 #[test]
 fn a_witness_that_is_in_another_term_or_is_no_voter_bears_nothing_out() {
-    let joint = Seat { voters: vec![vec![0, 1, 2], vec![0, 2]].into(), ..seat(0) };
-    let (later, recovering) = (Seat { term: 2, ..seat(1) }, Seat { term: 0, ..seat(1) });
-    for (primary, witness) in [(seat(0), later), (seat(0), recovering), (seat(0), seat(7)), (joint, seat(1))] {
+    let joint = RaftStatus { voters: vec![vec![0, 1, 2], vec![0, 2]].into(), ..status(0) };
+    let (later, recovering) = (RaftStatus { term: 2, ..status(1) }, RaftStatus { term: 0, ..status(1) });
+    for (primary, witness) in [(status(0), later), (status(0), recovering), (status(0), status(7)), (joint, status(1))]
+    {
         let mut stage = group();
         let call = exists(&mut stage);
         answer(&mut stage, 0, primary, Some(Found::Miss));
@@ -78,12 +79,12 @@ fn a_witness_that_is_in_another_term_or_is_no_voter_bears_nothing_out() {
 fn concurrent_lookups_share_a_witness() {
     let mut stage = group();
     let calls: Vec<_> = (0..10).map(|_| exists(&mut stage)).collect();
-    answer(&mut stage, 0, seat(0), Some(Found::Miss));
-    answer(&mut stage, 1, seat(1), None);
+    answer(&mut stage, 0, status(0), Some(Found::Miss));
+    answer(&mut stage, 1, status(1), None);
     stage.sent.drain(..stage.sent.len() - 7);
     assert_eq!(asked(&stage), [[(0, 1); 6].as_slice(), &[(1, 0)]].concat());
-    (0..6).for_each(|_| answer(&mut stage, 0, seat(0), Some(Found::Miss)));
-    answer(&mut stage, 1, seat(1), None);
+    (0..6).for_each(|_| answer(&mut stage, 0, status(0), Some(Found::Miss)));
+    answer(&mut stage, 1, status(1), None);
     calls[4..].iter().for_each(|&call| assert_eq!(stage.statuses(call), [Miss]));
 }
 
@@ -99,13 +100,13 @@ fn the_newest_of_a_majority_answers_for_a_frozen_primary() {
         for master in [1, 2] {
             assert_eq!(stage.result(call), None);
             let (applied, node) = if master == newer { (12, 5) } else { (9, 4) };
-            answer(&mut stage, master, Seat { applied, ..seat(master) }, Some(hit(1, 10, &[node])));
+            answer(&mut stage, master, RaftStatus { applied, ..status(master) }, Some(hit(1, 10, &[node])));
         }
         assert!(matches!(stage.result(call), Some(Ok(Outcome::Located(at))) if at.copies[0].namespace == 5.into()));
 
         let call = exists(&mut stage);
         assert_eq!(asked(&stage), [(0, 1), (1, 1), (2, 1)], "the next lookup does not wait for the primary");
-        [1, 2].into_iter().for_each(|master| answer(&mut stage, master, seat(master), Some(hit(1, 10, &[5]))));
+        [1, 2].into_iter().for_each(|master| answer(&mut stage, master, status(master), Some(hit(1, 10, &[5]))));
         assert_eq!(stage.statuses(call), [Hit]);
     }
 }
@@ -114,11 +115,12 @@ fn the_newest_of_a_majority_answers_for_a_frozen_primary() {
 fn standbys_that_are_no_majority_decide_nothing() {
     let miss = || Some(Found::Miss);
     // Unsure of the key, in another membership, and the first again under another address.
-    for (second, found) in [(seat(2), None), (Seat { membership: 2, ..seat(2) }, miss()), (seat(1), miss())] {
+    for (second, found) in [(status(2), None), (RaftStatus { membership: 2, ..status(2) }, miss()), (status(1), miss())]
+    {
         let mut stage = group();
         stage.disconnect(0);
         let call = exists(&mut stage);
-        answer(&mut stage, 1, seat(1), miss());
+        answer(&mut stage, 1, status(1), miss());
         answer(&mut stage, 2, second, found);
         assert_eq!(stage.result(call), None);
     }
@@ -139,8 +141,8 @@ fn a_primary_that_is_always_slow_soon_draws_no_load_to_the_standbys() {
         exists(stage);
         stage.wait_ms(300);
         let got_keys = asked(stage).contains(&(1, 1));
-        answer(stage, 0, seat(0), Some(Found::Miss));
-        answer(stage, 1, seat(1), None);
+        answer(stage, 0, status(0), Some(Found::Miss));
+        answer(stage, 1, status(1), None);
         stage.sent.clear();
         got_keys
     };
@@ -154,8 +156,8 @@ fn a_new_primary_gets_the_lookup_at_once() {
     let call = exists(&mut stage);
     stage.sent.clear();
     stage.announce(2, 2, Some(2));
-    answer(&mut stage, 2, Seat { term: 2, leads: true, ..seat(2) }, Some(Found::Miss));
-    answer(&mut stage, 1, Seat { term: 2, ..seat(1) }, None);
+    answer(&mut stage, 2, RaftStatus { term: 2, leads: true, ..status(2) }, Some(Found::Miss));
+    answer(&mut stage, 1, RaftStatus { term: 2, ..status(1) }, None);
     assert_eq!(stage.statuses(call), [Miss]);
 }
 

@@ -5,16 +5,13 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use super::{Folder, Record, segment};
+use super::{
+    Folder,
+    segment::{self, Place, Record},
+};
 use crate::{LogIndex, entry::Entry};
 
 const READ_BACK_BYTES: u64 = 4 << 20;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Place {
-    pub segment: u64,
-    pub offset: u64,
-}
 
 /// The frames that hold entries, each with the index that its entries follow. Those indexes rise.
 #[derive(Clone, Default)]

@@ -5,15 +5,45 @@
 
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::ClusterId;
 use twox_hash::XxHash3_64;
 
-use super::{FILE_HEADER_BYTES, File, Record, frames::Place, le_u64};
-use crate::entry::{Entry, MAX_NUMBER};
+use super::{FILE_HEADER_BYTES, File, le_u64};
+use crate::{
+    LogIndex,
+    entry::{DiskState, Entry, MAX_NUMBER, Position},
+};
 
 pub const MAGIC: &[u8; 8] = b"kvkeepLG";
 const MARK: &[u8; 4] = b"\xf1rme";
 /// The mark, the body's length, the body's checksum, and the checksum of those three.
 const FRAME_HEADER_BYTES: usize = 28;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Place {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+/// What a master must remember besides its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    /// May lag, which only delays applying after a start.
+    pub commit: LogIndex,
+    pub cluster: Option<ClusterId>,
+    pub disk: DiskState,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub hard: HardState,
+    /// The entries replace whatever followed this position.
+    pub after: Position,
+    pub entries: Vec<Entry>,
+}
 
 pub fn name(number: u64) -> String {
     format!("log-{number:016x}")

@@ -5,43 +5,16 @@
 
 use std::{io, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{
-    ClusterId,
-    probe::{self, Guard},
-};
+use kvkeep_protocol::probe::{self, Guard};
 
 use super::{
     FORMAT_VERSION, File, Folder, PARTIAL, file_header,
-    frames::{Frames, Place},
-    segment,
+    frames::Frames,
+    segment::{self, HardState, Place, Record},
 };
-use crate::{
-    LOG_MEMORY_BYTES, LogIndex,
-    entry::{DiskState, Entry, Position},
-    log::Log,
-};
+use crate::{LOG_MEMORY_BYTES, LogIndex, log::Log};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
-
-/// What a master must remember besides its entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HardState {
-    pub term: u64,
-    pub vote: u64,
-    /// May lag, which only delays applying after a start.
-    pub commit: LogIndex,
-    pub cluster: Option<ClusterId>,
-    pub disk: DiskState,
-}
-
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record {
-    pub hard: HardState,
-    /// The entries replace whatever followed this position.
-    pub after: Position,
-    pub entries: Vec<Entry>,
-}
 
 /// One write to the log.
 #[derive(Debug)]

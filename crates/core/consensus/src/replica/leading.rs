@@ -3,12 +3,15 @@
 //! What it believes about a follower comes only from that follower's replies in this term, and holds only for the
 //! boot that made them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kvkeep_protocol::{Address, probe};
 use raft::eraftpb::{Message, MessageType};
 
-use super::{Consensus, library::message, reads::Reads, transfer::Outgoing};
+use super::{Consensus, library::message, transfer::Outgoing};
 use crate::{
     LogIndex, MAX_ENTRY_BYTES, Output, Refused,
     entry::{BootId, Payload, Position},
@@ -71,6 +74,15 @@ impl Leading {
             self.followers.entry(who.clone()).or_insert_with(|| Follower { heard: clock, ..Follower::default() });
         }
     }
+}
+
+/// The rounds that confirm reads.
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Oldest first.
+    pub in_flight: VecDeque<u64>,
+    /// The last ticket taken since the newest round was sent.
+    pub waiting: Option<u64>,
 }
 
 impl Consensus {

@@ -5,7 +5,8 @@ use std::io;
 
 use raft::ProgressState;
 
-use super::{Consensus, snapshots::RETRY_AFTER};
+use super::Consensus;
+use crate::RETRY_AFTER;
 use crate::{LogIndex, Output, TransferJob, disk::Job, entry::Entry, membership::raft_id};
 
 impl Consensus {

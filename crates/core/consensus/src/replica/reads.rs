@@ -3,8 +3,6 @@
 //! A round is named by the last ticket that it covers, and tickets never repeat in a boot, so a late reply can vouch
 //! only for reads that began before its question was sent.
 
-use std::collections::VecDeque;
-
 use kvkeep_protocol::{Address, probe, probe::Guard};
 
 use super::{Consensus, leading::Leading};
@@ -12,14 +10,6 @@ use crate::{Output, ReadTicket, Refused, message::Body};
 
 /// With only one, a read would wait for the round before its own. With no limit, each read could cost a round.
 const ROUNDS_IN_FLIGHT: usize = 3;
-
-#[derive(Default)]
-pub(super) struct Reads {
-    /// Oldest first.
-    in_flight: VecDeque<u64>,
-    /// The last ticket taken since the newest round was sent.
-    waiting: Option<u64>,
-}
 
 impl Consensus {
     /// A read may be answered once `ReadsConfirmed` covers its ticket. All that wait share the next round.

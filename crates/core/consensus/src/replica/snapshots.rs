@@ -6,13 +6,12 @@ use std::time::Duration;
 use raft::{Progress, ProgressState};
 
 use super::{Consensus, transfer::Incoming};
-use crate::{LogIndex, Output, SnapshotMeta};
+use crate::{LogIndex, Output, RETRY_AFTER, SnapshotMeta};
 
 /// Once the log since the last snapshot is this long, and eight times overdue, no more entries are taken.
 const FULL_LOG_BYTES: u64 = 4 << 30;
 /// This much log, or four snapshots' worth, is kept for a slow follower before it is sent a snapshot instead.
 const KEPT_FOR_FOLLOWER_BYTES: u64 = 1 << 30;
-pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Snapshots {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use kvkeep_protocol::{
     Address, ClusterId,
     admin::{MasterStatus, Problem, Role},
-    objects::Seat,
+    objects::RaftStatus,
 };
 
 use super::Consensus;
@@ -67,9 +67,9 @@ impl Consensus {
     }
 
     /// What this master says of itself with each lookup.
-    pub fn seat(&self) -> Seat {
+    pub fn raft_status(&self) -> RaftStatus {
         let sets = [&self.members.voters, &self.members.outgoing].into_iter().filter(|voters| !voters.is_empty());
-        Seat {
+        RaftStatus {
             master: self.raft.id,
             term: if self.me.recovering { 0 } else { self.raft.term },
             leads: self.primary() == Some(&self.config.me),

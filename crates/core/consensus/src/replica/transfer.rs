@@ -7,7 +7,8 @@ use bytes::Bytes;
 use kvkeep_protocol::{Address, Time, probe};
 use raft::{ProgressState, StateRole};
 
-use super::{Consensus, snapshots::RETRY_AFTER};
+use super::Consensus;
+use crate::RETRY_AFTER;
 use crate::{
     Output, SnapshotMeta, TransferDone, TransferJob,
     disk::{Done, Job},

@@ -5,7 +5,7 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply};
 
 use super::{barriers::Barriers, purges::Purges};
-use crate::turn::{Caller, Turn};
+use crate::context::{Caller, Context};
 
 /// What an answer waits for, once its command has been applied.
 #[derive(Clone, Copy)]
@@ -21,40 +21,40 @@ pub(super) struct Admin {
     waiting: Vec<(Caller, Until)>,
 }
 
-fn refuse(turn: &mut Turn, caller: Caller, reason: String) {
-    turn.out.answer(caller, AdminReply::Refused(reason));
+fn refuse(cx: &mut Context, caller: Caller, reason: String) {
+    cx.out.answer(caller, AdminReply::Refused(reason));
 }
 
 impl Admin {
-    pub fn forget(&mut self, turn: &mut Turn, namespaces: &Namespaces, caller: Caller, namespace: NamespaceId) {
-        match turn.catalog.namespace_number(namespace) {
-            None => refuse(turn, caller, format!("there is no namespace {namespace}")),
+    pub fn forget(&mut self, cx: &mut Context, namespaces: &Namespaces, caller: Caller, namespace: NamespaceId) {
+        match cx.catalog.namespace_number(namespace) {
+            None => refuse(cx, caller, format!("there is no namespace {namespace}")),
             Some(number) if !namespaces[number].silent => {
-                refuse(turn, caller, format!("namespace {namespace} is in use: stop its node first"));
+                refuse(cx, caller, format!("namespace {namespace} is in use: stop its node first"));
             }
             Some(number) => {
-                turn.out.propose(&Command::Forget { namespace, mount: turn.catalog.namespace(number).mounted.mount });
-                self.in_log.push(turn, (caller, Until::Forgotten(namespace)));
+                cx.out.propose(&Command::Forget { namespace, mount: cx.catalog.namespace(number).mounted.mount });
+                self.in_log.push(cx, (caller, Until::Forgotten(namespace)));
             }
         }
     }
 
-    pub fn drain(&mut self, turn: &mut Turn, caller: Caller, namespace: NamespaceId, on: bool) {
-        match turn.catalog.namespace_number(namespace) {
-            None => refuse(turn, caller, format!("there is no namespace {namespace}")),
-            Some(_) => self.apply(turn, caller, &Command::Drain { namespace, on }),
+    pub fn drain(&mut self, cx: &mut Context, caller: Caller, namespace: NamespaceId, on: bool) {
+        match cx.catalog.namespace_number(namespace) {
+            None => refuse(cx, caller, format!("there is no namespace {namespace}")),
+            Some(_) => self.apply(cx, caller, &Command::Drain { namespace, on }),
         }
     }
 
-    pub fn purge(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
+    pub fn purge(&mut self, cx: &mut Context, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
         let below = namespaces.divide_grants();
-        turn.out.propose(&Command::Purge { tenant, below });
-        self.in_log.push(turn, (caller, Until::Purged(below)));
+        cx.out.propose(&Command::Purge { tenant, below });
+        self.in_log.push(cx, (caller, Until::Purged(below)));
     }
 
-    pub fn apply(&mut self, turn: &mut Turn, caller: Caller, command: &Command) {
-        turn.out.propose(command);
-        self.in_log.push(turn, (caller, Until::Applied));
+    pub fn apply(&mut self, cx: &mut Context, caller: Caller, command: &Command) {
+        cx.out.propose(command);
+        self.in_log.push(cx, (caller, Until::Applied));
     }
 
     /// Meanwhile a new copy of a purged object would get a generation above the purge's, and might escape erasure.
@@ -63,25 +63,25 @@ impl Admin {
     }
 
     /// Returns whether the barrier was an operator's.
-    pub fn passed(&mut self, turn: &mut Turn, token: u64) -> bool {
+    pub fn passed(&mut self, cx: &mut Context, token: u64) -> bool {
         match self.in_log.passed(token) {
             None => return false,
-            Some((caller, Until::Forgotten(id))) if is_condemned(turn.catalog, id) == Some(false) => {
-                refuse(turn, caller, format!("namespace {id} has just been mounted again"));
+            Some((caller, Until::Forgotten(id))) if is_condemned(cx.catalog, id) == Some(false) => {
+                refuse(cx, caller, format!("namespace {id} has just been mounted again"));
             }
             Some(waiter) => self.waiting.push(waiter),
         }
         true
     }
 
-    pub fn answer_due(&mut self, turn: &mut Turn, namespaces: &Namespaces, purges: &Purges) {
-        let catalog = turn.catalog;
+    pub fn answer_due(&mut self, cx: &mut Context, namespaces: &Namespaces, purges: &Purges) {
+        let catalog = cx.catalog;
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
             Until::Applied => true,
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true),
             Until::Purged(below) => purges.is_done(catalog, namespaces, below),
         };
-        self.waiting.extract_if(.., is_due).for_each(|(caller, _)| turn.out.answer(caller, AdminReply::Done));
+        self.waiting.extract_if(.., is_due).for_each(|(caller, _)| cx.out.answer(caller, AdminReply::Done));
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -90,5 +90,5 @@ impl Admin {
 }
 
 fn is_condemned(catalog: &Catalog, id: NamespaceId) -> Option<bool> {
-    catalog.namespace_number(id).map(|number| catalog.namespace(number).mounted.condemned)
+    catalog.namespace_number(id).map(|number| catalog.namespace(number).mounted.forgetting)
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use kvkeep_catalog::Command;
 use rand::Rng;
 
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// Values that each wait until all that was proposed before them has been applied.
 pub(super) struct Barriers<T>(VecDeque<(u64, T)>);
@@ -17,9 +17,9 @@ impl<T> Default for Barriers<T> {
 }
 
 impl<T> Barriers<T> {
-    pub fn push(&mut self, turn: &mut Turn, value: T) {
-        let token = turn.out.rng.random();
-        turn.out.propose(&Command::Barrier(token));
+    pub fn push(&mut self, cx: &mut Context, value: T) {
+        let token = cx.out.rng.random();
+        cx.out.propose(&Command::Barrier(token));
         self.0.push_back((token, value));
     }
 

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, Doomed, Mounted, Name, NamespaceNumber, Place, Slot, TenantNumber};
+use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber, Place, Slot, TenantNumber};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ConnectionId, ObjectId, Time,
@@ -25,7 +25,7 @@ use super::{
     heat::Heat,
     placement::{Need, Placed, Placement, Prefer},
 };
-use crate::turn::Turn;
+use crate::context::Context;
 
 const CONCURRENT_COPIES: usize = 32;
 const CONCURRENT_HOT_COPIES: usize = 4;
@@ -92,9 +92,9 @@ impl Copies {
         self.unchecked.is_empty()
     }
 
-    pub fn review(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+    pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, evictions: &mut Evictions) {
         let is_over = |copying: &Copying| {
-            copying.deadline <= turn.now
+            copying.deadline <= cx.now
                 || namespaces.get(copying.home).is_none_or(|home| home.silent || home.link != Some(copying.link))
         };
         let failed = self.under_way.iter().filter(|(_, copying)| !copying.proposed && is_over(copying));
@@ -103,9 +103,9 @@ impl Copies {
             self.check(name);
         }
         self.unchecked.extend(self.postponed.drain(..));
-        self.failure.take_if(|failure| turn.now - failure.latest > 3 * RETRY_GAP);
-        self.audit_due |= self.failure.is_some() && turn.now - self.last_audit >= RETRY_GAP;
-        self.heat.review(turn).into_iter().for_each(|name| self.unchecked.push_front(name));
+        self.failure.take_if(|failure| cx.now - failure.latest > 3 * RETRY_GAP);
+        self.audit_due |= self.failure.is_some() && cx.now - self.last_audit >= RETRY_GAP;
+        self.heat.review(cx).into_iter().for_each(|name| self.unchecked.push_front(name));
     }
 
     /// Calls `begin`, which says whether it could, if every replicated or draining record should be checked again.
@@ -118,24 +118,24 @@ impl Copies {
     /// Checks some of the keys that wait for it.
     pub fn flush(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &mut Namespaces,
         evictions: &mut Evictions,
         placement: &mut Placement,
     ) {
         for _ in 0..CHECKS_PER_FLUSH {
-            if self.under_way.len() + self.postponed.len() >= CONCURRENT_COPIES || turn.out.is_backed_up() {
+            if self.under_way.len() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
             }
             let Some(name) = self.unchecked.pop_front() else { break };
             if self.under_way.contains_key(&name) {
                 continue;
             }
-            match self.settle(turn, namespaces, evictions, placement, name) {
+            match self.settle(cx, namespaces, evictions, placement, name) {
                 Ok(()) => {}
                 Err(Reserved::Later) => self.postponed.push(name),
-                Err(Reserved::Refused(why)) => self.failed(turn.now, why.to_string()),
-                Err(_) => self.failed(turn.now, "no disk can make room for the object".into()),
+                Err(Reserved::Refused(why)) => self.failed(cx.now, why.to_string()),
+                Err(_) => self.failed(cx.now, "no disk can make room for the object".into()),
             }
         }
     }
@@ -153,13 +153,13 @@ impl Copies {
     /// Drops the key's surplus copies, and starts one that it lacks.
     fn settle(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &mut Namespaces,
         evictions: &mut Evictions,
         placement: &mut Placement,
         name: Name,
     ) -> Result<(), Reserved> {
-        let (catalog, tenant) = (turn.catalog, name.tenant);
+        let (catalog, tenant) = (cx.catalog, name.tenant);
         let Some(record) = catalog.holder(name) else { return Ok(()) };
         let (required, bytes) = (usize::from(record.terms().copies), record.footprint());
         let desired = self.heat.copies_wanted(name).max(required);
@@ -171,11 +171,11 @@ impl Copies {
                 lasting.push(home);
             }
             if let Visibility::Visible(serving) = namespaces[home].visibility() {
-                sources.push(serving.locate(mounted, catalog.record(slot)));
+                sources.push(serving.locate(catalog.record(slot)));
                 readable.push(slot);
             }
         }
-        drop_surplus(turn, name, &readable, required, desired);
+        drop_surplus(cx, name, &readable, required, desired);
         if lasting.len() >= desired || sources.is_empty() || catalog.is_dead(record) {
             return Ok(());
         }
@@ -189,14 +189,14 @@ impl Copies {
             let quota = evictions.quota(catalog, tenant, bytes);
             let has_room = quota.is_none_or(|(_, has_room)| has_room);
             let home =
-                has_room.then(|| placement.place_in_free_room(turn, namespaces, evictions, &need, is_idle)).flatten();
+                has_room.then(|| placement.place_in_free_room(cx, namespaces, evictions, &need, is_idle)).flatten();
             let Some(home) = home else { return Ok(()) };
             (home, quota.map(|(number, _)| number))
         } else {
             // A copy off a draining disk replaces the one there, so it needs no more of the quota.
-            let is_move = draining_copy(turn, name).is_some();
-            let charged = if is_move { None } else { evictions.quota_room(turn, tenant, bytes)? };
-            let Placed::Now(home) = placement.place(turn, namespaces, evictions, &need)? else {
+            let is_move = draining_copy(cx, name).is_some();
+            let charged = if is_move { None } else { evictions.quota_room(cx, tenant, bytes)? };
+            let Placed::Now(home) = placement.place(cx, namespaces, evictions, &need)? else {
                 return Err(Reserved::Later);
             };
             placement.release_claim(name, lasting.len());
@@ -205,9 +205,9 @@ impl Copies {
         let Some(link) = namespaces[home].link else { return Ok(()) };
         let identity = record.identity();
         let (place, grant) = allocate(namespaces, catalog, home, tenant, &identity, bytes, u8::MAX);
-        turn.out.order(link, place.namespace, NodeOrder::Copy { tenant, identity, sources, grant });
+        cx.out.order(link, place.namespace, NodeOrder::Copy { tenant, identity, sources, grant });
         charged.into_iter().for_each(|tenant| evictions.charge(tenant, bytes));
-        let (charged, deadline) = (charged.map(|tenant| (tenant, bytes)), turn.now + COPY_DEADLINE);
+        let (charged, deadline) = (charged.map(|tenant| (tenant, bytes)), cx.now + COPY_DEADLINE);
         self.under_way
             .insert(name, Copying { object: identity.object, home, link, place, charged, deadline, proposed: false });
         Ok(())
@@ -216,7 +216,7 @@ impl Copies {
     /// A node has made a copy, or failed to.
     pub fn copied(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         (namespaces, evictions): (&mut Namespaces, &mut Evictions),
         home: NamespaceNumber,
         name: Name,
@@ -229,18 +229,18 @@ impl Copies {
             return;
         }
         if !durable {
-            return self.stored(turn, namespaces, evictions, name, false);
+            return self.stored(cx, namespaces, evictions, name, false);
         }
         copying.proposed = true;
-        turn.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
+        cx.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
-        draining_copy(turn, name).into_iter().for_each(|slot| propose_surplus(turn, name, slot));
+        draining_copy(cx, name).into_iter().for_each(|slot| propose_surplus(cx, name, slot));
     }
 
     /// The log's verdict on a copy.
     pub fn stored(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &mut Namespaces,
         evictions: &mut Evictions,
         name: Name,
@@ -249,10 +249,10 @@ impl Copies {
         self.end(namespaces, evictions, name, accepted);
         if accepted {
             probe::reached("master: made a further copy");
-            turn.out.totals.copied += 1;
+            cx.out.totals.copied += 1;
             self.unchecked.push_front(name);
         } else {
-            self.failed(turn.now, "the nodes fail to copy the object between them".into());
+            self.failed(cx.now, "the nodes fail to copy the object between them".into());
             self.audit_soon();
         }
     }
@@ -264,14 +264,14 @@ impl Copies {
     }
 }
 
-fn draining_copy(turn: &Turn, name: Name) -> Option<Slot> {
-    let catalog = turn.catalog;
+fn draining_copy(cx: &Context, name: Name) -> Option<Slot> {
+    let catalog = cx.catalog;
     catalog.copies(name).find(|&slot| catalog.namespace(catalog.namespace_of(slot)).mounted.draining)
 }
 
 /// Keeps up to `desired` readable copies on different hosts, and drops the other readable ones if `required` are kept.
-fn drop_surplus(turn: &mut Turn, name: Name, readable: &[Slot], required: usize, desired: usize) {
-    let catalog = turn.catalog;
+fn drop_surplus(cx: &mut Context, name: Name, readable: &[Slot], required: usize, desired: usize) {
+    let catalog = cx.catalog;
     let (mut kept, mut surplus) = (Vec::new(), Vec::new());
     for &slot in readable {
         let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
@@ -281,12 +281,12 @@ fn drop_surplus(turn: &mut Turn, name: Name, readable: &[Slot], required: usize,
             surplus.push(slot);
         }
     }
-    surplus.into_iter().filter(|_| kept.len() >= required).for_each(|slot| propose_surplus(turn, name, slot));
+    surplus.into_iter().filter(|_| kept.len() >= required).for_each(|slot| propose_surplus(cx, name, slot));
 }
 
-fn propose_surplus(turn: &mut Turn, name: Name, slot: Slot) {
+fn propose_surplus(cx: &mut Context, name: Name, slot: Slot) {
     probe::reached("master: dropped a surplus copy");
-    let namespace = turn.catalog.namespace(turn.catalog.namespace_of(slot)).mounted.id;
-    let copies = vec![Doomed { name, copy: turn.catalog.record(slot).copy_id() }];
-    turn.out.propose(&Command::Drop { namespace, cause: Cause::Surplus, copies });
+    let namespace = cx.catalog.namespace(cx.catalog.namespace_of(slot)).mounted.id;
+    let copies = vec![CopyName { name, copy: cx.catalog.record(slot).copy_id() }];
+    cx.out.propose(&Command::Drop { namespace, cause: Cause::Surplus, copies });
 }

@@ -9,7 +9,7 @@ mod limits;
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Cause, Command, Doomed, Gone, Move, NamespaceNumber, Record, Slot, TenantNumber};
+use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Move, NamespaceNumber, Record, Removal, Slot, TenantNumber};
 use kvkeep_eviction::{Policy, Queue};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -21,8 +21,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(super) use self::contiguous::Cleared;
 use self::growing::Growing;
 use crate::{
-    retention::{Retention, Scope, ranked},
-    turn::Turn,
+    context::Context,
+    ranking::{Ranking, Scope},
 };
 
 /// Pins may hold one part in this many of the disks, or of a quota.
@@ -57,7 +57,7 @@ pub(super) enum Effort {
 
 pub(super) struct Evictions {
     victims: FxHashSet<Slot>,
-    unproposed: Vec<(NamespaceNumber, Doomed)>,
+    unproposed: Vec<(NamespaceNumber, CopyName)>,
     freeing: FxHashMap<Scope, Amount>,
     pub growing: Growing,
     accounts: FxHashMap<TenantNumber, limits::Account>,
@@ -85,17 +85,17 @@ impl Evictions {
     }
 
     /// Evicts this much, or as much of it as `most` victims hold.
-    pub fn evict_up_to(&mut self, turn: &mut Turn, scope: Scope, wanted: Amount, most: usize, effort: Effort) {
-        let (victims, _) = self.choose(turn, scope, wanted, most, effort);
-        victims.into_iter().for_each(|slot| self.evict(turn.catalog, slot));
+    pub fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most: usize, effort: Effort) {
+        let (victims, _) = self.choose(cx, scope, wanted, most, effort);
+        victims.into_iter().for_each(|slot| self.evict(cx.catalog, slot));
     }
 
     /// Evicts this much and returns true, or else evicts nothing.
-    pub fn evict_all_of(&mut self, turn: &mut Turn, scope: Scope, wanted: Amount, effort: Effort) -> bool {
-        let (victims, missing) = self.choose(turn, scope, wanted, usize::MAX, effort);
+    pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
+        let (victims, missing) = self.choose(cx, scope, wanted, usize::MAX, effort);
         match missing {
-            Amount::NONE => victims.into_iter().for_each(|slot| self.evict(turn.catalog, slot)),
-            _ => victims.into_iter().for_each(|slot| turn.retention.policy.restore(ranked(slot))),
+            Amount::NONE => victims.into_iter().for_each(|slot| self.evict(cx.catalog, slot)),
+            _ => victims.into_iter().for_each(|slot| cx.ranking.policy.restore(slot)),
         }
         missing == Amount::NONE
     }
@@ -103,16 +103,16 @@ impl Evictions {
     /// Gives the victims, and what they fall short by.
     fn choose(
         &self,
-        turn: &mut Turn,
+        cx: &mut Context,
         scope: Scope,
         mut wanted: Amount,
         most: usize,
         effort: Effort,
     ) -> (Vec<Slot>, Amount) {
-        let (catalog, Retention { policy, queues, .. }) = (turn.catalog, &mut *turn.retention);
+        let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
         let (queues, mut chosen) = (queues.within(scope), Vec::new());
         if wanted != Amount::NONE {
-            policy.limit_pins(turn.now, queues, max_pinned_bytes(catalog, policy, scope, effort));
+            policy.limit_pins(cx.now, queues, max_pinned_bytes(catalog, policy, scope, effort));
             let mut victims = self.victims(catalog, policy, queues, effort);
             while wanted != Amount::NONE
                 && chosen.len() < most
@@ -134,7 +134,7 @@ impl Evictions {
     ) -> impl Iterator<Item = Slot> {
         let is_growing = move |end| effort == Effort::Usual && self.growing.at(catalog, end);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
-        policy.victims(queues, is_growing).map(|slot| Slot(slot.0)).filter(|slot| !self.victims.contains(slot))
+        policy.victims(queues, is_growing).filter(|slot| !self.victims.contains(slot))
     }
 
     /// An object that would be left with fewer copies than were asked for goes whole, or it would only be copied back.
@@ -160,43 +160,41 @@ impl Evictions {
                 freeing.bytes += record.footprint();
                 freeing.extents += record.extent_count();
             }
-            self.unproposed.push((home, Doomed { name: catalog.name_of(slot), copy: record.copy_id() }));
+            self.unproposed.push((home, CopyName { name: catalog.name_of(slot), copy: record.copy_id() }));
         }
     }
 
     /// Keeps to the quotas and the record limit, and proposes every victim so far. `reserved` counts the puts under way.
-    pub fn flush(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, reserved: usize) {
-        self.keep_to_limits(turn, reserved);
+    pub fn flush(&mut self, cx: &mut Context, namespaces: &mut Namespaces, reserved: usize) {
+        self.keep_to_limits(cx, reserved);
         if probe::broken(Guard::FreeAfterCommit) {
-            let copies = self
-                .unproposed
-                .iter()
-                .flat_map(|(home, it)| turn.catalog.copies(it.name).map(move |slot| (home, slot)));
+            let copies =
+                self.unproposed.iter().flat_map(|(home, it)| cx.catalog.copies(it.name).map(move |slot| (home, slot)));
             let slots =
-                copies.filter(|&(&home, slot)| turn.catalog.namespace_of(slot) == home && self.victims.contains(&slot));
-            slots.for_each(|(_, slot)| namespaces.free_too_early(turn.catalog, slot));
+                copies.filter(|&(&home, slot)| cx.catalog.namespace_of(slot) == home && self.victims.contains(&slot));
+            slots.for_each(|(_, slot)| namespaces.free_too_early(cx.catalog, slot));
         }
         self.unproposed.sort_by_key(|&(number, _)| number);
         for run in self.unproposed.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(VICTIMS_PER_COMMAND)) {
             // The disk may have been forgotten since, with these very records.
-            let Some(home) = turn.catalog.get_namespace(run[0].0) else { continue };
+            let Some(home) = cx.catalog.get_namespace(run[0].0) else { continue };
             let copies = run.iter().map(|&(_, copy)| copy).collect();
-            turn.out.propose(&Command::Drop { namespace: home.mounted.id, cause: Cause::Evicted, copies });
+            cx.out.propose(&Command::Drop { namespace: home.mounted.id, cause: Cause::Evicted, copies });
         }
         self.unproposed.clear();
     }
 
-    pub fn review(&mut self, turn: &Turn) {
-        self.growing.review(turn.now);
-        self.review_quotas(turn.catalog);
+    pub fn review(&mut self, cx: &Context) {
+        self.growing.review(cx.now);
+        self.review_quotas(cx.catalog);
     }
 
     /// A record has gone, for any cause. Returns whether it was a victim.
-    pub fn removed(&mut self, gone: &Gone) -> bool {
-        let was_victim = self.victims.remove(&gone.slot);
+    pub fn removed(&mut self, removal: &Removal) -> bool {
+        let was_victim = self.victims.remove(&removal.slot);
         if was_victim {
-            for scope in [Scope::Namespace(gone.namespace), Scope::Tenant(gone.record.tenant)] {
-                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(&gone.record));
+            for scope in [Scope::Namespace(removal.namespace), Scope::Tenant(removal.record.tenant)] {
+                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(&removal.record));
             }
         }
         was_victim
@@ -211,8 +209,8 @@ impl Evictions {
     }
 
     /// For a primary that steps down, since its evictions may never commit.
-    pub fn restore_victims(&mut self, turn: &mut Turn) {
-        self.victims.drain().for_each(|slot| turn.retention.policy.restore(ranked(slot)));
+    pub fn restore_victims(&mut self, cx: &mut Context) {
+        self.victims.drain().for_each(|slot| cx.ranking.policy.restore(slot));
     }
 }
 

@@ -5,7 +5,7 @@ mod declined;
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Place, Save, Standing, Terms};
+use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Place, PolicyHint, Save, Terms};
 use kvkeep_eviction::{Hint, Rank};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -23,10 +23,7 @@ use super::{
     placement::{Need, Placed, Placement, Prefer},
     reservations::{Reservation, Reservations},
 };
-use crate::{
-    retention::ranked,
-    turn::{Caller, Turn},
-};
+use crate::context::{Caller, Context};
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
@@ -65,14 +62,14 @@ struct Block<'a> {
 }
 
 /// What is wrong with a request, if anything.
-pub(super) fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Option<String> {
+pub(super) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Option<String> {
     if !(1..=MAX_COPIES).contains(&request.copies.into()) {
         Some(format!("a put takes 1 to {MAX_COPIES} copies"))
     } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
         Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
     } else if request.objects.iter().any(|wanted| !is_footprint(wanted.identity.size, wanted.footprint)) {
         Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
-    } else if turn.catalog.tenants().len() >= MAX_TENANTS && turn.catalog.tenant_number(tenant).is_none() {
+    } else if cx.catalog.tenants().len() >= MAX_TENANTS && cx.catalog.tenant_number(tenant).is_none() {
         Some(format!("the cluster already has {MAX_TENANTS} tenants"))
     } else {
         None
@@ -81,65 +78,65 @@ pub(super) fn mistake(turn: &Turn, tenant: TenantId, request: &Reserve) -> Optio
 
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
-    pub fn answer(mut self, turn: &mut Turn, held: Held) -> Reply {
-        if turn.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
+    pub fn answer(mut self, cx: &mut Context, held: Held) -> Reply {
+        if cx.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
             return Reply::Overloaded;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
         let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.identity.key);
         for blocks in self.request.objects.chunk_by(follows) {
-            self.answer_chain(turn, blocks, held, &mut answers);
+            self.answer_chain(cx, blocks, held, &mut answers);
         }
         Reply::Reserved(answers)
     }
 
-    fn answer_chain(&mut self, turn: &mut Turn, blocks: &[Wanted], held: Held, answers: &mut Vec<Reserved>) {
+    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: Held, answers: &mut Vec<Reserved>) {
         let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
         let (directory, mut readable, mut existing) = (self.namespaces.directory(), Vec::new(), 0);
-        let find = |at, readable: &mut _| directory.find(turn.catalog, held.copies(first + at), readable);
-        let ranks = self.assess(turn, blocks);
+        let find = |at, readable: &mut _| directory.find(cx.catalog, held.copies(first + at), readable);
+        let ranks = self.assess(cx, blocks);
         // The leading blocks that exist count as used.
         while existing < blocks.len() && find(existing, &mut readable).is_ok() {
             existing += 1;
             answers.push(Reserved::Exists);
         }
-        turn.retention.used(turn.now, turn.catalog, tenant, &readable, self.request.pin);
+        cx.ranking.used(cx.now, cx.catalog, tenant, &readable, self.request.pin);
         let Some(head) = blocks.get(existing) else { return };
 
-        let mut chain = Chain::before(turn, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
+        let mut chain = Chain::before(cx, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
         let (mut standing, mut is_blocked) = (0.0f64, false);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
-            is_cut |= chain.outgrows_with(turn.catalog, tenant, wanted, copies);
+            is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, copies);
             // A block is of no use without those before it.
-            standing = standing.max(turn.retention.policy.standing(ranks[at]));
-            let replaces = held.copies(first + at).first().map(|&slot| turn.catalog.record(slot).object);
+            standing = standing.max(cx.ranking.policy.standing(ranks[at]));
+            let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
             let block = Block { wanted, replaces, rank: ranks[at], standing };
-            let answer = match directory.find(turn.catalog, held.copies(first + at), &mut readable) {
+            let answer = match directory.find(cx.catalog, held.copies(first + at), &mut readable) {
                 Ok(()) => Reserved::Exists,
                 Err(Found::Later) => Reserved::Later,
                 Err(_) if self.is_busy(wanted) => Reserved::Busy,
                 Err(_) if is_cut => Reserved::Declined,
                 Err(_) if is_blocked => Reserved::Later,
-                Err(_) => self.grant(turn, &mut chain, &block).unwrap_or_else(|answer| {
+                Err(_) => self.grant(cx, &mut chain, &block).unwrap_or_else(|answer| {
                     is_blocked = answer == Reserved::Later;
                     answer
                 }),
             };
             if answer == Reserved::Declined {
                 is_cut = true;
-                self.decline(turn, &block, at + 1 == blocks.len());
+                self.decline(cx, &block, at + 1 == blocks.len());
             }
             answers.push(answer);
         }
     }
 
-    fn assess(&self, turn: &Turn, blocks: &[Wanted]) -> Vec<Rank> {
+    fn assess(&self, cx: &Context, blocks: &[Wanted]) -> Vec<Rank> {
         let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
-        let parent = parent(&blocks[0]).and_then(|key| turn.catalog.copies(Name { tenant: self.tenant, key }).next());
-        turn.retention.policy.assess(&kvkeep_eviction::Save {
+        let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant: self.tenant, key }).next());
+        cx.ranking.policy.assess(&kvkeep_eviction::Save {
             keys: &keys,
-            parent: parent.map(ranked),
+            parent: parent,
             depth: depth(&blocks[0]),
             ends_chain: blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last),
             pinned: self.request.pin,
@@ -159,25 +156,25 @@ impl Granting<'_> {
         now + MAX_RESERVATION.min(Duration::from_millis(self.request.hold_ms.into()) + GRACE)
     }
 
-    fn decline(&mut self, turn: &mut Turn, block: &Block, ends_request: bool) {
+    fn decline(&mut self, cx: &mut Context, block: &Block, ends_request: bool) {
         let name = Name { tenant: self.tenant, key: block.wanted.identity.key };
         (0..self.request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
-        turn.retention.policy.decline(turn.now, &Hint { key: name.key, rank: block.rank, parent: None });
-        turn.out.totals.declined += 1;
+        cx.ranking.policy.decline(cx.now, &Hint { key: name.key, rank: block.rank, parent: None });
+        cx.out.totals.declined += 1;
         if ends_request && block.wanted.link.is_some() {
-            self.declined.insert(name, self.deadline(turn.now));
+            self.declined.insert(name, self.deadline(cx.now));
         }
     }
 
     /// Gives the grants, or `Later` if room is being made for the block. After an error of `Later`, none can be made yet.
-    fn grant(&mut self, turn: &mut Turn, chain: &mut Chain, block: &Block) -> Result<Reserved, Reserved> {
+    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Reserved, Reserved> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
-        let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(turn.now));
+        let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
         if let Some(parent) = parent(block.wanted) {
             self.evictions.growing.expect(parent, name.key, deadline);
         }
-        let charged = match self.evictions.quota_room(turn, name.tenant, bytes * u64::from(request.copies)) {
+        let charged = match self.evictions.quota_room(cx, name.tenant, bytes * u64::from(request.copies)) {
             Err(Reserved::Later) => return Ok(Reserved::Later),
             other => other?,
         };
@@ -191,7 +188,7 @@ impl Granting<'_> {
                 _ => Prefer::Apart(&[]),
             };
             let need = Need { name, bytes, writer: Some(self.writer), beside: &homes, avoid, prefer };
-            let placed = self.placement.place(turn, self.namespaces, self.evictions, &need)?;
+            let placed = self.placement.place(cx, self.namespaces, self.evictions, &need)?;
             let (Placed::Now(home) | Placed::Soon(home)) = placed;
             is_ready &= matches!(placed, Placed::Now(_));
             homes.push(home);
@@ -200,16 +197,16 @@ impl Granting<'_> {
         if !is_ready {
             return Ok(Reserved::Later);
         }
-        if !homes.iter().all(|&home| self.placement.spend(turn.now, home, block.standing, bytes)) {
+        if !homes.iter().all(|&home| self.placement.spend(cx.now, home, block.standing, bytes)) {
             return Err(Reserved::Declined);
         }
 
         let (mut places, mut grants) = (Few::new(), Vec::with_capacity(homes.len()));
         for (copy, &home) in homes.iter().enumerate() {
             self.placement.release_claim(name, copy);
-            self.placement.reachability.granted(turn.now, self.writer, name.tenant, home);
+            self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
-            let (place, grant) = allocate(self.namespaces, turn.catalog, home, name.tenant, &identity, bytes, priority);
+            let (place, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes, priority);
             places.push(place);
             grants.push(grant);
         }
@@ -218,10 +215,10 @@ impl Granting<'_> {
             self.evictions.charge(tenant, bytes * homes.len() as u64);
         }
         let expires_unix_s =
-            if request.ttl_s == 0 { 0 } else { turn.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
+            if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
-        let standing = Standing { rank: block.rank.0, parent: parent(block.wanted) };
-        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places, standing, terms };
+        let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
+        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places, hint, terms };
         self.reservations.insert(Reservation {
             save,
             homes,

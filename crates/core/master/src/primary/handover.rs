@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvkeep_protocol::{Address, Time, admin::AdminReply};
 
-use crate::turn::{Caller, Turn};
+use crate::context::{Caller, Context};
 
 /// A stalled writer holds a handover, and other puts, up for no longer than this.
 const WAIT_FOR_PUTS: Duration = Duration::from_millis(500);
@@ -18,20 +18,20 @@ pub(crate) struct Handover {
 }
 
 impl Handover {
-    pub fn prepare(&mut self, turn: &mut Turn, caller: Caller, to: Option<Address>) {
+    pub fn prepare(&mut self, cx: &mut Context, caller: Caller, to: Option<Address>) {
         if self.wanted.is_some() {
-            turn.out.answer(caller, AdminReply::Refused("a handover is already under way".into()));
-        } else if to.as_ref() == Some(&turn.config.consensus.me) {
-            turn.out.answer(caller, AdminReply::Done);
+            cx.out.answer(caller, AdminReply::Refused("a handover is already under way".into()));
+        } else if to.as_ref() == Some(&cx.config.consensus.me) {
+            cx.out.answer(caller, AdminReply::Done);
         } else {
-            *self = Self { wanted: Some((caller, to)), no_grants_until: turn.now + WAIT_FOR_PUTS };
+            *self = Self { wanted: Some((caller, to)), no_grants_until: cx.now + WAIT_FOR_PUTS };
         }
     }
 
     /// The handover that may begin now. Grants stay paused for as long as it can take.
-    pub fn take_due(&mut self, turn: &Turn, puts_under_way: usize) -> Option<(Caller, Option<Address>)> {
-        let due = self.wanted.take_if(|_| puts_under_way == 0 || turn.now >= self.no_grants_until)?;
-        self.no_grants_until = turn.now + 2 * turn.config.consensus.timings.election;
+    pub fn take_due(&mut self, cx: &Context, puts_under_way: usize) -> Option<(Caller, Option<Address>)> {
+        let due = self.wanted.take_if(|_| puts_under_way == 0 || cx.now >= self.no_grants_until)?;
+        self.no_grants_until = cx.now + 2 * cx.config.consensus.timings.election;
         Some(due)
     }
 

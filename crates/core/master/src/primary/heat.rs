@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{Address, KeyDigest, NamespaceId, TenantId, Time, limits::MAX_COPIES};
 
-use crate::turn::Turn;
+use crate::context::Context;
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// Windows below a quarter of the threshold before a hot object gives a copy back.
@@ -40,14 +40,14 @@ impl Heat {
     }
 
     /// A saturated node holds down the very demand that would make its objects look hot, so late reads count for more.
-    pub fn were_late(&mut self, turn: &mut Turn, tenant: TenantId, reads: &[(KeyDigest, NamespaceId)]) {
-        let catalog = turn.catalog;
+    pub fn were_late(&mut self, cx: &mut Context, tenant: TenantId, reads: &[(KeyDigest, NamespaceId)]) {
+        let catalog = cx.catalog;
         for &(key, disk) in reads {
             let name = Name { tenant, key };
             let mut homes = catalog.copies(name).map(|slot| &catalog.namespace(catalog.namespace_of(slot)).mounted);
             if let Some(home) = homes.find(|home| home.id == disk) {
-                self.late.insert(home.disk.address.clone(), turn.now);
-                turn.retention.add_demand(name, turn.config.hot_bytes_per_s / LATE_READS_PER_S);
+                self.late.insert(home.disk.address.clone(), cx.now);
+                cx.ranking.add_demand(name, cx.config.hot_bytes_per_s / LATE_READS_PER_S);
             }
         }
     }
@@ -58,20 +58,20 @@ impl Heat {
     }
 
     /// Gives the objects that should gain or lose a copy.
-    pub fn review(&mut self, turn: &mut Turn) -> Vec<Name> {
+    pub fn review(&mut self, cx: &mut Context) -> Vec<Name> {
         let mut changed = Vec::new();
-        if turn.now - self.window_start < WINDOW {
+        if cx.now - self.window_start < WINDOW {
             return changed;
         }
-        let window = turn.now - mem::replace(&mut self.window_start, turn.now);
-        self.late.retain(|_, &mut last| turn.now - last < BUSY_FOR);
-        let threshold = (turn.config.hot_bytes_per_s as f64 * window.as_secs_f64()) as u64;
-        let demand = turn.retention.take_demand(self.hot.keys().copied());
+        let window = cx.now - mem::replace(&mut self.window_start, cx.now);
+        self.late.retain(|_, &mut last| cx.now - last < BUSY_FOR);
+        let threshold = (cx.config.hot_bytes_per_s as f64 * window.as_secs_f64()) as u64;
+        let demand = cx.ranking.take_demand(self.hot.keys().copied());
         for (&name, _) in demand.iter().filter(|&(_, &bytes)| bytes > threshold) {
             self.hot.entry(name).or_default();
         }
         self.hot.retain(|&name, hot| {
-            let stored = turn.catalog.copies(name).count();
+            let stored = cx.catalog.copies(name).count();
             let Some(per_copy) = demand.get(&name).unwrap_or(&0).checked_div(stored as u64) else { return false };
             let before = hot.copies;
             hot.cool_windows = if per_copy < threshold / 4 { hot.cool_windows + 1 } else { 0 };

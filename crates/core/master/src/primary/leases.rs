@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// Rounds further apart than this mean that the primary itself was stalled.
 const STALL: Duration = Duration::from_millis(200);
@@ -23,40 +23,40 @@ pub(super) struct Leases {
 }
 
 pub(super) fn heartbeat(
-    turn: &mut Turn,
+    cx: &mut Context,
     namespaces: &mut Namespaces,
     link: ConnectionId,
     number: NamespaceNumber,
     health: Health,
 ) {
-    let mounted = &turn.catalog.namespace(number).mounted;
-    if namespaces.heard(turn.now, number, health) {
+    let mounted = &cx.catalog.namespace(number).mounted;
+    if namespaces.heard(cx.now, number, health) {
         tracing::info!(namespace = %mounted.id, ?health, "heard from");
     }
     if mounted.replaced {
-        turn.out.propose(&Command::NotReplaced(mounted.id));
+        cx.out.propose(&Command::NotReplaced(mounted.id));
     }
     let oldest_grant = namespaces[number].serving().map(Serving::oldest_grant).unwrap_or_default();
-    turn.out.order(link, mounted.id, NodeOrder::Alive { mark: turn.catalog.mark(), oldest_grant });
+    cx.out.order(link, mounted.id, NodeOrder::Alive { mark: cx.catalog.mark(), oldest_grant });
 }
 
 impl Leases {
     /// `gap` is the time since the last round.
-    pub fn review(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, gap: Duration) {
+    pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, gap: Duration) {
         if gap > STALL {
             probe::reached("master: forgave its own stall");
         }
-        for number in namespaces.review(turn.now, if gap > STALL { gap } else { Duration::ZERO }) {
-            let mounted = &turn.catalog.namespace(number).mounted;
+        for number in namespaces.review(cx.now, if gap > STALL { gap } else { Duration::ZERO }) {
+            let mounted = &cx.catalog.namespace(number).mounted;
             tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, "silent");
         }
         let earlier = mem::take(&mut self.proposed);
         for (number, namespace) in namespaces.iter() {
-            let mounted = &turn.catalog.namespace(number).mounted;
-            if let Some(command) = giving_up(turn, mounted, turn.now - namespace.heard) {
+            let mounted = &cx.catalog.namespace(number).mounted;
+            if let Some(command) = giving_up(cx, mounted, cx.now - namespace.heard) {
                 let step = (mounted.mount, mounted.is_dormant());
                 if !earlier.contains(&step) {
-                    turn.out.propose(&command);
+                    cx.out.propose(&command);
                 }
                 self.proposed.insert(step);
             }
@@ -64,13 +64,13 @@ impl Leases {
     }
 }
 
-fn giving_up(turn: &Turn, mounted: &Mounted, unheard: Duration) -> Option<Command> {
+fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Command> {
     let &Mounted { id: namespace, mount, .. } = mounted;
     let Some(since) = mounted.dormant_since_unix_s else {
-        return (unheard > turn.config.lease).then_some(Command::Expire { namespace, mount, unix_s: turn.unix_s });
+        return (unheard > cx.config.lease).then_some(Command::Expire { namespace, mount, unix_s: cx.unix_s });
     };
     // The wall clock may have jumped, so part of the retention is also served on this primary's own clock.
-    let retention = turn.config.retention;
-    let has_run_out = u64::from(turn.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > retention / 7;
-    (!mounted.condemned && (mounted.replaced || has_run_out)).then_some(Command::Forget { namespace, mount })
+    let retention = cx.config.retention;
+    let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > retention / 7;
+    (!mounted.forgetting && (mounted.replaced || has_run_out)).then_some(Command::Forget { namespace, mount })
 }

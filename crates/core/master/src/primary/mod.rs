@@ -21,7 +21,7 @@ mod sweeps;
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Doomed, Gone, Mounted, Move, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, CopyName, Mounted, Move, Name, NamespaceNumber, Removal};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -50,12 +50,12 @@ use self::{
     sweeps::Sweeps,
 };
 use crate::{
+    context::{Caller, Context},
     effect::Effect,
     finder::Finder,
     job::{Finished, Outcome},
-    lookups::{self, Role},
+    lookups::{self, Source},
     secrets::derive_word,
-    turn::{Caller, Turn},
 };
 
 /// How often leases, reservations and placement weights are looked over.
@@ -112,77 +112,74 @@ impl Primary {
     }
 
     /// Clients need no answer: they ask again when the next primary announces itself.
-    pub fn resign(&mut self, turn: &mut Turn) {
-        self.evictions.restore_victims(turn);
+    pub fn resign(&mut self, cx: &mut Context) {
+        self.evictions.restore_victims(cx);
         for caller in self.admin.callers().chain(self.handover.caller()).chain(self.reads.operators()) {
-            turn.out.answer(caller, AdminReply::NotPrimary);
+            cx.out.answer(caller, AdminReply::NotPrimary);
         }
     }
 
-    pub fn role(&mut self) -> Role {
-        Role::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.clone() }
+    pub fn source(&mut self) -> Source {
+        Source::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.clone() }
     }
 
     /// Tells the eviction policy what lookups have hit.
-    pub fn used(&mut self, turn: &mut Turn, reads: &lookups::Reads) {
-        reads
-            .resolve(turn.catalog, |tenant, copies| turn.retention.used(turn.now, turn.catalog, tenant, copies, false));
+    pub fn used(&mut self, cx: &mut Context, reads: &lookups::Reads) {
+        reads.resolve(cx.catalog, |tenant, copies| cx.ranking.used(cx.now, cx.catalog, tenant, copies, false));
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
         self.closed.insert(connection);
     }
 
-    pub fn request(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, request: Request) {
+    pub fn request(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, request: Request) {
         match request {
             Request::Lookup(_) => unreachable!("any master answers lookups"),
-            Request::Reserve(request) => match grants::mistake(turn, tenant, &request) {
-                Some(mistake) => turn.out.reply(caller, Reply::Invalid(mistake)),
-                None => self.reserve(turn, Reserving { caller, tenant, request }, false),
+            Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
+                Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
+                None => self.reserve(cx, Reserving { caller, tenant, request }, false),
             },
-            Request::Commit(objects) => self.reservations.commit(turn, caller, tenant, objects),
+            Request::Commit(objects) => self.reservations.commit(cx, caller, tenant, objects),
             Request::Abort(objects) => {
                 self.abort(tenant, &objects);
-                self.confirm_first(turn, Read::Abort(tenant, objects));
+                self.reads.push(cx, Read::Abort(tenant, objects));
             }
-            Request::Slow(copies) => self.copies.heat.were_late(turn, tenant, &copies),
+            Request::Slow(copies) => self.copies.heat.were_late(cx, tenant, &copies),
             Request::Unreachable(disks) => {
-                self.placement.reachability.report(turn.now, turn.catalog, caller.connection, tenant, &disks);
+                self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
             }
-            Request::Remove { key, object: None } => {
-                self.confirm_first(turn, Read::Holder(caller, Name { tenant, key }))
-            }
-            Request::Remove { .. } if turn.out.is_backed_up() => turn.out.reply(caller, Reply::Overloaded),
+            Request::Remove { key, object: None } => self.reads.push(cx, Read::Holder(caller, Name { tenant, key })),
+            Request::Remove { .. } if cx.out.is_backed_up() => cx.out.reply(caller, Reply::Overloaded),
             Request::Remove { key, object: Some(object) } => {
-                turn.out.propose(&Command::Remove { name: Name { tenant, key }, object });
-                self.removals.push(turn, caller);
+                cx.out.propose(&Command::Remove { name: Name { tenant, key }, object });
+                self.removals.push(cx, caller);
             }
         }
     }
 
     /// It is `confirmed` if this master is known to have led since the request came.
-    fn reserve(&mut self, turn: &mut Turn, asked: Reserving, confirmed: bool) {
+    fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
         let Reserving { caller, tenant, ref request } = asked;
         let keys = request.objects.iter().map(|wanted| wanted.identity.key);
-        self.finder.find_some(turn.catalog, [(tenant, keys)].into_iter());
+        self.finder.find_some(cx.catalog, [(tenant, keys)].into_iter());
         let held = self.finder.held().next().expect("one request was given");
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if held.any() && !confirmed {
-            return self.confirm_first(turn, Read::Reserve(asked));
+            return self.reads.push(cx, Read::Reserve(asked));
         }
         if request.ttl_s > 0 {
-            self.sweeps.log_clock(turn);
+            self.sweeps.log_clock(cx);
         }
-        let own_disk = match turn.now < self.handover.no_grants_until {
+        let own_disk = match cx.now < self.handover.no_grants_until {
             true => Err(Reserved::Later),
-            false => self.own_disk(turn.catalog, request),
+            false => self.own_disk(cx.catalog, request),
         };
         let Self { namespaces, reservations, evictions, placement, declined, .. } = self;
         let writer = caller.connection;
         let granting =
             Granting { writer, tenant, request, own_disk, namespaces, reservations, evictions, placement, declined };
-        let reply = granting.answer(turn, held);
-        turn.out.reply(caller, reply);
+        let reply = granting.answer(cx, held);
+        cx.out.reply(caller, reply);
     }
 
     /// A put waits for the disk that its client lends, unless that has failed.
@@ -213,9 +210,9 @@ impl Primary {
     }
 
     /// Reads ahead in the free maps, for ranges that the log is about to free.
-    pub fn warm_releases(&self, leaving: &[(NamespaceNumber, Extent)]) {
+    pub fn prefetch_releases(&self, leaving: &[(NamespaceNumber, Extent)]) {
         let map = |&(number, extent): &_| Some((self.namespaces.get(number)?.serving()?.free_map(), extent));
-        FreeMap::warm_releases(&leaving.iter().filter_map(map).collect::<Vec<_>>());
+        FreeMap::prefetch_releases(&leaving.iter().filter_map(map).collect::<Vec<_>>());
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
@@ -224,74 +221,62 @@ impl Primary {
 
     pub fn node_message(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         link: ConnectionId,
         owner: Option<TenantId>,
         id: NamespaceId,
         message: NodeMessage,
     ) {
-        let (catalog, namespaces) = (turn.catalog, &mut self.namespaces);
+        let (catalog, namespaces) = (cx.catalog, &mut self.namespaces);
         let linked = catalog.namespace_number(id).filter(|&number| namespaces[number].link == Some(link));
         let current = linked.map(|number| catalog.namespace(number).mounted.mount);
         match (message, linked) {
             (NodeMessage::Mount(mount), _) => {
                 let request = MountRequest { connection: link, owner, namespace: id, mount };
                 self.mounts.requested(&request);
-                self.confirm_first(turn, Read::Mount(Box::new(request)));
+                self.reads.push(cx, Read::Mount(Box::new(request)));
             }
-            (NodeMessage::Heartbeat(_), None) => self.mounts.stray_heartbeat(turn, link, id),
-            (NodeMessage::Heartbeat(health), Some(number)) => leases::heartbeat(turn, namespaces, link, number, health),
+            (NodeMessage::Heartbeat(_), None) => self.mounts.stray_heartbeat(cx, link, id),
+            (NodeMessage::Heartbeat(health), Some(number)) => leases::heartbeat(cx, namespaces, link, number, health),
             (NodeMessage::Fenced { epoch, mount }, Some(number))
                 if (epoch, Some(mount)) == (catalog.epoch(), current) =>
             {
-                self.openings.fenced(
-                    turn,
-                    namespaces,
-                    number,
-                    self.mounts.grant_key(&catalog.namespace(number).mounted),
-                );
+                self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
             }
             (NodeMessage::Report { mount, from, copies, last }, Some(number)) if Some(mount) == current => {
-                self.openings.page(turn, link, number, (from, copies), last);
+                self.openings.page(cx, link, number, (from, copies), last);
             }
             (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
-                drop_lost(turn, number, Doomed { name: Name { tenant, key }, copy });
+                drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });
             }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
-                self.copies.copied(
-                    turn,
-                    (namespaces, &mut self.evictions),
-                    number,
-                    Name { tenant, key },
-                    copy,
-                    durable,
-                );
+                self.copies.copied(cx, (namespaces, &mut self.evictions), number, Name { tenant, key }, copy, durable);
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
-                self.mounts.ponged(turn, ping);
+                self.mounts.ponged(cx, ping);
             }
-            (NodeMessage::Erased(below), Some(number)) => self.purges.erased(turn, number, below),
+            (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
             _ => probe::reached("master: ignored an earlier instance's message"),
         }
     }
 
-    pub fn admin(&mut self, turn: &mut Turn, caller: Caller, request: AdminRequest) {
+    pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
         match request {
-            AdminRequest::Dump => self.confirm_first(turn, Read::Dump(caller)),
-            AdminRequest::Forget(namespace) => self.admin.forget(turn, &self.namespaces, caller, namespace),
-            AdminRequest::Drain { namespace, on } => self.admin.drain(turn, caller, namespace, on),
+            AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
+            AdminRequest::Forget(namespace) => self.admin.forget(cx, &self.namespaces, caller, namespace),
+            AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
             AdminRequest::SetQuota { tenant, bytes } => {
-                self.admin.apply(turn, caller, &Command::SetQuota { tenant, bytes })
+                self.admin.apply(cx, caller, &Command::SetQuota { tenant, bytes })
             }
-            AdminRequest::Purge(tenant) => self.admin.purge(turn, &mut self.namespaces, caller, tenant),
-            AdminRequest::HandOver(to) => self.handover.prepare(turn, caller, to),
+            AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
+            AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),
             other => unreachable!("{other:?} is for the master, not the primary"),
         }
     }
 
-    pub fn due_handover(&mut self, turn: &mut Turn) -> Option<(Caller, Option<Address>)> {
-        self.handover.take_due(turn, self.reservations.len())
+    pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Caller, Option<Address>)> {
+        self.handover.take_due(cx, self.reservations.len())
     }
 
     pub fn handover_refused(&mut self) {
@@ -303,63 +288,63 @@ impl Primary {
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).max()
     }
 
-    pub fn confirmed(&mut self, turn: &mut Turn, up_to: ReadTicket) {
+    pub fn confirmed(&mut self, cx: &mut Context, up_to: ReadTicket) {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
-            waiting.others.into_iter().for_each(|read| self.serve(turn, read));
+            waiting.reads.into_iter().for_each(|read| self.serve(cx, read));
         }
     }
 
-    fn serve(&mut self, turn: &mut Turn, read: Read) {
+    fn serve(&mut self, cx: &mut Context, read: Read) {
         match read {
-            Read::Reserve(asked) => self.reserve(turn, asked, true),
+            Read::Reserve(asked) => self.reserve(cx, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
-                let holder = turn.catalog.live_holder(name);
-                turn.out.reply(
+                let holder = cx.catalog.live_holder(name);
+                cx.out.reply(
                     caller,
                     Reply::Removed(holder.map_or(Removed::Miss, |record| Removed::Holds(record.object))),
                 );
             }
-            Read::Mount(request) => self.mounts.confirmed(turn, &mut self.namespaces, *request),
+            Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
             Read::Dump(Caller { connection, request }) => {
-                turn.out.effects.push(Effect::Dump {
+                cx.out.effects.push(Effect::Dump {
                     connection,
                     request,
-                    image: turn.catalog.image_with(turn.config.run_all),
+                    image: cx.catalog.image_with(cx.config.run_all),
                 });
             }
         }
     }
 
-    pub fn finished(&mut self, turn: &mut Turn, Finished { id, outcome }: Finished) {
+    pub fn finished(&mut self, cx: &mut Context, Finished { id, outcome }: Finished) {
         let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
-            Outcome::Merged { missing, unknown } => openings.merged(turn, namespaces, sweeps, id, &missing, unknown),
-            Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(turn, namespaces, sweeps, rebuilt),
+            Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, &missing, unknown),
+            Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(cx, namespaces, sweeps, rebuilt),
             Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
         }
     }
 
-    pub fn tick(&mut self, turn: &mut Turn) {
-        let gap = turn.now - self.last_round;
+    pub fn tick(&mut self, cx: &mut Context) {
+        let gap = cx.now - self.last_round;
         if gap >= ROUND {
-            self.last_round = turn.now;
-            self.leases.review(turn, &mut self.namespaces, gap);
+            self.last_round = cx.now;
+            self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
-            self.cancel_reservations(|reservation| reservation.deadline <= turn.now);
-            self.declined.review(turn);
-            self.placement.review(turn.now);
-            self.evictions.review(turn);
-            self.copies.review(turn, &mut self.namespaces, &mut self.evictions);
-            self.copies.audit_if_due(turn.now, || self.sweeps.audit(turn.catalog));
-            self.purges.review(turn, &self.namespaces, &mut self.sweeps);
-            self.admin.answer_due(turn, &self.namespaces, &self.purges);
+            self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
+            self.declined.review(cx);
+            self.placement.review(cx.now);
+            self.evictions.review(cx);
+            self.copies.review(cx, &mut self.namespaces, &mut self.evictions);
+            self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
+            self.purges.review(cx, &self.namespaces, &mut self.sweeps);
+            self.admin.answer_due(cx, &self.namespaces, &self.purges);
         }
-        self.sweeps.review_expiry(turn);
+        self.sweeps.review_expiry(cx);
     }
 
     /// Does once for a whole batch of events what would be wasteful for each.
-    pub fn flush(&mut self, turn: &mut Turn) {
+    pub fn flush(&mut self, cx: &mut Context) {
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
             self.copies.audit_soon();
         }
@@ -370,96 +355,98 @@ impl Primary {
             self.reads.withdraw(&closed);
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
-        self.mounts.review_contenders(turn, &self.namespaces);
-        self.openings.admit_reports(turn, &self.namespaces);
+        self.mounts.review_contenders(cx, &self.namespaces);
+        self.openings.admit_reports(cx, &self.namespaces);
         if !self.admin.is_purge_in_log() {
-            self.copies.flush(turn, &mut self.namespaces, &mut self.evictions, &mut self.placement);
+            self.copies.flush(cx, &mut self.namespaces, &mut self.evictions, &mut self.placement);
         }
-        self.placement.evict_ahead(turn, &self.namespaces, &mut self.evictions);
-        self.evictions.flush(turn, &mut self.namespaces, self.reservations.len());
-        self.sweeps.advance(turn, self.copies.is_idle());
-        for used in turn.retention.take_news() {
-            if !turn.out.is_backed_up() {
-                turn.out.propose(&used);
+        self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
+        self.evictions.flush(cx, &mut self.namespaces, self.reservations.len());
+        self.sweeps.advance(cx, self.copies.is_idle());
+        for used in cx.ranking.take_news() {
+            if !cx.out.is_backed_up() {
+                cx.out.propose(&used);
             }
         }
-        self.namespaces.send_releases(turn.config.report_page.div_ceil(4) as usize, |link, namespace, order| {
-            turn.out.order(link, namespace, order)
+        self.namespaces.send_releases(cx.config.report_page.div_ceil(4) as usize, |link, namespace, order| {
+            cx.out.order(link, namespace, order)
         });
     }
 
-    pub fn observe(&mut self, turn: &mut Turn, change: &Change) {
+    pub fn observe(&mut self, cx: &mut Context, change: &Change) {
         match *change {
             Change::Mounted(number) => {
                 self.openings.abandon(number);
                 self.placement.reachability.forget(number);
-                self.mounts.mounted(turn, &mut self.namespaces, number);
+                self.mounts.mounted(cx, &mut self.namespaces, number);
             }
             Change::Reported(number) => {
-                let key = self.mounts.grant_key(&turn.catalog.namespace(number).mounted);
-                self.openings.reported(turn, &mut self.namespaces, number, key);
+                let key = self.mounts.grant_key(&cx.catalog.namespace(number).mounted);
+                self.openings.reported(cx, &mut self.namespaces, number, key);
             }
-            Change::Hidden(number) => self.hidden(turn, number),
+            Change::Hidden(number) => self.hidden(cx, number),
             Change::Forgotten(number, _) => {
                 self.openings.abandon(number);
                 self.placement.reachability.forget(number);
                 self.namespaces.forget(number);
             }
-            Change::Removed(ref gone) => self.removed(turn, gone),
-            Change::Stored { name, object, accepted } => self.stored(turn, name, object, accepted),
-            Change::Barrier(token) => self.passed(turn, token),
+            Change::Removed(ref removal) => self.removed(cx, removal),
+            Change::Stored { name, object, accepted } => self.stored(cx, name, object, accepted),
+            Change::Barrier(token) => self.passed(cx, token),
             Change::Promoted { .. } | Change::Inserted { .. } => {}
         }
     }
 
-    fn hidden(&mut self, turn: &mut Turn, number: NamespaceNumber) {
-        let mounted = &turn.catalog.namespace(number).mounted;
-        tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, forgetting = mounted.condemned, "dormant");
+    fn hidden(&mut self, cx: &mut Context, number: NamespaceNumber) {
+        let mounted = &cx.catalog.namespace(number).mounted;
+        tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, forgetting = mounted.forgetting, "dormant");
         probe::reached("master: a namespace went dormant");
         self.openings.abandon(number);
-        self.namespaces.reset(turn.now, number, mounted);
-        if mounted.condemned {
+        self.namespaces.reset(cx.now, number, mounted);
+        if mounted.forgetting {
             self.sweeps.empty(mounted.id);
         }
     }
 
-    fn removed(&mut self, turn: &mut Turn, gone: &Gone) {
-        let freed_early = self.evictions.removed(gone) && probe::broken(Guard::FreeAfterCommit);
+    fn removed(&mut self, cx: &mut Context, removal: &Removal) {
+        let freed_early = self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit);
         if !freed_early {
-            self.namespaces.free_record(gone);
+            self.namespaces.free_record(removal);
         }
-        if matches!(gone.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten) && gone.record.terms().copies > 1 {
-            self.copies.check(Name { tenant: turn.catalog.tenant(gone.record.tenant).id, key: gone.record.key });
+        if matches!(removal.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten)
+            && removal.record.terms().copies > 1
+        {
+            self.copies.check(Name { tenant: cx.catalog.tenant(removal.record.tenant).id, key: removal.record.key });
         }
     }
 
     /// The log's verdict on a put or a further copy.
-    fn stored(&mut self, turn: &mut Turn, name: Name, object: ObjectId, accepted: bool) {
+    fn stored(&mut self, cx: &mut Context, name: Name, object: ObjectId, accepted: bool) {
         let Some(reservation) = self.reservations.take_decided(name, object) else {
-            return self.copies.stored(turn, &mut self.namespaces, &mut self.evictions, name, accepted);
+            return self.copies.stored(cx, &mut self.namespaces, &mut self.evictions, name, accepted);
         };
-        turn.out.totals.saved += u64::from(accepted);
+        cx.out.totals.saved += u64::from(accepted);
         // Its disk may have begun to drain, and been scanned, since the grant.
-        if accepted && reservation.homes.iter().any(|&home| turn.catalog.namespace(home).mounted.draining) {
+        if accepted && reservation.homes.iter().any(|&home| cx.catalog.namespace(home).mounted.draining) {
             self.copies.check(name);
         }
-        reservation.homes.iter().for_each(|&home| self.placement.reachability.committed(turn.now, home));
-        if let Some(key) = reservation.save.standing.parent.filter(|_| accepted) {
-            self.evictions.growing.stored(turn.catalog, Name { key, ..name });
+        reservation.homes.iter().for_each(|&home| self.placement.reachability.committed(cx.now, home));
+        if let Some(key) = reservation.save.hint.parent.filter(|_| accepted) {
+            self.evictions.growing.stored(cx.catalog, Name { key, ..name });
         }
         grants::end(&reservation, &mut self.namespaces, &mut self.evictions, accepted);
     }
 
-    fn passed(&mut self, turn: &mut Turn, token: u64) {
-        self.reservations.passed(turn, token);
-        self.mounts.passed(turn, &mut self.namespaces, token);
+    fn passed(&mut self, cx: &mut Context, token: u64) {
+        self.reservations.passed(cx, token);
+        self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
         if let Some(caller) = self.removals.passed(token) {
-            turn.out.reply(caller, Reply::Removed(Removed::Done));
+            cx.out.reply(caller, Reply::Removed(Removed::Done));
         }
-        if self.admin.passed(turn, token) {
+        if self.admin.passed(cx, token) {
             self.copies.audit_soon();
-            self.admin.answer_due(turn, &self.namespaces, &self.purges);
+            self.admin.answer_due(cx, &self.namespaces, &self.purges);
         }
     }
 
@@ -492,14 +479,14 @@ impl Primary {
     }
 }
 
-fn drop_lost(turn: &mut Turn, home: NamespaceNumber, lost: Doomed) {
-    let catalog = turn.catalog;
+fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {
+    let catalog = cx.catalog;
     // Most come from readers that held a location across an eviction, and name no record.
     if catalog.copies(lost.name).any(|it| catalog.namespace_of(it) == home && catalog.record(it).copy_id() == lost.copy)
     {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
-        turn.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
+        cx.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
     }
 }

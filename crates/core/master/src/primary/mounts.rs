@@ -18,7 +18,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use super::barriers::Barriers;
-use crate::{secrets::derive, turn::Turn};
+use crate::{context::Context, secrets::derive};
 
 const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
@@ -67,15 +67,15 @@ impl Mounts {
         self.undecided.insert((request.connection, request.namespace));
     }
 
-    pub fn confirmed(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, request: MountRequest) {
+    pub fn confirmed(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
         if !self.undecided.contains(&(request.connection, request.namespace)) {
             return;
         }
         self.contenders
             .retain(|it| (it.request.connection, it.request.namespace) != (request.connection, request.namespace));
-        let known = turn.catalog.namespace_number(request.namespace).map(|it| &turn.catalog.namespace(it).mounted);
-        if let Err(refusal) = check(turn.catalog, &request, known) {
-            self.refuse(turn, &request, refusal);
+        let known = cx.catalog.namespace_number(request.namespace).map(|it| &cx.catalog.namespace(it).mounted);
+        if let Err(refusal) = check(cx.catalog, &request, known) {
+            self.refuse(cx, &request, refusal);
             if refusal == MountRefusal::HistoryLost {
                 probe::reached("master: a disk has seen lost history");
                 // Any record may now be of a removed object. A tenant's word for that is not taken.
@@ -86,99 +86,99 @@ impl Mounts {
             }
         } else if known.is_none_or(|old| old.yields_to(request.mount.instance, request.mount.replaces)) {
             // Zero is the table's own ping.
-            let ping = turn.out.rng.random_range(1..u64::MAX);
-            self.contend(turn, namespaces, Contender { request, ping, pinged_on: None });
+            let ping = cx.out.rng.random_range(1..u64::MAX);
+            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None });
         } else {
-            self.decided(turn, namespaces, request);
+            self.decided(cx, namespaces, request);
         }
     }
 
     /// Proposes the mount, unless the current instance may still answer. One that does keeps its disk.
-    fn contend(&mut self, turn: &mut Turn, namespaces: &Namespaces, mut contender: Contender) {
+    fn contend(&mut self, cx: &mut Context, namespaces: &Namespaces, mut contender: Contender) {
         let MountRequest { connection, owner, namespace, ref mount } = contender.request;
-        if let Some(number) = turn.catalog.namespace_number(namespace) {
-            let (old, holder) = (&turn.catalog.namespace(number).mounted, &namespaces[number]);
+        if let Some(number) = cx.catalog.namespace_number(namespace) {
+            let (old, holder) = (&cx.catalog.namespace(number).mounted, &namespaces[number]);
             // A new primary has no link to the holder yet. It is dead all the same if another has its port or its file.
             let is_in_its_place = old.disk.address == mount.disk.address
                 || (&old.disk.host, &old.path) == (&mount.disk.host, &mount.path);
             let may_answer = !holder.silent && holder.link.map_or(!is_in_its_place, |link| link != connection);
             if may_answer && !probe::broken(Guard::HolderAnswers) {
                 if let Some(link) = holder.link.filter(|&link| contender.pinged_on != Some(link)) {
-                    turn.out.order(link, namespace, NodeOrder::Ping(contender.ping));
+                    cx.out.order(link, namespace, NodeOrder::Ping(contender.ping));
                     contender.pinged_on = Some(link);
                 }
                 return self.contenders.push(contender);
             }
         }
         let Mount { instance, replaces, .. } = *mount;
-        turn.out.propose(&Command::Mount { namespace, instance, replaces, disk: mount.disk.clone(), owner });
-        turn.out.propose(&Command::SetPath { namespace, instance, path: mount.path.clone() });
-        self.in_log.push(turn, contender.request);
+        cx.out.propose(&Command::Mount { namespace, instance, replaces, disk: mount.disk.clone(), owner });
+        cx.out.propose(&Command::SetPath { namespace, instance, path: mount.path.clone() });
+        self.in_log.push(cx, contender.request);
     }
 
-    pub fn review_contenders(&mut self, turn: &mut Turn, namespaces: &Namespaces) {
+    pub fn review_contenders(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         for contender in mem::take(&mut self.contenders) {
-            self.contend(turn, namespaces, contender);
+            self.contend(cx, namespaces, contender);
         }
     }
 
-    pub fn ponged(&mut self, turn: &mut Turn, ping: u64) {
+    pub fn ponged(&mut self, cx: &mut Context, ping: u64) {
         for Contender { request, .. } in self.contenders.extract_if(.., |it| it.ping == ping).collect::<Vec<_>>() {
             probe::reached("master: a live instance kept its disk");
             tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "refused a copy of a disk that is in use");
-            self.refuse(turn, &request, MountRefusal::InUse);
+            self.refuse(cx, &request, MountRefusal::InUse);
         }
     }
 
-    fn refuse(&mut self, turn: &mut Turn, request: &MountRequest, refusal: MountRefusal) {
+    fn refuse(&mut self, cx: &mut Context, request: &MountRequest, refusal: MountRefusal) {
         self.undecided.remove(&(request.connection, request.namespace));
-        turn.out.order(request.connection, request.namespace, NodeOrder::Refused(refusal));
+        cx.out.order(request.connection, request.namespace, NodeOrder::Refused(refusal));
     }
 
     /// The log has accepted a new instance.
-    pub fn mounted(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber) {
-        let mounted = &turn.catalog.namespace(number).mounted;
+    pub fn mounted(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber) {
+        let mounted = &cx.catalog.namespace(number).mounted;
         tracing::info!(namespace = %mounted.id, generation = %mounted.mount, address = %mounted.disk.address, "mounted");
         if let Some(link) = namespaces.get(number).and_then(|old| old.link)
             && !self.undecided.contains(&(link, mounted.id))
         {
             probe::reached("master: a mount took over from a silent instance");
-            turn.out.order(link, mounted.id, NodeOrder::Remount);
+            cx.out.order(link, mounted.id, NodeOrder::Remount);
         }
-        namespaces.reset(turn.now, number, mounted);
+        namespaces.reset(cx.now, number, mounted);
     }
 
-    pub fn passed(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, token: u64) {
+    pub fn passed(&mut self, cx: &mut Context, namespaces: &mut Namespaces, token: u64) {
         if let Some(request) = self.in_log.passed(token) {
-            self.decided(turn, namespaces, request);
+            self.decided(cx, namespaces, request);
         }
     }
 
-    fn decided(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, request: MountRequest) {
+    fn decided(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
         let MountRequest { connection, namespace: id, .. } = request;
         let still_connected = self.undecided.remove(&(connection, id));
         // With no answer, the node's next heartbeat draws a `Remount`.
-        let Some(number) = turn.catalog.namespace_number(id).filter(|_| still_connected) else { return };
-        let mounted = &turn.catalog.namespace(number).mounted;
-        if mounted.condemned {
+        let Some(number) = cx.catalog.namespace_number(id).filter(|_| still_connected) else { return };
+        let mounted = &cx.catalog.namespace(number).mounted;
+        if mounted.forgetting {
             return;
         }
         if mounted.instance != request.mount.instance {
-            return self.refuse(turn, &request, MountRefusal::Held { current: mounted.mount });
+            return self.refuse(cx, &request, MountRefusal::Held { current: mounted.mount });
         }
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
         }
-        namespaces.link(turn.now, number, connection);
-        let fence = NodeOrder::Fence { mark: turn.catalog.mark(), mount: mounted.mount, key: self.grant_key(mounted) };
-        turn.out.order(connection, id, fence);
+        namespaces.link(cx.now, number, connection);
+        let fence = NodeOrder::Fence { mark: cx.catalog.mark(), mount: mounted.mount, key: self.grant_key(mounted) };
+        cx.out.order(connection, id, fence);
     }
 
     /// A heartbeat came on a connection that holds no mount.
-    pub fn stray_heartbeat(&self, turn: &mut Turn, connection: ConnectionId, id: NamespaceId) {
+    pub fn stray_heartbeat(&self, cx: &mut Context, connection: ConnectionId, id: NamespaceId) {
         let refused = self.ahead.get(&id).is_some_and(|ahead| ahead.connection == connection);
         if !refused && !self.undecided.contains(&(connection, id)) {
-            turn.out.order(connection, id, NodeOrder::Remount);
+            cx.out.order(connection, id, NodeOrder::Remount);
         }
     }
 
@@ -226,7 +226,7 @@ fn check(catalog: &Catalog, request: &MountRequest, known: Option<&Mounted>) -> 
         return Err(MountRefusal::Invalid);
     }
     // A disk with no records here has nothing to bring back, but would still refuse an epoch that isn't new to it.
-    let at_risk = |seen: Mark| known.is_some_and(|old| !old.condemned) || seen.epoch >= epoch;
+    let at_risk = |seen: Mark| known.is_some_and(|old| !old.forgetting) || seen.epoch >= epoch;
     if seen.is_some_and(|seen| !catalog.has_seen(seen) && at_risk(seen)) {
         Err(MountRefusal::HistoryLost)
     } else {

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use kvkeep_catalog::{Cause, Command, Doomed, Mounted, NamespaceNumber};
+use kvkeep_catalog::{Cause, Command, CopyName, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
 use kvkeep_protocol::{
     ConnectionId, Time,
@@ -16,8 +16,8 @@ use kvkeep_protocol::{
 
 use super::sweeps::Sweeps;
 use crate::{
+    context::Context,
     job::{JobId, Report, Work},
-    turn::Turn,
 };
 
 /// Reports being received or merged at once: 100 MB at 100,000 copies each.
@@ -43,13 +43,13 @@ pub(super) struct Openings {
 }
 
 impl Openings {
-    pub fn fenced(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+    pub fn fenced(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
         if namespaces[number].serving().is_some() {
-            order_open(turn, namespaces, number);
+            order_open(cx, namespaces, number);
         } else if let Some(Stage::Merging(_) | Stage::Dropping) = self.stages.get(&number) {
             // The fence was sent again because the node has reconnected, and its report is already here.
-        } else if turn.catalog.namespace(number).mounted.reported {
-            rebuild(turn, namespaces, number, key);
+        } else if cx.catalog.namespace(number).mounted.reported {
+            rebuild(cx, namespaces, number, key);
         } else {
             self.set(number, Stage::Queued);
         }
@@ -70,7 +70,7 @@ impl Openings {
         self.changed = true;
     }
 
-    pub fn admit_reports(&mut self, turn: &mut Turn, namespaces: &Namespaces) {
+    pub fn admit_reports(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         if !mem::take(&mut self.changed) {
             return;
         }
@@ -91,49 +91,45 @@ impl Openings {
             {
                 *stage = Stage::Receiving(link, Report::default());
                 links.push(link);
-                let &Mounted { id, mount, .. } = &turn.catalog.namespace(*number).mounted;
-                turn.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: turn.config.report_page });
+                let &Mounted { id, mount, .. } = &cx.catalog.namespace(*number).mounted;
+                cx.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: cx.config.report_page });
             }
         }
     }
 
     pub fn page(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         sender: ConnectionId,
         number: NamespaceNumber,
         (from, page): (u64, Vec<Reported>),
         last: bool,
     ) {
         let Some(Stage::Receiving(link, report)) = self.stages.get_mut(&number) else { return };
-        let &Mounted { id, mount, .. } = &turn.catalog.namespace(number).mounted;
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
         if *link != sender {
             probe::reached("master: ignored an earlier instance's message");
         } else if from != report.next {
             probe::reached("master: ignored a page of an earlier report");
         } else if report.add(page) > MAX_REPORTED_COPIES {
             self.abandon(number);
-            turn.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
+            cx.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
         } else if last {
-            let job = turn.out.run(Work::Merge(turn.catalog.freeze(number), mem::take(report)));
+            let job = cx.out.run(Work::Merge(cx.catalog.freeze(number), mem::take(report)));
             self.set(number, Stage::Merging(job));
         } else {
-            turn.out.order(
-                sender,
-                id,
-                NodeOrder::SendReport { mount, from: report.next, page: turn.config.report_page },
-            );
+            cx.out.order(sender, id, NodeOrder::SendReport { mount, from: report.next, page: cx.config.report_page });
         }
     }
 
     /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
     pub fn merged(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &mut Namespaces,
         sweeps: &mut Sweeps,
         job: JobId,
-        missing: &[Doomed],
+        missing: &[CopyName],
         unknown: Vec<CopyId>,
     ) {
         let Some((&number, _)) =
@@ -142,60 +138,56 @@ impl Openings {
             return probe::reached("master: a merge was overtaken");
         };
         namespaces.release_all(number, unknown);
-        let mounted = &turn.catalog.namespace(number).mounted;
+        let mounted = &cx.catalog.namespace(number).mounted;
         if !missing.is_empty() {
             tracing::warn!(namespace = %mounted.id, copies = missing.len(), "the disk no longer has some copies");
             probe::reached("master: a report lacked records");
         }
-        self.drop_then_rebuild(turn, sweeps, number, Cause::Lost(mounted.mount), missing);
+        self.drop_then_rebuild(cx, sweeps, number, Cause::Lost(mounted.mount), missing);
     }
 
     fn drop_then_rebuild(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         sweeps: &mut Sweeps,
         number: NamespaceNumber,
         cause: Cause,
-        copies: &[Doomed],
+        copies: &[CopyName],
     ) {
-        let &Mounted { id: namespace, mount, .. } = &turn.catalog.namespace(number).mounted;
+        let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(number).mounted;
         self.set(number, Stage::Dropping);
         let reported = Command::Reported { namespace, mount };
-        if copies.is_empty() {
-            turn.out.propose(&reported)
-        } else {
-            sweeps.drop_then(namespace, cause, copies, reported)
-        }
+        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.drop_then(namespace, cause, copies, reported) }
     }
 
-    pub fn reported(&mut self, turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+    pub fn reported(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
         if let Some(Stage::Dropping) = self.stages.get(&number) {
             self.stages.remove(&number);
-            rebuild(turn, namespaces, number, key);
+            rebuild(cx, namespaces, number, key);
         }
     }
 
     /// Gives the namespace, if it has opened.
     pub fn rebuilt(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &mut Namespaces,
         sweeps: &mut Sweeps,
         rebuilt: Rebuilt,
     ) -> Option<NamespaceNumber> {
         match namespaces.finish_rebuild(rebuilt) {
             Opening::Open(number) => {
-                let took = turn.now - namespaces[number].since;
+                let took = cx.now - namespaces[number].since;
                 tracing::info!(namespace = %namespaces[number].id, ?took, "open");
                 metrics::histogram!("kvkeep_master_rebuild_seconds").record(took);
-                order_open(turn, namespaces, number);
+                order_open(cx, namespaces, number);
                 return Some(number);
             }
             Opening::Corrupt(number, involved) => {
                 let (namespace, records) = (namespaces[number].id, involved.len());
                 tracing::error!(%namespace, records, "CORRUPT METADATA: dropping records that overlap or lie out of bounds");
                 probe::reached("master: a rebuild found corrupt records");
-                self.drop_then_rebuild(turn, sweeps, number, Cause::Corrupt, &involved);
+                self.drop_then_rebuild(cx, sweeps, number, Cause::Corrupt, &involved);
             }
             Opening::Overtaken => probe::reached("master: a rebuild was overtaken"),
         }
@@ -219,15 +211,15 @@ impl Openings {
     }
 }
 
-fn rebuild(turn: &mut Turn, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
-    if let Some(rebuild) = namespaces.begin_rebuild(turn.catalog, number, key) {
-        turn.out.run(Work::Rebuild(rebuild));
+fn rebuild(cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+    if let Some(rebuild) = namespaces.begin_rebuild(cx.catalog, number, key) {
+        cx.out.run(Work::Rebuild(rebuild));
     }
 }
 
-fn order_open(turn: &mut Turn, namespaces: &Namespaces, number: NamespaceNumber) {
-    let &Mounted { id, mount, .. } = &turn.catalog.namespace(number).mounted;
+fn order_open(cx: &mut Context, namespaces: &Namespaces, number: NamespaceNumber) {
+    let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
     if let Some(link) = namespaces[number].link {
-        turn.out.order(link, id, NodeOrder::Open { epoch: turn.catalog.epoch(), mount });
+        cx.out.order(link, id, NodeOrder::Open { epoch: cx.catalog.epoch(), mount });
     }
 }

@@ -25,7 +25,7 @@ use kvkeep_protocol::{
 use self::pools::Pools;
 pub(super) use self::reachability::Reachability;
 use super::eviction::{Amount, Cleared, Effort, Evictions};
-use crate::{retention::Scope, turn::Turn};
+use crate::{context::Context, ranking::Scope};
 
 /// A put that has not asked again for this long has given up.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(1);
@@ -160,15 +160,15 @@ impl Placement {
     /// The disk for a copy. If none has room, one starts to evict. Follow a grant with [`Self::release_claim`].
     pub fn place(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &Namespaces,
         evictions: &mut Evictions,
         need: &Need,
     ) -> Result<Placed, Reserved> {
-        self.pools.refresh_if_stale(turn, namespaces, evictions, &self.reachability);
+        self.pools.refresh_if_stale(cx, namespaces, evictions, &self.reachability);
         let Self { reachability, pools, claims } = self;
         let mut search =
-            Search { need, now: turn.now, catalog: turn.catalog, namespaces, reachability: Some(reachability) };
+            Search { need, now: cx.now, catalog: cx.catalog, namespaces, reachability: Some(reachability) };
         let id = (need.name, need.beside.len());
         let claim = if claims.is_empty() { None } else { claims.remove(&id) };
         claim.iter().for_each(|claim| pools[claim.home].claimed -= claim.bytes);
@@ -195,13 +195,13 @@ impl Placement {
             } else {
                 let others = pool.in_turn().take_while(|_| !is_own).filter(|&it| it != first && search.is_welcome(it));
                 let claim = claim.filter(|claim| claim.bytes == need.bytes);
-                let made = make_room(turn, evictions, pools, &search, [first].into_iter().chain(others), claim);
+                let made = make_room(cx, evictions, pools, &search, [first].into_iter().chain(others), claim);
                 if made.is_err() {
-                    pools.take_turn(first, need, &mut turn.out.rng);
+                    pools.take_turn(first, need, &mut cx.out.rng);
                 }
                 let made = made?;
                 if claim.is_none() {
-                    pools.take_turn(made.home, need, &mut turn.out.rng);
+                    pools.take_turn(made.home, need, &mut cx.out.rng);
                 }
                 pools[made.home].claimed += made.bytes;
                 claims.insert(id, made);
@@ -213,10 +213,10 @@ impl Placement {
             // It keeps its claim, in case another of its copies has to wait.
             Some(claim) if claim.home == home => {
                 pools[home].claimed += claim.bytes;
-                claims.insert(id, Claim { until: turn.now + CLAIM_LIFETIME, ..claim });
+                claims.insert(id, Claim { until: cx.now + CLAIM_LIFETIME, ..claim });
             }
             _ => {
-                pools.take_turn(home, need, &mut turn.out.rng);
+                pools.take_turn(home, need, &mut cx.out.rng);
                 pools.owe_eviction(first, need.bytes, matches!(need.prefer, Prefer::OwnDisk(own) if own == first));
             }
         }
@@ -226,18 +226,18 @@ impl Placement {
     /// A disk that has room now, for a copy that is not worth an eviction.
     pub fn place_in_free_room(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         namespaces: &Namespaces,
         evictions: &Evictions,
         need: &Need,
         suits: impl Fn(&Mounted) -> bool,
     ) -> Option<NamespaceNumber> {
-        self.pools.refresh_if_stale(turn, namespaces, evictions, &self.reachability);
-        let search = Search { need, now: turn.now, catalog: turn.catalog, namespaces, reachability: None };
+        self.pools.refresh_if_stale(cx, namespaces, evictions, &self.reachability);
+        let search = Search { need, now: cx.now, catalog: cx.catalog, namespaces, reachability: None };
         let has_room =
             |&number: &_| search.has_room(number, self.pools[number].claimed) && suits(search.mounted(number));
         let home = self.pools.usable_by(need.name.tenant).flat_map(|pool| pool.in_turn()).find(has_room)?;
-        self.pools.take_turn(home, need, &mut turn.out.rng);
+        self.pools.take_turn(home, need, &mut cx.out.rng);
         Some(home)
     }
 
@@ -258,8 +258,8 @@ impl Placement {
     }
 
     /// Wins back the headroom that the puts since the last call have used.
-    pub fn evict_ahead(&mut self, turn: &mut Turn, namespaces: &Namespaces, evictions: &mut Evictions) {
-        self.pools.evict_ahead(turn, namespaces, evictions);
+    pub fn evict_ahead(&mut self, cx: &mut Context, namespaces: &Namespaces, evictions: &mut Evictions) {
+        self.pools.evict_ahead(cx, namespaces, evictions);
     }
 
     pub fn review(&mut self, now: Time) {
@@ -293,7 +293,7 @@ fn first_choice(pools: &Pools, search: &Search) -> Option<NamespaceNumber> {
 
 /// Evicts for the copy on the first of these disks that can give up enough.
 fn make_room(
-    turn: &mut Turn,
+    cx: &mut Context,
     evictions: &mut Evictions,
     pools: &Pools,
     search: &Search,
@@ -301,7 +301,7 @@ fn make_room(
     earlier: Option<Claim>,
 ) -> Result<Claim, Reserved> {
     probe::reached("master: a put waited for an eviction");
-    let (bytes, until) = (search.need.bytes, turn.now + CLAIM_LIFETIME);
+    let (bytes, until) = (search.need.bytes, cx.now + CLAIM_LIFETIME);
     // Others' claims give way last, as the later blocks of a chain may hold all the room that an earlier one needs.
     for (effort, heeds_claims) in [(Effort::Usual, true), (Effort::LastResort, true), (Effort::LastResort, false)] {
         let mut is_room_coming = false;
@@ -332,7 +332,7 @@ fn make_room(
                 if claim.has_windows {
                     return Err(Reserved::Declined);
                 }
-                return match evictions.evict_windows(turn, home, serving.free_map(), bytes) {
+                return match evictions.evict_windows(cx, home, serving.free_map(), bytes) {
                     Cleared::Yes => Ok(Claim { has_windows: true, ..claim }),
                     Cleared::NotYet => Err(Reserved::Later),
                     Cleared::No if is_being_written => continue,
@@ -340,7 +340,7 @@ fn make_room(
                     Cleared::TooMuchPinned => Err(Reserved::Refused(NoRoom::Pinned)),
                 };
             }
-            if evictions.evict_all_of(turn, scope, wanted, effort) {
+            if evictions.evict_all_of(cx, scope, wanted, effort) {
                 return Ok(claim);
             }
         }

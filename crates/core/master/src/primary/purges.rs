@@ -10,7 +10,7 @@ use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{ExtentGeneration, Time, admin::Problem, limits::LEASE, mount::NodeOrder};
 
 use super::sweeps::Sweeps;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// How often a disk that has not finished is told again.
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
@@ -27,23 +27,23 @@ pub(super) struct Purges {
 /// The namespaces that have yet to erase some purged tenant's bytes.
 fn unerased(catalog: &Catalog) -> impl Iterator<Item = (NamespaceNumber, &Mounted)> {
     let all = catalog.namespaces().map(|(number, namespace)| (number, &namespace.mounted));
-    all.filter(|(_, mounted)| mounted.erased_below < catalog.last_purge(mounted) && !mounted.condemned)
+    all.filter(|(_, mounted)| mounted.erased_below < catalog.last_purge(mounted) && !mounted.forgetting)
 }
 
 impl Purges {
-    pub fn review(&mut self, turn: &mut Turn, namespaces: &Namespaces, sweeps: &mut Sweeps) {
-        let catalog = turn.catalog;
+    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps) {
+        let catalog = cx.catalog;
         let Some(latest) = unerased(catalog).map(|(_, mounted)| catalog.last_purge(mounted)).max() else { return };
         if latest > self.begun.0 {
-            self.begun = (latest, turn.now);
+            self.begun = (latest, cx.now);
             unerased(catalog).for_each(|(_, mounted)| sweeps.remove_dead(mounted.id));
         } else if sweeps.is_idle() {
             self.swept = self.begun.0;
         }
-        if self.swept < latest || turn.now < self.next_orders {
+        if self.swept < latest || cx.now < self.next_orders {
             return;
         }
-        self.next_orders = turn.now + REPEAT_EVERY;
+        self.next_orders = cx.now + REPEAT_EVERY;
         for (number, mounted) in unerased(catalog) {
             let (namespace, below) = (&namespaces[number], catalog.last_purge(mounted));
             // A write under an earlier grant could put purged bytes back behind the eraser.
@@ -54,15 +54,15 @@ impl Purges {
                     tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
                 });
                 let purges = purged.map(|tenant| (tenant.id, tenant.purged_below)).collect();
-                turn.out.order(link, mounted.id, NodeOrder::Erase { below, purges });
+                cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges });
             }
         }
     }
 
-    pub fn erased(&self, turn: &mut Turn, number: NamespaceNumber, below: ExtentGeneration) {
-        let mounted = &turn.catalog.namespace(number).mounted;
+    pub fn erased(&self, cx: &mut Context, number: NamespaceNumber, below: ExtentGeneration) {
+        let mounted = &cx.catalog.namespace(number).mounted;
         if mounted.erased_below < below && below <= self.swept {
-            turn.out.propose(&Command::Erased { namespace: mounted.id, below });
+            cx.out.propose(&Command::Erased { namespace: mounted.id, below });
         }
     }
 

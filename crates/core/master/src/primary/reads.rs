@@ -10,8 +10,8 @@ use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{ConnectionId, KeyDigest, ObjectId, TenantId, objects::Reply};
 
-use super::{Primary, grants::Reserving, mounts::MountRequest};
-use crate::turn::{Caller, Turn};
+use super::{grants::Reserving, mounts::MountRequest};
+use crate::context::{Caller, Context};
 
 /// Keys of waiting puts. A third of a second at the fleet's peak, and 64 MB or so.
 const MAX_WAITING_KEYS: usize = 1 << 20;
@@ -43,7 +43,7 @@ impl Read {
 /// The requests that share one quorum check.
 #[derive(Default)]
 pub(super) struct Waiting {
-    pub others: Vec<Read>,
+    pub reads: Vec<Read>,
     weight: usize,
 }
 
@@ -73,7 +73,7 @@ impl Reads {
     }
 
     pub(super) fn operators(&self) -> impl Iterator<Item = Caller> {
-        let all = self.ticketed.iter().flat_map(|(_, waiting)| &waiting.others).chain(&self.unticketed.others);
+        let all = self.ticketed.iter().flat_map(|(_, waiting)| &waiting.reads).chain(&self.unticketed.reads);
         all.filter_map(|read| if let Read::Dump(caller) = read { Some(*caller) } else { None })
     }
 
@@ -81,26 +81,22 @@ impl Reads {
     pub(super) fn withdraw(&mut self, closed: &BTreeSet<ConnectionId>) {
         for waiting in self.ticketed.iter_mut().map(|(_, waiting)| waiting).chain([&mut self.unticketed]) {
             waiting
-                .others
+                .reads
                 .retain(|read| !matches!(read, Read::Reserve(asked) if closed.contains(&asked.caller.connection)));
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.ticketed_weight + self.unticketed.weight > MAX_WAITING_KEYS
-    }
-}
-
-impl Primary {
-    pub(super) fn confirm_first(&mut self, turn: &mut Turn, read: Read) {
+    /// Holds the request until the next quorum check has passed.
+    pub(super) fn push(&mut self, cx: &mut Context, read: Read) {
+        let is_full = self.ticketed_weight + self.unticketed.weight > MAX_WAITING_KEYS;
         match read {
-            Read::Reserve(Reserving { caller, .. }) | Read::Holder(caller, _) if self.reads.is_full() => {
-                turn.out.reply(caller, Reply::Overloaded);
+            Read::Reserve(Reserving { caller, .. }) | Read::Holder(caller, _) if is_full => {
+                cx.out.reply(caller, Reply::Overloaded);
             }
-            Read::Abort(..) if self.reads.is_full() => {}
+            Read::Abort(..) if is_full => {}
             _ => {
-                self.reads.unticketed.weight += read.weight();
-                self.reads.unticketed.others.push(read);
+                self.unticketed.weight += read.weight();
+                self.unticketed.reads.push(read);
             }
         }
     }

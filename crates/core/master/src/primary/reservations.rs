@@ -18,8 +18,8 @@ use kvkeep_protocol::{
 
 use super::barriers::Barriers;
 use crate::{
+    context::{Caller, Context},
     saving::Saving,
-    turn::{Caller, Turn},
 };
 
 pub(super) struct Reservation {
@@ -86,7 +86,7 @@ impl Reservations {
         assert!(earlier.is_none(), "reserved one key twice");
     }
 
-    pub fn commit(&mut self, turn: &mut Turn, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
+    pub fn commit(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
         let mut in_log = false;
         for written in &objects {
             let name = Name { tenant, key: written.key };
@@ -96,16 +96,16 @@ impl Reservations {
             };
             in_log = true;
             if !mem::replace(&mut reservation.proposed, true) {
-                reservation.save.append_to(turn.out.open_entry());
+                reservation.save.append_to(cx.out.open_entry());
             }
         }
         let commit = Commit { caller, tenant, objects };
-        if in_log { self.commits.push(turn, commit) } else { commit.answer(turn) }
+        if in_log { self.commits.push(cx, commit) } else { commit.answer(cx) }
     }
 
-    pub fn passed(&mut self, turn: &mut Turn, token: u64) {
+    pub fn passed(&mut self, cx: &mut Context, token: u64) {
         if let Some(commit) = self.commits.passed(token) {
-            commit.answer(turn);
+            commit.answer(cx);
         }
     }
 
@@ -141,12 +141,12 @@ impl Reservations {
 
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
-    fn answer(self, turn: &mut Turn) {
-        let verdict = |&Written { key, object, .. }| match turn.catalog.holder(Name { tenant: self.tenant, key }) {
+    fn answer(self, cx: &mut Context) {
+        let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
             Some(record) if record.object == object => Committed::Saved,
             _ => Committed::Gone,
         };
         let verdicts = self.objects.iter().map(verdict).collect();
-        turn.out.reply(self.caller, Reply::Committed(verdicts));
+        cx.out.reply(self.caller, Reply::Committed(verdicts));
     }
 }

@@ -5,13 +5,13 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Command, Doomed, Name};
+use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name};
 use kvkeep_protocol::{NamespaceId, Time};
 
 use super::barriers::Barriers;
 use crate::{
+    context::Context,
     job::{Filter, JobId, Work},
-    turn::Turn,
 };
 
 const RECORDS_PER_DROP: usize = 1024;
@@ -41,8 +41,8 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub fn new(catalog: &Catalog) -> Self {
-        let condemned = catalog.namespaces().filter(|(_, namespace)| namespace.mounted.condemned);
-        Self { queue: condemned.map(|(_, it)| (it.mounted.id, Purpose::Forget)).collect(), ..Self::default() }
+        let forgetting = catalog.namespaces().filter(|(_, namespace)| namespace.mounted.forgetting);
+        Self { queue: forgetting.map(|(_, it)| (it.mounted.id, Purpose::Forget)).collect(), ..Self::default() }
     }
 
     pub fn empty(&mut self, namespace: NamespaceId) {
@@ -77,88 +77,88 @@ impl Sweeps {
         true
     }
 
-    pub fn drop_then(&mut self, namespace: NamespaceId, cause: Cause, copies: &[Doomed], then: Command) {
+    pub fn drop_then(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName], then: Command) {
         self.drop(namespace, cause, copies);
         self.backlog.push_back(then);
     }
 
-    fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[Doomed]) {
-        let drop = |copies: &[Doomed]| Command::Drop { namespace, cause, copies: copies.to_vec() };
+    fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName]) {
+        let drop = |copies: &[CopyName]| Command::Drop { namespace, cause, copies: copies.to_vec() };
         self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(drop));
     }
 
     /// Call before giving an object a time to live, so that the next primary counts it from the same clock.
-    pub fn log_clock(&mut self, turn: &mut Turn) {
-        if mem::replace(&mut self.logged_unix_s, turn.unix_s) != turn.unix_s {
-            turn.out.propose(&Command::Clock(turn.unix_s));
+    pub fn log_clock(&mut self, cx: &mut Context) {
+        if mem::replace(&mut self.logged_unix_s, cx.unix_s) != cx.unix_s {
+            cx.out.propose(&Command::Clock(cx.unix_s));
         }
     }
 
     /// While any object has a time to live, logs each second, and now and then sweeps the expired away.
-    pub fn review_expiry(&mut self, turn: &mut Turn) {
-        if mem::replace(&mut self.reviewed_unix_s, turn.unix_s) == turn.unix_s {
+    pub fn review_expiry(&mut self, cx: &mut Context) {
+        if mem::replace(&mut self.reviewed_unix_s, cx.unix_s) == cx.unix_s {
             return;
         }
-        let mut expiring = turn.catalog.namespaces().filter(|(_, it)| it.usage.expiring > 0).peekable();
+        let mut expiring = cx.catalog.namespaces().filter(|(_, it)| it.usage.expiring > 0).peekable();
         if expiring.peek().is_some() {
-            self.log_clock(turn);
+            self.log_clock(cx);
         }
-        if turn.now >= self.next_expiry && self.is_idle() {
-            self.next_expiry = turn.now + EXPIRY_GAP;
+        if cx.now >= self.next_expiry && self.is_idle() {
+            self.next_expiry = cx.now + EXPIRY_GAP;
             expiring.for_each(|(_, namespace)| self.remove_dead(namespace.mounted.id));
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn, may_audit: bool) {
+    pub fn advance(&mut self, cx: &mut Context, may_audit: bool) {
         if self.in_log.iter().next().is_some() {
             return;
         }
         if !self.backlog.is_empty() {
-            return self.propose_batch(turn);
+            return self.propose_batch(cx);
         }
         while self.scanning.is_none() {
             let audit = || Some((self.audits.pop_front_if(|_| may_audit)?, Purpose::Audit));
             let Some((namespace, purpose)) = self.queue.pop_front().or_else(audit) else { break };
-            self.scan(turn, namespace, purpose);
+            self.scan(cx, namespace, purpose);
         }
     }
 
-    fn propose_batch(&mut self, turn: &mut Turn) {
+    fn propose_batch(&mut self, cx: &mut Context) {
         let mut records = 0;
         while records < RECORDS_PER_BATCH
             && let Some(command) = self.backlog.pop_front()
         {
             records += command.weight();
-            turn.out.propose(&command);
+            cx.out.propose(&command);
         }
-        self.in_log.push(turn, ());
+        self.in_log.push(cx, ());
     }
 
     pub fn passed(&mut self, token: u64) {
         self.in_log.passed(token);
     }
 
-    fn scan(&mut self, turn: &mut Turn, id: NamespaceId, purpose: Purpose) {
-        let Some(number) = turn.catalog.namespace_number(id) else { return };
-        let mounted = &turn.catalog.namespace(number).mounted;
+    fn scan(&mut self, cx: &mut Context, id: NamespaceId, purpose: Purpose) {
+        let Some(number) = cx.catalog.namespace_number(id) else { return };
+        let mounted = &cx.catalog.namespace(number).mounted;
         let filter = match purpose {
             // The namespace was forgotten meanwhile, and this is its disk, back under the same id.
-            Purpose::Forget if !mounted.condemned => return,
+            Purpose::Forget if !mounted.forgetting => return,
             Purpose::Forget => Filter::All,
             Purpose::RemoveDead => Filter::Dead,
             Purpose::Audit if mounted.draining => Filter::All,
             Purpose::Audit => Filter::Replicated,
         };
-        self.scanning = Some((turn.out.run(Work::Scan(turn.catalog.freeze(number), filter)), id, purpose));
+        self.scanning = Some((cx.out.run(Work::Scan(cx.catalog.freeze(number), filter)), id, purpose));
     }
 
     /// Calls `check` with each key that an audit lists.
-    pub fn scanned(&mut self, job: JobId, found: Vec<Doomed>, check: impl FnMut(Name)) {
+    pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnMut(Name)) {
         let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
         match purpose {
             Purpose::Forget => self.drop(namespace, Cause::Forgotten, &found),
             Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),
-            Purpose::Audit => found.into_iter().map(|doomed| doomed.name).for_each(check),
+            Purpose::Audit => found.into_iter().map(|named| named.name).for_each(check),
         }
     }
 }

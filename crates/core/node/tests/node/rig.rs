@@ -103,7 +103,7 @@ impl Rig {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { epoch: self.epoch, position: 1, reign: 5 }
+        Mark { epoch: self.epoch, position: 1, nonce: 5 }
     }
 
     fn key(&self) -> GrantKey {

@@ -105,7 +105,7 @@ impl Rig {
         let announce = Announce { cluster: Some(1.into()), leads: Some(Epoch(1)), sender: address, masters: vec![] };
         orders.send(&FromMaster::Announce(announce));
 
-        let mark = Mark { epoch: Epoch(1), position: 1, reign: 1 };
+        let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1 };
         let mut rig = Self { node, mark, orders, messages, data_offset: 0, counter: 0 };
         let NodeMessage::Mount(mount) = rig.next_message() else { panic!("a node mounts first") };
         rig.data_offset = mount.disk.geometry.data.offset;

@@ -88,7 +88,7 @@ impl Oracle {
             Command::Forget { namespace, .. } => {
                 self.upkeep.drained.remove(&namespace);
                 let is_kept =
-                    |catalog: &Catalog, slot| !catalog.namespace(catalog.namespace_of(slot)).mounted.condemned;
+                    |catalog: &Catalog, slot| !catalog.namespace(catalog.namespace_of(slot)).mounted.forgetting;
                 self.end_tenures(|Self { catalog, .. }, name| !catalog.copies(name).any(|slot| is_kept(catalog, slot)));
             }
             _ => {}

@@ -15,8 +15,8 @@ use rand::Rng;
 
 use super::{Effort, Evictions, max_pinned_bytes};
 use crate::{
-    retention::{Retention, Scope, ranked},
-    turn::Turn,
+    context::Context,
+    ranking::{Ranking, Scope},
 };
 
 /// The windows compared, for each that is needed.
@@ -40,15 +40,15 @@ struct Window {
 
 impl Evictions {
     /// Evicts about `bytes` from the disk, in ranges that one object can take, or else nothing.
-    pub fn evict_windows(&mut self, turn: &mut Turn, home: NamespaceNumber, free: &FreeMap, bytes: u64) -> Cleared {
-        if turn.now < self.next_scan {
+    pub fn evict_windows(&mut self, cx: &mut Context, home: NamespaceNumber, free: &FreeMap, bytes: u64) -> Cleared {
+        if cx.now < self.next_scan {
             return Cleared::NotYet;
         }
-        let logged = turn.catalog.namespace(home);
-        self.next_scan = turn.now + REST_PER_RECORD * logged.usage.records as u32;
+        let logged = cx.catalog.namespace(home);
+        self.next_scan = cx.now + REST_PER_RECORD * logged.usage.records as u32;
         let (data, scope) = (logged.mounted.disk.geometry.data, Scope::Namespace(home));
-        let Retention { policy, queues, .. } = &mut *turn.retention;
-        policy.limit_pins(turn.now, queues.within(scope), max_pinned_bytes(turn.catalog, policy, scope, Effort::Usual));
+        let Ranking { policy, queues, .. } = &mut *cx.ranking;
+        policy.limit_pins(cx.now, queues.within(scope), max_pinned_bytes(cx.catalog, policy, scope, Effort::Usual));
         if bytes + policy.pinned_bytes(queues.within(scope)) > data.length {
             return Cleared::TooMuchPinned;
         }
@@ -56,11 +56,11 @@ impl Evictions {
         let (needed, count) = (bytes.div_ceil(width), data.length / width);
         // Every so many of the disk's windows are candidates.
         let step = (count / (needed * CHOICES)).max(1);
-        let first = turn.out.rng.random_range(0..step);
+        let first = cx.out.rng.random_range(0..step);
         let mut windows: BTreeMap<_, _> =
             (first..count).step_by(step as usize).map(|n| (n, Window::default())).collect();
         let range = |n: u64| Extent { offset: data.offset + n * width, length: width };
-        for (slot, extent) in turn.catalog.freeze(home).extents() {
+        for (slot, extent) in cx.catalog.freeze(home).extents() {
             let touched = (extent.offset - data.offset) / width..=(extent.end() - 1 - data.offset) / width;
             for n in touched.filter(|n| n % step == first) {
                 if let Some(window) = windows.get_mut(&n) {
@@ -70,8 +70,8 @@ impl Evictions {
             }
         }
         let loss = |&slot: &Slot| {
-            let hits = turn.retention.policy.expected_hits(ranked(slot))?;
-            Some(hits * turn.catalog.record(slot).footprint() as f64)
+            let hits = cx.ranking.policy.expected_hits(slot)?;
+            Some(hits * cx.catalog.record(slot).footprint() as f64)
         };
         let mut candidates: Vec<_> = (windows.into_iter())
             .filter(|(n, window)| window.stored_bytes + free.free_bytes_within(range(*n)) == width)
@@ -79,7 +79,7 @@ impl Evictions {
             .collect();
         candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(chosen) = candidates.get(..needed as usize) else { return Cleared::No };
-        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.evict(turn.catalog, slot));
+        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.evict(cx.catalog, slot));
         Cleared::Yes
     }
 }

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Catalog, Name, Slot};
+use kvkeep_catalog::{Catalog, Name};
 use kvkeep_eviction::End;
 use kvkeep_protocol::{KeyDigest, Time};
 
@@ -56,7 +56,7 @@ impl Growing {
 
     pub(super) fn at(&self, catalog: &Catalog, end: End) -> bool {
         let (End::Head(slot) | End::Tail(slot)) = end;
-        let record = catalog.record(Slot(slot.0));
+        let record = catalog.record(slot);
         match end {
             End::Tail(_) => self.successors.contains_key(&record.key),
             End::Head(_) => (self.parents.get(&record.key))

@@ -11,8 +11,8 @@ use rand::Rng;
 
 use super::{Amount, Effort, Evictions, PINNED_PART};
 use crate::{
-    retention::{Retention, Scope},
-    turn::Turn,
+    context::Context,
+    ranking::{Ranking, Scope},
 };
 
 /// A millisecond or so of work, beside one more victim for each put under way. The rest waits for the next flush.
@@ -45,12 +45,12 @@ impl Evictions {
     }
 
     /// Gives the tenant to charge, if it has a quota. If that is full, its own objects start to make way.
-    pub fn quota_room(&mut self, turn: &mut Turn, id: TenantId, bytes: u64) -> Result<Option<TenantNumber>, Reserved> {
-        let number = match self.quota(turn.catalog, id, bytes) {
+    pub fn quota_room(&mut self, cx: &mut Context, id: TenantId, bytes: u64) -> Result<Option<TenantNumber>, Reserved> {
+        let number = match self.quota(cx.catalog, id, bytes) {
             Some((number, false)) => number,
             other => return Ok(other.map(|(number, _)| number)),
         };
-        let (scope, tenant) = (Scope::Tenant(number), turn.catalog.tenant(number));
+        let (scope, tenant) = (Scope::Tenant(number), cx.catalog.tenant(number));
         let (freeing, quota) = (self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
         if bytes > quota {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
@@ -62,9 +62,9 @@ impl Evictions {
         // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
         let excess = (tenant.used + account.reserved + account.waiting - freeing).saturating_sub(quota);
         let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
-        if self.evict_all_of(turn, scope, wanted, Effort::Usual)
+        if self.evict_all_of(cx, scope, wanted, Effort::Usual)
             || !is_stuck
-            || self.evict_all_of(turn, scope, wanted, Effort::LastResort)
+            || self.evict_all_of(cx, scope, wanted, Effort::LastResort)
         {
             return Err(Reserved::Later);
         }
@@ -86,39 +86,39 @@ impl Evictions {
         self.tenants_due.extend(over.map(|(number, _)| number));
     }
 
-    pub(super) fn keep_to_limits(&mut self, turn: &mut Turn, reserved: usize) {
+    pub(super) fn keep_to_limits(&mut self, cx: &mut Context, reserved: usize) {
         let most = VICTIMS_PER_FLUSH + reserved;
         for number in mem::take(&mut self.tenants_due) {
-            let (scope, tenant) = (Scope::Tenant(number), turn.catalog.tenant(number));
+            let (scope, tenant) = (Scope::Tenant(number), cx.catalog.tenant(number));
             let (staying, quota) = (tenant.used - self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
             let account = self.accounts.entry(number).or_default();
             account.waiting = 0;
             let bytes = (staying + account.reserved).saturating_sub(quota - quota / QUOTA_HEADROOM);
             let before = self.victims.len();
             let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
-            self.evict_up_to(turn, scope, Amount { bytes, extents: 0 }, most, effort);
+            self.evict_up_to(cx, scope, Amount { bytes, extents: 0 }, most, effort);
             if self.victims.len() >= before + most {
                 self.tenants_due.insert(number);
             }
         }
-        self.keep_to_record_limit(turn, reserved, most);
+        self.keep_to_record_limit(cx, reserved, most);
     }
 
-    fn keep_to_record_limit(&mut self, turn: &mut Turn, reserved: usize, most: usize) {
-        let (catalog, Retention { policy, queues, .. }) = (turn.catalog, &mut *turn.retention);
+    fn keep_to_record_limit(&mut self, cx: &mut Context, reserved: usize, most: usize) {
+        let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH) as usize;
         for _ in 0..most / batch {
             let staying = catalog.records() - self.victims.len() as u64;
-            if staying == 0 || staying + reserved as u64 <= turn.config.max_records {
+            if staying == 0 || staying + reserved as u64 <= cx.config.max_records {
                 break;
             }
-            let mut draw = || catalog.namespace_of(Slot(turn.out.rng.random_range(0..catalog.slot_limit())));
+            let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
             disks.sort_unstable();
             disks.dedup();
             let queues: Vec<_> = disks.iter().flat_map(|&it| queues.within(Scope::Namespace(it))).copied().collect();
             let used: u64 = disks.iter().filter_map(|&it| Some(catalog.get_namespace(it)?.usage.bytes)).sum();
-            policy.limit_pins(turn.now, &queues, used / PINNED_PART);
+            policy.limit_pins(cx.now, &queues, used / PINNED_PART);
             let victims: Vec<_> = self.victims(catalog, policy, &queues, Effort::Usual).take(batch).collect();
             victims.into_iter().for_each(|slot| self.evict(catalog, slot));
         }

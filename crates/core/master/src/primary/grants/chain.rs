@@ -3,14 +3,13 @@
 //! A prefix is of use only up to its first missing block, so each node that it lies on is another way to lose most of it.
 //! It therefore keeps to `spread` nodes, from one save to the next, and takes turns among them in runs.
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{KeyDigest, TenantId, objects::Wanted};
 use kvkeep_space::{outgrows, starts_run};
 
 use crate::{
+    context::Context,
     primary::{eviction::Evictions, placement::Prefer, reservations::Reservations},
-    retention::ranked,
-    turn::Turn,
 };
 
 /// Two runs of the smallest blocks.
@@ -36,21 +35,21 @@ pub(super) struct Chain {
 impl Chain {
     /// For `blocks`, which follow each other and whatever is stored or reserved before the first.
     pub fn before(
-        turn: &Turn,
+        cx: &Context,
         reservations: &Reservations,
         evictions: &Evictions,
         tenant: TenantId,
         blocks: &[Wanted],
         copies: u64,
     ) -> Self {
-        let (head, spread) = (&blocks[0], turn.config.spread.max(1));
-        let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(turn, reservations, tenant, key));
+        let (head, spread) = (&blocks[0], cx.config.spread.max(1));
+        let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
         let mut chain = Self { disks: Vec::new(), spread, bytes: None };
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
         let is_branch = parent(head).is_some_and(|key| {
-            let is_shared = |slot| turn.retention.policy.is_shared(ranked(slot));
-            turn.catalog.copies(Name { tenant, key }).next().is_some_and(is_shared)
+            let is_shared = |slot| cx.ranking.policy.is_shared(slot);
+            cx.catalog.copies(Name { tenant, key }).next().is_some_and(is_shared)
                 || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
         });
         let changes_disk = blocks.iter().any(|block| starts_run(depth(block), block.identity.size));
@@ -68,7 +67,7 @@ impl Chain {
 
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
-        if outgrows_cache(turn.catalog, tenant, at_most * copies) {
+        if outgrows_cache(cx.catalog, tenant, at_most * copies) {
             // The ancestors that can be found stand for the rest.
             let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
             chain.bytes = Some(u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint));
@@ -104,19 +103,18 @@ impl Chain {
 /// The disk and footprint of this block and of those before it, whether reserved or stored. Links can be missing, so it
 /// may end early, and clients can make a ring, so it may never end.
 fn ancestors(
-    turn: &Turn,
+    cx: &Context,
     reservations: &Reservations,
     tenant: TenantId,
     key: KeyDigest,
 ) -> impl Iterator<Item = (NamespaceNumber, u64)> {
-    let keys =
-        std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.standing.parent);
+    let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
     keys.flat_map(move |key| {
-        let (name, catalog) = (Name { tenant, key }, turn.catalog);
+        let (name, catalog) = (Name { tenant, key }, cx.catalog);
         let reserved = reservations.get(name).map(|held| (held.homes[0], held.save.footprint()));
         let first_stored = catalog.copies(name).next().filter(|_| reserved.is_none());
-        let stored = first_stored.into_iter().flat_map(|slot| turn.retention.policy.branch(ranked(slot)));
-        let stored = stored.map(|slot| (catalog.namespace_of(Slot(slot.0)), catalog.record(Slot(slot.0)).footprint()));
+        let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.policy.branch(slot));
+        let stored = stored.map(|slot| (catalog.namespace_of(slot), catalog.record(slot).footprint()));
         reserved.into_iter().chain(stored)
     })
 }

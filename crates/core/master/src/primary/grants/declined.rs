@@ -8,7 +8,7 @@ use kvkeep_eviction::{Hint, Rank};
 use kvkeep_protocol::Time;
 
 use super::MAX_RESERVATIONS;
-use crate::{primary::reservations::Reservation, turn::Turn};
+use crate::{context::Context, primary::reservations::Reservation};
 
 pub(in crate::primary) struct Declined {
     /// Declined by the primary. Nobody could reach a block that follows one.
@@ -36,7 +36,7 @@ impl Declined {
 
     pub fn abandoned(&mut self, reservation: &Reservation) {
         if self.abandoned.len() < MAX_RESERVATIONS {
-            self.abandoned.insert(reservation.name(), (Rank(reservation.save.standing.rank), reservation.deadline));
+            self.abandoned.insert(reservation.name(), (Rank(reservation.save.hint.rank), reservation.deadline));
         }
     }
 
@@ -47,10 +47,10 @@ impl Declined {
         }
     }
 
-    pub fn review(&mut self, turn: &mut Turn) {
-        self.cut.retain(|_, &mut deadline| turn.now < deadline);
-        for (name, (rank, _)) in self.abandoned.extract_if(|_, &mut (_, deadline)| deadline <= turn.now) {
-            turn.retention.policy.decline(turn.now, &Hint { key: name.key, rank, parent: None });
+    pub fn review(&mut self, cx: &mut Context) {
+        self.cut.retain(|_, &mut deadline| cx.now < deadline);
+        for (name, (rank, _)) in self.abandoned.extract_if(|_, &mut (_, deadline)| deadline <= cx.now) {
+            cx.ranking.policy.decline(cx.now, &Hint { key: name.key, rank, parent: None });
         }
     }
 }

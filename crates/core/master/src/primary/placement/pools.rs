@@ -15,9 +15,9 @@ use rand::Rng;
 
 use super::{Need, Prefer, Reachability};
 use crate::{
+    context::Context,
     primary::eviction::{Amount, Effort, Evictions},
-    retention::Scope,
-    turn::Turn,
+    ranking::Scope,
 };
 
 /// Eviction keeps one part in this many of a disk's index free.
@@ -82,9 +82,9 @@ impl Pools {
         *self.owed.entry(number).or_default() += if is_due { bytes + bytes / 2 } else { 0 };
     }
 
-    pub fn evict_ahead(&mut self, turn: &mut Turn, namespaces: &Namespaces, evictions: &mut Evictions) {
+    pub fn evict_ahead(&mut self, cx: &mut Context, namespaces: &Namespaces, evictions: &mut Evictions) {
         for (number, most_bytes) in mem::take(&mut self.owed) {
-            let Some(logged) = turn.catalog.get_namespace(number) else { continue };
+            let Some(logged) = cx.catalog.get_namespace(number) else { continue };
             let Some(serving) = namespaces[number].writable(&logged.mounted) else { continue };
             let (geometry, freeing) = (logged.mounted.disk.geometry, evictions.freeing(Scope::Namespace(number)));
             let target = self[number].headroom.target_bytes(geometry.data.length) + self[number].claimed;
@@ -93,7 +93,7 @@ impl Pools {
                 extents: (geometry.max_extents / INDEX_HEADROOM)
                     .saturating_sub(serving.index_room(logged) + freeing.extents),
             };
-            evictions.evict_up_to(turn, Scope::Namespace(number), wanted, usize::MAX, Effort::Usual);
+            evictions.evict_up_to(cx, Scope::Namespace(number), wanted, usize::MAX, Effort::Usual);
         }
     }
 
@@ -103,7 +103,7 @@ impl Pools {
 
     pub fn refresh_if_stale(
         &mut self,
-        turn: &Turn,
+        cx: &Context,
         namespaces: &Namespaces,
         evictions: &Evictions,
         reach: &Reachability,
@@ -114,14 +114,14 @@ impl Pools {
         // The capacity of each pool, its free bytes, and those two for each of its open disks.
         let mut found = BTreeMap::<_, (u64, u64, Vec<_>)>::new();
         for (number, namespace) in namespaces.iter() {
-            let logged = turn.catalog.namespace(number);
+            let logged = cx.catalog.namespace(number);
             let (mounted, capacity) = (&logged.mounted, logged.mounted.disk.geometry.data.length);
             if self.disks.len() <= number.0 as usize {
                 self.disks.resize_with(number.0 as usize + 1, Disk::default);
             }
             let disk = &mut self[number];
             if disk.mount.replace(mounted.mount) != Some(mounted.mount) {
-                let per_day = |bytes| WriteBudget::new(turn.now, capacity, bytes as f64 / capacity as f64);
+                let per_day = |bytes| WriteBudget::new(cx.now, capacity, bytes as f64 / capacity as f64);
                 (disk.owner, disk.budget) = (mounted.owner, mounted.disk.write_budget.map(per_day));
             }
             let serving = namespace.writable(mounted);
@@ -131,7 +131,7 @@ impl Pools {
             pool.2.extend(serving.map(|_| (number, capacity, free)));
             // The room of a disk that is only opening, or has missed some heartbeats, still counts.
             let is_out = mounted.is_dormant() || mounted.draining || namespace.health != Health::Good;
-            if !is_out && !reach.is_in_doubt(turn.now, number) {
+            if !is_out && !reach.is_in_doubt(cx.now, number) {
                 (pool.0, pool.1) = (pool.0 + capacity, pool.1 + free);
             }
         }

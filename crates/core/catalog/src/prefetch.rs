@@ -64,7 +64,7 @@ impl Catalog {
         let Holdings { slots, bounds, hashes } = holdings;
         hashes.clear();
         hashes.extend(keys.iter().map(|&(tenant, key)| self.hash(tenant, key)));
-        self.index.warm(hashes);
+        self.index.prefetch(hashes);
         slots.clear();
         bounds.clear();
         bounds.push(0);
@@ -72,7 +72,7 @@ impl Catalog {
             self.index.candidates(hash).for_each(|slot| slots.push(slot));
             bounds.push(slots.len());
         }
-        self.warm_slots(slots);
+        self.prefetch_slots(slots);
         // Drops the rare candidate that only shares a hash with its key.
         let (mut checked, mut kept) = (0, 0);
         for (&(tenant, key), end) in keys.iter().zip(&mut bounds[1..]) {
@@ -86,31 +86,31 @@ impl Catalog {
         slots.truncate(kept);
     }
 
-    pub fn warm_slots(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.pages.warm_page(slot));
-        slots.iter().for_each(|&slot| self.record(slot).warm());
+    pub fn prefetch_slots(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.pages.prefetch_page(slot));
+        slots.iter().for_each(|&slot| self.record(slot).prefetch());
     }
 
     /// For commands that are about to be applied.
-    pub fn warm_for(&self, commands: &[Command], ahead: &mut Ahead) {
+    pub fn prefetch_for(&self, commands: &[Command], ahead: &mut Ahead) {
         self.list_changes(commands, ahead);
         let Ahead { slots, leaving, arriving, arrivals, saved, removed } = ahead;
-        self.index.warm(removed);
+        self.index.prefetch(removed);
         arrivals.iter().for_each(|&(home, _)| prefetch_whole(self.namespace(home)));
-        self.index.warm(saved);
-        let shelves = || arrivals.iter().map(|&(home, count)| (&self.namespace(home).shelf, count));
-        shelves().for_each(|(shelf, _)| shelf.warm());
+        self.index.prefetch(saved);
+        let lists = || arrivals.iter().map(|&(home, count)| (&self.namespace(home).list, count));
+        lists().for_each(|(list, _)| list.prefetch());
         slots.clear();
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
-        slots.iter().for_each(|&slot| self.pages.warm_removal(slot));
-        shelves().for_each(|(shelf, _)| self.pages.warm_filling(shelf));
-        slots.iter().for_each(|&slot| self.record(slot).warm());
-        shelves().for_each(|(shelf, count)| self.pages.warm_vacancies(shelf, count));
+        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
+        lists().for_each(|(list, _)| self.pages.prefetch_filling(list));
+        slots.iter().for_each(|&slot| self.record(slot).prefetch());
+        lists().for_each(|(list, count)| self.pages.prefetch_vacancies(list, count));
         leaving.clear();
         leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
         leaving.chunk_by(|a, b| a.0 == b.0).for_each(|run| prefetch_whole(self.namespace(run[0].0)));
         let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
-        Occupied::warm(&ranges.collect::<SmallVec<[_; 256]>>());
+        Occupied::prefetch(&ranges.collect::<SmallVec<[_; 256]>>());
     }
 
     fn list_changes(&self, commands: &[Command], Ahead { arriving, arrivals, saved, removed, .. }: &mut Ahead) {

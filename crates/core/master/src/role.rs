@@ -1,4 +1,4 @@
-//! Taking and leaving office. A master leads only from when its own `Promote` is applied, and tells every connection.
+//! Promotion and stepping down. A master leads only from when its own `Promote` is applied, and tells every connection.
 
 use kvkeep_catalog::Command;
 use kvkeep_protocol::{
@@ -7,36 +7,36 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{Master, lookups::Role, primary::Primary, turn::Turn};
+use crate::{Master, context::Context, lookups::Source, primary::Primary};
 
-pub(crate) enum Office {
+pub(crate) enum Role {
     Standby,
     /// Elected, and waiting for its first entry to commit.
     Promoting {
-        reign: u64,
+        nonce: u64,
     },
     Primary(Box<Primary>),
 }
 
-impl Office {
+impl Role {
     /// What lookups may know of the primary, if this is one.
-    pub fn role(&mut self) -> Option<Role> {
-        if let Self::Primary(primary) = self { Some(primary.role()) } else { None }
+    pub fn source(&mut self) -> Option<Source> {
+        if let Self::Primary(primary) = self { Some(primary.source()) } else { None }
     }
 }
 
 impl Master {
-    pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Turn) -> T) -> Option<T> {
-        let Office::Primary(primary) = &mut self.office else { return None };
-        let (catalog, retention) = (&self.lookups.read().catalog, &mut self.retention);
+    pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Context) -> T) -> Option<T> {
+        let Role::Primary(primary) = &mut self.role else { return None };
+        let (catalog, ranking) = (&self.lookups.read().catalog, &mut self.ranking);
         Some(act(
             primary,
-            &mut Turn {
+            &mut Context {
                 now,
                 unix_s: self.unix_s.max(catalog.clock_unix_s()),
                 config: &self.config,
                 catalog,
-                retention,
+                ranking,
                 out: &mut self.out,
             },
         ))
@@ -44,20 +44,20 @@ impl Master {
 
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
         self.resign(now);
-        let reign = self.out.rng.random();
+        let nonce = self.out.rng.random();
         self.out.propose(&Command::Forced {
             times: self.consensus.forced_recoveries(),
             at_start: self.forced_at_start,
             without_loss: self.consensus.forced_without_loss(),
         });
-        self.out.propose(&Command::Promote { reign, at_least });
-        self.office = Office::Promoting { reign };
+        self.out.propose(&Command::Promote { nonce, at_least });
+        self.role = Role::Promoting { nonce };
     }
 
     pub(crate) fn resign(&mut self, now: Time) {
         self.as_primary(now, Primary::resign);
-        self.office = Office::Standby;
-        self.lookups.write().role = Role::Abstaining;
+        self.role = Role::Standby;
+        self.lookups.write().source = Source::Abstaining;
         self.news = true;
     }
 
@@ -65,7 +65,7 @@ impl Master {
         let status = self.consensus.status();
         let announce = Announce {
             cluster: status.cluster,
-            leads: matches!(self.office, Office::Primary(_)).then(|| self.catalog().epoch()),
+            leads: matches!(self.role, Role::Primary(_)).then(|| self.catalog().epoch()),
             sender: self.config.consensus.me.clone(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
         };

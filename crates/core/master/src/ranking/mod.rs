@@ -6,8 +6,8 @@ mod read_log;
 use std::{collections::HashMap, mem};
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Gone, Move, Name, Slot, Standing, TenantNumber};
-use kvkeep_eviction::{self as eviction, Hint, Policy, Rank};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Move, Name, PolicyHint, Removal, Slot, TenantNumber};
+use kvkeep_eviction::{Hint, Policy, Rank};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 
 pub(crate) use self::queues::Scope;
@@ -18,7 +18,7 @@ const MAX_EARLY: usize = 16_384;
 /// An object that is read often enough to be hot is likely to be among the first so many.
 const MAX_COUNTED: usize = 65_536;
 
-pub(crate) struct Retention {
+pub(crate) struct Ranking {
     pub policy: Policy,
     pub queues: Queues,
     /// Blocks that committed before their parent, by the parent's key.
@@ -30,12 +30,7 @@ pub(crate) struct Retention {
     demand: HashMap<Name, u64, FixedState>,
 }
 
-/// The policy's name for a slot.
-pub(crate) fn ranked(slot: Slot) -> eviction::Slot {
-    eviction::Slot(slot.0)
-}
-
-impl Retention {
+impl Ranking {
     pub fn new(seed: u64) -> Self {
         Self {
             policy: Policy::new(seed),
@@ -49,25 +44,25 @@ impl Retention {
 
     /// For a record of a snapshot.
     pub fn load(&mut self, catalog: &Catalog, slot: Slot, rank: u32) {
-        self.policy.load(ranked(slot), self.queues.of(catalog, slot), catalog.record(slot).footprint(), Rank(rank));
+        self.policy.load(slot, self.queues.of(catalog, slot), catalog.record(slot).footprint(), Rank(rank));
     }
 
     /// What a snapshot stores for this slot.
     pub fn rank(&self, slot: Slot) -> u32 {
-        self.policy.rank(ranked(slot)).0
+        self.policy.rank(slot).0
     }
 
     pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change) {
         match *change {
-            Change::Inserted { slot, standing: Some(standing) } => self.saved(now, catalog, slot, standing),
-            Change::Inserted { slot, standing: None } => self.copied(catalog, slot),
-            Change::Removed(ref gone) => self.removed(gone),
+            Change::Inserted { slot, hint: Some(hint) } => self.saved(now, catalog, slot, hint),
+            Change::Inserted { slot, hint: None } => self.copied(catalog, slot),
+            Change::Removed(ref removal) => self.removed(removal),
             _ => {}
         }
     }
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
-    fn saved(&mut self, now: Time, catalog: &Catalog, slot: Slot, Standing { rank, parent: follows }: Standing) {
+    fn saved(&mut self, now: Time, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
         let (queue, record) = (self.queues.of(catalog, slot), catalog.record(slot));
         let copies = |key| catalog.copies_in(record.tenant, key);
         let is_replicated = record.terms().copies > 1;
@@ -76,16 +71,16 @@ impl Retention {
             Some((tenant, key, slot)) if (tenant, key) == (record.tenant, parent) && !is_replicated => Some(slot),
             _ => copies(parent).nth(nth),
         });
-        let hint = Hint { key: record.key, rank: Rank(rank), parent: parent.map(ranked) };
+        let hint = Hint { key: record.key, rank: Rank(rank), parent: parent };
         match nth {
-            0 => self.policy.insert(now, ranked(slot), queue, record.footprint(), &hint),
-            _ => self.policy.insert_copy(ranked(slot), queue, record.footprint(), &hint),
+            0 => self.policy.insert(now, slot, queue, record.footprint(), &hint),
+            _ => self.policy.insert_copy(slot, queue, record.footprint(), &hint),
         }
         self.newest = Some((record.tenant, record.key, slot));
         if !self.early.is_empty()
             && let Some(child) = self.early.remove(&record.key).and_then(|child| copies(child).nth(nth))
         {
-            self.policy.adopt(ranked(slot), ranked(child));
+            self.policy.adopt(slot, child);
         }
         if let Some(missing) = follows.filter(|_| parent.is_none()) {
             if self.early.len() >= MAX_EARLY {
@@ -101,20 +96,20 @@ impl Retention {
         self.load(catalog, slot, original.map_or(0, |original| self.rank(original)));
     }
 
-    fn removed(&mut self, gone: &Gone) {
+    fn removed(&mut self, removal: &Removal) {
         self.newest = None;
-        if let Some(heir) = gone.heir {
-            self.policy.hand_over(ranked(gone.slot), ranked(heir));
+        if let Some(heir) = removal.heir {
+            self.policy.hand_over(removal.slot, heir);
         }
-        match gone.cause {
-            Cause::Evicted => self.policy.evicted(ranked(gone.slot), &gone.record.key),
-            _ => self.policy.remove(ranked(gone.slot), &gone.record.key),
+        match removal.cause {
+            Cause::Evicted => self.policy.evicted(removal.slot, &removal.record.key),
+            _ => self.policy.remove(removal.slot, &removal.record.key),
         }
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
         self.newest = None;
-        moves.iter().for_each(|it| self.policy.rename(ranked(it.from), ranked(it.to)));
+        moves.iter().for_each(|it| self.policy.rename(it.from, it.to));
     }
 
     /// A client has used these copies of a chain's leading blocks, head first. A lone key is a chain of one, and a chain
@@ -124,7 +119,7 @@ impl Retention {
         self.read_log.consider(now, &self.policy, tenant, &chain, pin);
         let popular = chain.chunk_by(|a, b| a.0 == b.0).map(|copies| copies[0]);
         let popular = popular.take_while(|&(_, slot)| self.policy.is_popular(slot));
-        let size = |slot: eviction::Slot| catalog.record(Slot(slot.0)).size();
+        let size = |slot: Slot| catalog.record(slot).size();
         // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
         let run = popular.clone().map(|(_, slot)| size(slot)).sum::<u64>().min(kvkeep_space::RUN_BYTES);
         let demand: Vec<_> = popular.map(|(key, slot)| (key, run.max(size(slot)))).collect();
@@ -144,8 +139,8 @@ impl Retention {
         self.touch(now, catalog, &copies, pin);
     }
 
-    fn touch(&mut self, now: Time, catalog: &Catalog, copies: &[Slot], pin: bool) -> Vec<(KeyDigest, eviction::Slot)> {
-        let chain: Vec<_> = copies.iter().map(|&slot| (catalog.record(slot).key, ranked(slot))).collect();
+    fn touch(&mut self, now: Time, catalog: &Catalog, copies: &[Slot], pin: bool) -> Vec<(KeyDigest, Slot)> {
+        let chain: Vec<_> = copies.iter().map(|&slot| (catalog.record(slot).key, slot)).collect();
         self.policy.touch_chain(now, &chain);
         chain.iter().filter(|_| pin).for_each(|&(_, slot)| self.policy.pin(slot));
         chain

@@ -16,7 +16,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use crate::{
     Config, Effect,
     job::{Job, JobId, Work},
-    retention::Retention,
+    ranking::Ranking,
 };
 
 /// Commands share an entry until it is this long.
@@ -28,13 +28,13 @@ const BACKED_UP_ENTRIES: usize = 16;
 const BACKED_UP_AFTER: Duration = Duration::from_millis(500);
 
 /// The catalog is read-only here: the primary changes it only by proposing.
-pub(crate) struct Turn<'a> {
+pub(crate) struct Context<'a> {
     pub now: Time,
     /// See [`Clock`](crate::clock::Clock).
     pub unix_s: u32,
     pub config: &'a Config,
     pub catalog: &'a Catalog,
-    pub retention: &'a mut Retention,
+    pub ranking: &'a mut Ranking,
     pub out: &'a mut Outbox,
 }
 
