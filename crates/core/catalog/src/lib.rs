@@ -35,7 +35,7 @@ pub use command::*;
 pub use compact::Move;
 pub use few::Few;
 pub use image::{Frozen, Image};
-pub use prefetch::{Ahead, Held, Holdings};
+pub use prefetch::{Held, Holdings, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
 pub use tasks::{RunAll, Task, run_in_turn};
 pub use unapplied::Unapplied;

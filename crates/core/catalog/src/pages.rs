@@ -94,15 +94,6 @@ pub(crate) struct PageList {
 }
 
 impl PageList {
-    pub fn prefetch(&self) {
-        self.pages.get(self.filling).into_iter().for_each(prefetch);
-    }
-
-    /// The page that is being filled, and the next.
-    fn upcoming(&self) -> impl Iterator<Item = usize> {
-        self.pages.iter().skip(self.filling).take(2).copied()
-    }
-
     pub fn is_sparse(&self) -> bool {
         self.has_page_to_spare(SPARSE_VACANCIES_PER_PAGE)
     }
@@ -135,21 +126,6 @@ impl Pages {
     pub fn prefetch_removal(&self, slot: Slot) {
         self.prefetch_page(slot);
         prefetch_whole(&self.live[slot.page()]);
-    }
-
-    /// The step before [`Self::prefetch_vacancies`].
-    pub fn prefetch_filling(&self, list: &PageList) {
-        list.upcoming().for_each(|page| self.prefetch_removal(Slot((page * PAGE_SLOTS) as u32)));
-    }
-
-    /// Asks for the rows that this many inserts will write.
-    pub fn prefetch_vacancies(&self, list: &PageList, mut count: usize) {
-        for page in list.upcoming() {
-            if count > 0 {
-                self.pages[page].rows.prefetch();
-                count -= self.pages[page].rows.prefetch_vacant(self.live[page], count);
-            }
-        }
     }
 
     #[inline]

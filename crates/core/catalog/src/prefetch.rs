@@ -5,23 +5,21 @@
 
 use std::ops::Range;
 
-use kvkeep_protocol::{Extent, KeyDigest, prefetch_whole};
+use kvkeep_protocol::{Extent, KeyDigest};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Catalog, Command, NamespaceNumber, Slot, TenantNumber};
+use crate::{Catalog, Command, NamespaceNumber, Place, Slot, TenantNumber};
 
-/// Room to read ahead in, kept from one batch to the next.
+/// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
-pub struct Ahead {
-    /// What the commands are about to remove.
-    pub slots: Vec<Slot>,
+pub struct Prefetch {
+    /// The ranges that the commands are about to free.
     pub leaving: Vec<(NamespaceNumber, Extent)>,
     arriving: Vec<(NamespaceNumber, Extent)>,
-    /// How many records each namespace is about to gain.
-    arrivals: Vec<(NamespaceNumber, usize)>,
     saved: Vec<u64>,
     removed: Vec<u64>,
+    slots: Vec<Slot>,
 }
 
 /// The copies of each of a batch of keys, as [`Catalog::copies_in`] gives them.
@@ -72,7 +70,8 @@ impl Catalog {
             self.index.candidates(hash).for_each(|slot| slots.push(slot));
             bounds.push(slots.len());
         }
-        self.prefetch_slots(slots);
+        slots.iter().for_each(|&slot| self.pages.prefetch_page(slot));
+        slots.iter().for_each(|&slot| self.record(slot).prefetch());
         // Drops the rare candidate that only shares a hash with its key.
         let (mut checked, mut kept) = (0, 0);
         for (&(tenant, key), end) in keys.iter().zip(&mut bounds[1..]) {
@@ -86,50 +85,29 @@ impl Catalog {
         slots.truncate(kept);
     }
 
-    pub fn prefetch_slots(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.pages.prefetch_page(slot));
-        slots.iter().for_each(|&slot| self.record(slot).prefetch());
-    }
-
     /// For commands that are about to be applied.
-    pub fn prefetch_for(&self, commands: &[Command], ahead: &mut Ahead) {
-        self.list_changes(commands, ahead);
-        let Ahead { slots, leaving, arriving, arrivals, saved, removed } = ahead;
-        self.index.prefetch(removed);
-        arrivals.iter().for_each(|&(home, _)| prefetch_whole(self.namespace(home)));
-        self.index.prefetch(saved);
-        let lists = || arrivals.iter().map(|&(home, count)| (&self.namespace(home).list, count));
-        lists().for_each(|(list, _)| list.prefetch());
-        slots.clear();
-        removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
-        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
-        lists().for_each(|(list, _)| self.pages.prefetch_filling(list));
-        slots.iter().for_each(|&slot| self.record(slot).prefetch());
-        lists().for_each(|(list, count)| self.pages.prefetch_vacancies(list, count));
-        leaving.clear();
-        leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
-        leaving.chunk_by(|a, b| a.0 == b.0).for_each(|run| prefetch_whole(self.namespace(run[0].0)));
-        let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
-        Occupied::prefetch(&ranges.collect::<SmallVec<[_; 256]>>());
-    }
-
-    fn list_changes(&self, commands: &[Command], Ahead { arriving, arrivals, saved, removed, .. }: &mut Ahead) {
+    pub fn prefetch_for(&self, commands: &[Command], room: &mut Prefetch) {
+        let Prefetch { leaving, arriving, saved, removed, slots } = room;
         arriving.clear();
-        arrivals.clear();
         saved.clear();
         removed.clear();
         for command in commands {
             let hashes = if let Command::Save(_) = command { &mut *saved } else { &mut *removed };
             command.names(|name| hashes.extend(self.tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
-            let Command::Save(save) = command else { continue };
-            for place in &save.places {
-                let Some(home) = self.namespace_number(place.namespace) else { continue };
-                arriving.extend(place.extents.first().map(|&extent| (home, extent)));
-                match arrivals.iter_mut().rev().find(|arrival| arrival.0 == home) {
-                    Some(arrival) => arrival.1 += 1,
-                    None => arrivals.push((home, 1)),
-                }
+            if let Command::Save(save) = command {
+                let first = |place: &Place| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
+                arriving.extend(save.places.iter().filter_map(first));
             }
         }
+        self.index.prefetch(removed);
+        self.index.prefetch(saved);
+        slots.clear();
+        removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
+        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
+        slots.iter().for_each(|&slot| self.record(slot).prefetch());
+        leaving.clear();
+        leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
+        let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
+        Occupied::prefetch(&ranges.collect::<SmallVec<[_; 256]>>());
     }
 }

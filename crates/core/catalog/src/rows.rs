@@ -121,12 +121,6 @@ impl Rows {
         prefetch(&*self.cells);
         prefetch_whole(&*self.viewed);
     }
-
-    /// Asks for the first `count` rows that are not live, and says how many there were.
-    pub fn prefetch_vacant(&self, mut live: RowSet, count: usize) -> usize {
-        let vacant = iter::from_fn(|| live.first_absent().inspect(|&row| live.flip(row)));
-        vacant.take(count).filter_map(|row| self.cells.get(row)).map(prefetch_whole).count()
-    }
 }
 
 #[derive(Clone, Debug)]

@@ -28,7 +28,7 @@ mod tenant_names;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
 
-use kvkeep_catalog::{Ahead, Catalog, Change, Command};
+use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
@@ -64,7 +64,7 @@ pub struct Master {
     snapshot: Option<SnapshotJob>,
     /// Room for applying an entry.
     commands: Vec<Command>,
-    ahead: Ahead,
+    prefetch: Prefetch,
     changes: Vec<Change>,
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
@@ -94,7 +94,7 @@ impl Master {
             connections: BTreeMap::new(),
             snapshot: None,
             commands: Vec::new(),
-            ahead: Ahead::default(),
+            prefetch: Prefetch::default(),
             changes: Vec::new(),
             problem_log: Default::default(),
             slow_disks: Default::default(),

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -19,6 +20,10 @@ use crate::{
     peers::Peers,
 };
 
+/// A batch costs a log entry, messages to the standbys and several wake-ups, however small it is. So when one has more
+/// than a lone caller's few events, the next is left to gather until this long after it began. No lookup waits for that.
+const BATCH_PERIOD: Duration = Duration::from_micros(500);
+const FEW_EVENTS: usize = 2;
 /// A batch that takes this long is logged.
 const LONG_PAUSE: Duration = Duration::from_millis(50);
 
@@ -44,10 +49,6 @@ pub fn unix_seconds() -> u32 {
 impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
-        if std::env::var("TRIAL_HINT").is_ok() {
-            kvkeep_host::run_promptly();
-        }
-        let gather = Duration::from_micros(std::env::var("TRIAL_GATHER").map_or(0, |it| it.parse().unwrap()));
         let busy = metrics::counter!("kvkeep_master_busy_microseconds_total");
         let (mut events, mut next_tick) = (Vec::new(), Instant::now());
         loop {
@@ -70,8 +71,8 @@ impl Driver {
                 metrics::counter!("kvkeep_master_long_pauses_total").increment(1);
                 tracing::warn!(?took, "requests waited for a long pause");
             }
-            if count > 2 && !has_more && next_tick > began && took < gather {
-                std::thread::sleep(gather - took);
+            if count > FEW_EVENTS && !has_more && next_tick > began {
+                thread::sleep(BATCH_PERIOD.saturating_sub(took));
             }
         }
     }

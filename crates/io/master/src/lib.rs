@@ -70,8 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cores = thread::available_parallelism()?.get();
     let share = |eighths: usize| (cores * eighths / 8).clamp(1, 2 * eighths);
     // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.
-    let trial = std::env::var("TRIAL_IO").map_or(share(6), |it| it.parse().unwrap());
-    let [accept, io, peer] = [("accept", share(2)), ("io", trial), ("peer", 1)].map(start_runtime);
+    let [accept, io, peer] = [("accept", share(2)), ("io", share(6)), ("peer", 1)].map(start_runtime);
     let (runtime, io, peer) = (accept?, io?, peer?);
     // It fails only if the pool exists, as it may in a test.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
@@ -93,18 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn start_runtime((name, threads): (&str, usize)) -> io::Result<Runtime> {
-    let hint = std::env::var("TRIAL_HINT").is_ok();
-    Builder::new_multi_thread()
-        .thread_name(name)
-        .worker_threads(threads)
-        .max_blocking_threads(8)
-        .enable_all()
-        .on_thread_start(move || {
-            if hint {
-                kvkeep_host::run_promptly()
-            }
-        })
-        .build()
+    Builder::new_multi_thread().thread_name(name).worker_threads(threads).max_blocking_threads(8).enable_all().build()
 }
 
 async fn serve(

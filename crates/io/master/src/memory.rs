@@ -1,4 +1,4 @@
-//! A thread that gives free memory back, so that no request waits for that, and seldom while requests come fast.
+//! A thread that gives free memory back, so that no request waits for that, and seldom.
 //!
 //! In a virtual machine, touching a huge page that was given back takes up to 10 ms. An allocator left to itself gives
 //! them back every second, on whichever thread happens to allocate.
@@ -13,8 +13,8 @@ use std::{
 use crate::threads::Threads;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// In a rush, free memory is kept this long, unless the process has grown by both [`SLACK_BYTES`] and a 64th.
-const PERIOD_IN_RUSH: Duration = Duration::from_secs(30);
+/// Free memory is kept this long, unless the process has grown by both [`SLACK_BYTES`] and a 64th.
+const LONGEST_PERIOD: Duration = Duration::from_secs(30);
 const SLACK_BYTES: usize = 64 << 20;
 
 /// How to steer the program's global allocator.
@@ -36,16 +36,13 @@ impl Allocator {
 
 pub fn start(threads: &Threads) -> io::Result<()> {
     let Some(allocator) = ALLOCATOR.get() else { return Ok(()) };
-    if std::env::var("TRIAL_NO_PURGER").is_ok() {
-        return Ok(());
-    }
     (allocator.keep_free_memory)();
     threads.spawn("memory", move || {
         let (mut purged, mut resident_then) = (Instant::now(), 0);
         loop {
             thread::sleep(PERIOD);
             let has_grown = || resident_bytes() > resident_then + SLACK_BYTES.max(resident_then / 64);
-            if purged.elapsed() >= PERIOD_IN_RUSH || has_grown() {
+            if purged.elapsed() >= LONGEST_PERIOD || has_grown() {
                 (allocator.purge)();
                 (purged, resident_then) = (Instant::now(), resident_bytes());
             }
