@@ -168,7 +168,7 @@ impl Node {
                 }
             }
             NodeOrder::Alive { mark, oldest_grant } => {
-                if let Some(fence) = self.fence.as_mut().filter(|fence| same_reign(fence.mark, mark)) {
+                if let Some(fence) = self.fence.as_mut().filter(|fence| same_epoch(fence.mark, mark)) {
                     fence.raise_floor(oldest_grant);
                     self.superblock.mark = self.superblock.mark.max(Some(mark));
                 }
@@ -207,11 +207,11 @@ impl Node {
             return;
         }
         match &mut self.fence {
-            Some(fence) if same_reign(fence.mark, mark) && fence.mount == mount => fence.key = key,
+            Some(fence) if same_epoch(fence.mark, mark) && fence.mount == mount => fence.key = key,
             _ => {
                 self.stop_writers(Refusal::Fenced);
                 self.fence = Some(Fence::new(mark, mount, key));
-                let seen = self.superblock.mark.filter(|seen| same_reign(*seen, mark));
+                let seen = self.superblock.mark.filter(|seen| same_epoch(*seen, mark));
                 self.superblock.mark = seen.max(Some(mark));
                 self.superblock.cluster = Some(cluster);
                 self.superblock.mount = Some(mount);
@@ -283,6 +283,6 @@ impl Node {
     }
 }
 
-fn same_reign(a: Mark, b: Mark) -> bool {
+fn same_epoch(a: Mark, b: Mark) -> bool {
     (a.epoch, a.nonce) == (b.epoch, b.nonce)
 }

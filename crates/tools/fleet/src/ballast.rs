@@ -56,7 +56,8 @@ struct Disk {
     mount: Mount,
     /// The generation of each copy, which with its object's id is all that a report holds.
     copies: HashMap<ExtentGeneration, u64>,
-    unreported: Vec<Reported>,
+    /// While one is being sent. Its offsets only number the copies.
+    report: Vec<Reported>,
 }
 
 impl Ballast {
@@ -190,7 +191,7 @@ impl Disk {
         let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
         let (instance, path) = (rand::random::<u128>().into(), number.to_string());
         let mount = Mount { instance, replaces: None, disk, seen: None, path, problems: Vec::new() };
-        Ok(Self { id: rand::random::<u128>().into(), mount, copies: HashMap::new(), unreported: Vec::new() })
+        Ok(Self { id: rand::random::<u128>().into(), mount, copies: HashMap::new(), report: Vec::new() })
     }
 
     fn says(&self, message: NodeMessage) -> ToMaster {
@@ -203,16 +204,18 @@ impl Disk {
                 self.mount.replaces = Some(mount);
                 Some(NodeMessage::Fenced { epoch: mark.epoch, mount })
             }
-            NodeOrder::SendReport { mount, first, page } => {
-                if first {
+            NodeOrder::SendReport { mount, from, page } => {
+                if from == 0 {
                     let copy = |(&generation, &object)| CopyId { generation, object: u128::from(object).into() };
-                    self.unreported = self.copies.iter().map(|it| Reported { offset: 0, copy: copy(it) }).collect();
+                    self.report =
+                        (0..).zip(&self.copies).map(|(offset, it)| Reported { offset, copy: copy(it) }).collect();
                 }
-                let copies = self.unreported.split_off(self.unreported.len().saturating_sub(page as usize));
-                if self.unreported.is_empty() {
-                    self.unreported = Vec::new();
+                let copies = Vec::from_iter(self.report.iter().skip(from as usize).take(page as usize).copied());
+                let last = from as usize + copies.len() >= self.report.len();
+                if last {
+                    self.report = Vec::new();
                 }
-                Some(NodeMessage::Report { mount, copies, last: self.unreported.is_empty() })
+                Some(NodeMessage::Report { mount, from, copies, last })
             }
             NodeOrder::Release(copies) => {
                 copies.iter().for_each(|copy| _ = self.copies.remove(&copy.generation));
