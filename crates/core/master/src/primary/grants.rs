@@ -136,7 +136,7 @@ impl Granting<'_> {
         let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant: self.tenant, key }).next());
         cx.ranking.policy.assess(&kvkeep_eviction::Save {
             keys: &keys,
-            parent: parent,
+            parent,
             depth: depth(&blocks[0]),
             ends_chain: blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last),
             pinned: self.request.pin,

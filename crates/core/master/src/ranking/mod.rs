@@ -71,7 +71,7 @@ impl Ranking {
             Some((tenant, key, slot)) if (tenant, key) == (record.tenant, parent) && !is_replicated => Some(slot),
             _ => copies(parent).nth(nth),
         });
-        let hint = Hint { key: record.key, rank: Rank(rank), parent: parent };
+        let hint = Hint { key: record.key, rank: Rank(rank), parent };
         match nth {
             0 => self.policy.insert(now, slot, queue, record.footprint(), &hint),
             _ => self.policy.insert_copy(slot, queue, record.footprint(), &hint),
