@@ -1,49 +1,59 @@
-"""Time to first token on a GPU, loading against recomputing, and the load rate against raw TCP.
+"""Loads into a GPU, for a model of Llama 3.1 8B's shape. It needs torch, transformers and kvkeep.
 
-The model has Llama 3.1 8B's shape and random weights. It needs torch, transformers and kvkeep:
+python tests/engines/bench_gpu.py pool          # GB/s into scattered pages of a pool like vLLM's
+python tests/engines/bench_gpu.py first-token   # transformers with random weights, against recomputing
 
-    python tests/engines/bench_gpu.py
+Each run saves new state, reads it for the first time, and compares every byte.
 """
 
 import argparse
-import json
 import os
 import statistics
 import subprocess
 import tempfile
 import time
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
 
 import torch
-from transformers import AutoModelForCausalLM, DynamicCache, LlamaConfig
+from harness import free_port, wait_for
+from transformers import AutoModelForCausalLM, LlamaConfig
 
-from kvkeep import Client
-from kvkeep._local_cluster import KVKEEP, LocalCluster
-from kvkeep.transformers import BLOCK_TOKENS, PrefixCache
+from kvkeep._local_cluster import KVKEEP
+from kvkeep.adapter.counters import counters
+from kvkeep.adapter.identity import Keyspace
+from kvkeep.adapter.pages import Pages, stack_layers
+from kvkeep.adapter.staging import mover_for
+from kvkeep.adapter.store import Settings, Store
+from kvkeep.transformers import BLOCK_TOKENS, PrefixCache, _chain
 
-TOKEN_BYTES = 32 * 2 * 8 * 128 * 2
-
-
-def print_limits(folder):
-    """Prints what the host allows with no GPU, and PCIe with no network. Returns the raw TCP rate."""
-    command = [KVKEEP, "bench", "io", "--sizes", "16MiB", "--clients", "1", "--batch", "64", "--working-set", "4GiB"]
-    report = json.loads(subprocess.check_output([*command, "--dir", folder, "--json"]))
-    limits, get = report["limits"], next(row for row in report["rows"] if row["operation"].lower() == "get")
-    cpu = get["client_cpu_seconds_per_gb"], get["server_cpu_seconds_per_gb"]
-    print(f"raw TCP: {limits['tcp_one_stream']:.1f} GB/s on 1 stream, {limits['tcp']:.1f} on 16", end=", ")
-    print(f"at {limits['tcp_cpu_seconds_per_gb']:.2f} CPU s/GB")
-    print(f"gets into host memory: {get['gb_per_second']:.1f} GB/s, at {cpu[0]:.2f} + {cpu[1]:.2f} CPU s/GB")
-    host = torch.empty(1 << 28, dtype=torch.uint8, pin_memory=True)
-    seconds = min(timed(host.cuda().copy_, host)[0] for _ in range(3))
-    print(f"pinned memory to the GPU: {host.nbytes / seconds / 1e9:.1f} GB/s")
-    return limits["tcp"]
+LAYERS, HEADS, HEAD_SIZE, PAGE_TOKENS = 32, 8, 128, 16
+SOURCES = ("the local cache", "nodes", "nodes, with TLS")
 
 
-def build_model():
-    shape = {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": 32}
-    shape |= {"num_attention_heads": 32, "num_key_value_heads": 8, "vocab_size": 128_256}
-    config = LlamaConfig(**shape, max_position_embeddings=131_072)
-    with torch.device("cuda"):
-        return AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).eval()
+@contextmanager
+def source(name, parent):
+    """An adapter's options, for three masters and four nodes on loopback."""
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))
+        masters = [f"127.0.0.1:{free_port()}" for _ in range(3)]
+        options, flags = {"masters": masters, "tenant": "acme"}, ["--masters", ",".join(masters), "--log", "error"]
+        if name == "the local cache":
+            options |= {"local_cache": str(folder / "local"), "local_cache_size": "8GiB"}
+        if name == "nodes, with TLS":
+            create = [KVKEEP, "credentials", "create", "--dir", folder / "tls", "--tenant", "acme"]
+            subprocess.run(create, check=True, capture_output=True)
+            options["credentials"] = str(folder / "tls")
+            flags += ["--credentials", folder / "tls"]
+        roles = [["master", "--dir", folder / address, "--listen", address] for address in masters]
+        for number in range(4):
+            disk = ["--disk", folder / f"{number}.disk", "--disk-size", "3GiB"]
+            roles.append(["node", *disk, "--listen", f"127.0.0.1:{free_port()}"])
+        for role in roles:
+            stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *role, *flags])).kill)
+        status = [KVKEEP, "status", "--json", *flags]
+        wait_for(lambda: subprocess.run(status, capture_output=True).stdout.count(b'"open"') >= 4, "the nodes")
+        yield options
 
 
 def timed(function, *arguments):
@@ -54,64 +64,93 @@ def timed(function, *arguments):
     return time.perf_counter() - started, result
 
 
-def first_token(model, ids, past):
-    rest = ids[:, past.get_seq_length() :]
-    return model(rest, past_key_values=past, logits_to_keep=1).logits.argmax().item()
+def report(title, run, runs):
+    """The first run loads kernels and opens connections."""
+    first, *rows = (run() for _ in range(1 + runs))
+    print(f"{title}: median (range) of {runs}, then the warm-up")
+    for name in first:
+        values = sorted(row[name] for row in rows)
+        middle = statistics.median(values)
+        print(f"  {name:28}{middle:.3f} ({values[0]:.3f} to {values[-1]:.3f})  {first[name]:.3f}", flush=True)
 
 
-def run(model, cache, client, length, raw_tcp):
-    """One new prompt: computed, saved, and then read for the first time."""
-    ids = torch.randint(model.config.vocab_size, (1, length), device="cuda")
-    computed = DynamicCache(config=model.config)
-    recompute = timed(first_token, model, ids, computed)[0]
-    saving, saved = timed(cache.save, ids, computed)
-    loading, past = timed(cache.load, ids)
-    loaded = past.get_seq_length()
-    assert loaded == (length - 1) // BLOCK_TOKENS * BLOCK_TOKENS, (saved, loaded)
-    for ours, theirs in zip(past.layers, computed.layers, strict=True):
-        assert torch.equal(ours.keys.view(torch.uint8), theirs.keys[:, :, :loaded].view(torch.uint8))
-        assert torch.equal(ours.values.view(torch.uint8), theirs.values[:, :, :loaded].view(torch.uint8))
-    from_cache = loading + timed(first_token, model, ids, past)[0]
+def pool_run(store, mover, pages, state, tokens):
+    keys = Keyspace().private().chain(range(tokens), BLOCK_TOKENS)
+    saved, loaded = torch.randperm(pages.count)[: 2 * len(keys) * BLOCK_TOKENS // PAGE_TOKENS].view(2, len(keys), -1)
+    state.normal_()
+    rates = {}
+    for name, move, objects in ("save", mover.save, saved), ("load", mover.load, loaded):
+        seconds, moved = timed(move, keys, pages, objects.tolist(), pages.written(), time.monotonic() + 60)
+        assert moved == len(keys)
+        rates[f"{name}, GB/s"] = objects.numel() * pages.page_bytes / seconds / 1e9
+    assert all(torch.equal(tensor[saved], tensor[loaded]) for tensor in pages.tensors)
     # This keeps eviction out of the next run.
-    client.remove_many(cache._keys(ids[0].tolist(), ""))
-    rate = loaded * TOKEN_BYTES / loading / 1e9
-    return {
-        "first token, recomputed, s": recompute,
-        "first token, loaded, s": from_cache,
-        "times sooner": recompute / from_cache,
-        "the load alone, s": loading,
-        "load, GB/s": rate,
-        "share of raw TCP": rate / raw_tcp,
-        "save, GB/s": saved * TOKEN_BYTES / saving / 1e9,
-    }
+    store.client.remove_many(keys)
+    return rates
+
+
+def pool(args):
+    host = torch.empty(1 << 28, dtype=torch.uint8, pin_memory=True)
+    seconds = min(timed(host.cuda().copy_, host)[0] for _ in range(3))
+    print(f"a plain copy from pinned memory: {host.nbytes / seconds / 1e9:.1f} GB/s")
+    blocks = 2 * max(args.tokens) // PAGE_TOKENS
+    state = torch.empty(LAYERS, blocks, HEADS, PAGE_TOKENS, 2 * HEAD_SIZE, dtype=torch.bfloat16, device="cuda")
+    pages = Pages(stack_layers(list(state), blocks))
+    for name in args.sources:
+        with (
+            source(name, args.dir) as options,
+            closing(Store(Settings.parse(options))) as store,
+            closing(mover_for(store, pages.device, pages.page_bytes * BLOCK_TOKENS // PAGE_TOKENS)) as mover,
+        ):
+            for n in args.tokens:
+                report(f"{n} tokens from {name}", lambda n=n: pool_run(store, mover, pages, state, n), args.runs)
+
+
+def first_token_run(model, cache, client, tokens):
+    def answer(past):
+        rest = ids if past is None else ids[:, past.get_seq_length() :]
+        return model(rest, past_key_values=past, logits_to_keep=1).logits.argmax().item(), past
+
+    ids = torch.randint(model.config.vocab_size, (1, tokens), device="cuda")
+    recompute = timed(answer, None)[0]
+    miss, (_, computed) = timed(lambda: answer(cache.load(ids)))
+    loaded = cache.save(ids, computed)
+    hit, (_, past) = timed(lambda: answer(cache.load(ids)))
+    for ours, theirs in zip(past.layers, computed.layers, strict=True):
+        for name in "keys", "values":
+            assert torch.equal(*(getattr(layer, name)[:, :, : loaded - BLOCK_TOKENS] for layer in (ours, theirs)))
+    assert counters.take()["loaded_objects"] == (tokens - 1) // BLOCK_TOKENS
+    client.remove_many(_chain(past.keyspace, ids[0].tolist(), ""))
+    return {"without kvkeep, s": recompute, "a miss, s": miss, "a hit, s": hit, "miss / without": miss / recompute}
+
+
+@torch.no_grad()
+def first_token(args):
+    shape = {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": LAYERS}
+    shape |= {"num_attention_heads": 32, "num_key_value_heads": HEADS, "vocab_size": 128_256}
+    with torch.device("cuda"):
+        config = LlamaConfig(**shape, max_position_embeddings=131_072)
+        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).eval()
+    for name in args.sources:
+        with (
+            source(name, args.dir) as options,
+            Settings.parse(options).connect() as client,
+            PrefixCache(model, **options) as cache,
+        ):
+            for n in args.tokens:
+                report(f"{n} tokens from {name}", lambda n=n: first_token_run(model, cache, client, n), args.runs)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("benchmark", choices=["pool", "first-token"])
+    parser.add_argument("--sources", nargs="+", choices=SOURCES, default=SOURCES)
     parser.add_argument("--tokens", type=int, nargs="+", default=[8000, 32_000])
     parser.add_argument("--runs", type=int, default=5)
-    parser.add_argument("--dir", default="/dev/shm", help="where to keep 12 GiB of disk files")
+    parser.add_argument("--dir", default="/dev/shm", help="where to keep 20 GiB of files")
     args = parser.parse_args()
-    print(f"{torch.cuda.get_device_name()}, {os.cpu_count()} cores, disks in {args.dir}")
-    raw_tcp = print_limits(args.dir)
-    model = build_model()
-    with (
-        tempfile.TemporaryDirectory(dir=args.dir) as folder,
-        LocalCluster(folder, nodes=4, disk_size="3GiB") as cluster,
-        Client(cluster.addresses) as client,
-        torch.no_grad(),
-    ):
-        seconds, cache = timed(lambda: PrefixCache(model, cluster.addresses, timeout=60))
-        print(f"hashing the weights: {seconds:.1f} s")
-        with cache:
-            for length in args.tokens:
-                # The first run loads kernels and opens connections.
-                first, *rows = (run(model, cache, client, length, raw_tcp) for _ in range(1 + args.runs))
-                print(f"{length} tokens: median (range) of {args.runs}, then the warm-up; every byte compared")
-                for name in first:
-                    values = sorted(row[name] for row in rows)
-                    middle = statistics.median(values)
-                    print(f"  {name:28}{middle:.3f} ({values[0]:.3f} to {values[-1]:.3f})  {first[name]:.3f}")
+    print(f"{torch.cuda.get_device_name()}, {os.cpu_count()} cores, files in {args.dir}")
+    {"pool": pool, "first-token": first_token}[args.benchmark](args)
 
 
 if __name__ == "__main__":

@@ -132,6 +132,7 @@ class Vllm:
             # A lone worker then runs in the engine's process, which saves importing vLLM once more.
             "VLLM_ENABLE_V1_MULTIPROCESSING": "0",
             "DO_NOT_TRACK": "1",
+            "PYTHONFAULTHANDLER": "1",
             "VLLM_HOST_IP": "127.0.0.1",
             "GLOO_SOCKET_IFNAME": "lo",
             "VLLM_CPU_KVCACHE_SPACE": "1",
@@ -149,18 +150,29 @@ class Vllm:
     def __enter__(self):
         try:
             wait_for(lambda: self.is_up() or self.process.poll() is not None, "vLLM", 600)
-            assert self.process.poll() is None, self.log()[-8000:]
-        except BaseException:
-            self.stop()
+            assert self.process.poll() is None, "vLLM did not start"
+        except BaseException as error:
+            self._explain(error)
             raise
         return self
 
-    def __exit__(self, *exception):
+    def __exit__(self, kind, error, traceback):
+        if error:
+            self._explain(error)
         self.stop()
         assert INTERNAL_ERROR not in self.log(), self.log().split(INTERNAL_ERROR)[1][:4000]
 
     def stop(self):
         end(self.process)
+
+    def _explain(self, error):
+        """Ends the server, and adds its log to `error`, with the stack of each thread in case it hangs."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal.SIGABRT)
+            time.sleep(1)
+        self.stop()
+        lines = [line for line in self.log().splitlines() if not re.search('"(GET|POST) /|Route: |^Extension', line)]
+        error.add_note("\n".join([f"The end of {self._log}:", *lines[-150:]]))
 
     def log(self):
         return self._log.read_text()

@@ -5,12 +5,16 @@ device's cache and the host's exist only for CUDA, so indexed assignments stand 
 `page_first_direct` layout. Each process that the server spawns imports this file again.
 """
 
+import contextlib
 import sys
 
 import torch
+import triton
+from sglang.kernels.ops.mamba import causal_conv1d_triton
 from sglang.kernels.ops.speculative import spec_tree
 from sglang.srt.distributed import bootstrap
 from sglang.srt.layers.attention import torch_native_backend as attention
+from sglang.srt.layers.attention.mamba import mamba as mixer
 from sglang.srt.mem_cache.pool_host import common, mamba, mha, mla
 
 
@@ -48,6 +52,13 @@ torch.tensor, torch.zeros, torch.Tensor.pin_memory = unpinned(torch.tensor), unp
 common._cuda_host_register = lambda *_: None
 # Picks the Triton kernels, which `TRITON_INTERPRET` runs on the CPU.
 spec_tree._is_xpu = True
+for name in "causal_conv1d_fn", "causal_conv1d_update":
+    for suffix in "", "_triton":
+        setattr(mixer, name + suffix, getattr(causal_conv1d_triton, name))
+torch.cpu.device = contextlib.nullcontext
+# Tuning a kernel takes a GPU.
+triton.runtime.Autotuner.prune_configs = lambda self, kwargs: self.configs[:1]
+triton.runtime.Autotuner._bench = lambda *args, **kwargs: [0.0]
 # It wants a NUMA node for each rank.
 bootstrap._bind_threads_if_cpu = lambda device: None
 for pool in mha, mla, mamba:

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.metadata
+import itertools
 import json
 import os
 import re
@@ -16,7 +17,9 @@ from pathlib import Path
 import pytest
 import vllm_models as models
 from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, tokens, wait_for
+from router import Router
 
+from kvkeep._local_cluster import KVKEEP
 from kvkeep.adapter.errors import INTERNAL_ERROR
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.lmcache import Connector
@@ -60,18 +63,24 @@ def test_basic_check(options, tmp_path):
 
 @pytest.fixture(scope="module")
 def lmcache_server(cluster):
-    """Its port, and the address of its metrics. It keeps nothing in its own memory."""
-    port, http, options = free_port(), free_port(), {"masters": cluster.masters, **PATIENT}
+    with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}) as addresses:
+        yield addresses
+
+
+@contextlib.contextmanager
+def serving(folder, options, store_policy="skip_l1"):
+    """The server's port, and the address of its metrics. By default it keeps nothing in its own memory."""
+    port, http = free_port(), free_port()
     command = [LMCACHE, "server", "--host", "127.0.0.1", "--port", str(port), "--l1-size-gb", "1"]
     command += ["--http-host", "127.0.0.1", "--http-port", str(http)]
     command += ["--eviction-policy", "LRU", "--supported-transfer-mode", "auto"]
-    command += ["--l2-store-policy", "skip_l1", *adapter(options)]
+    command += ["--l2-store-policy", store_policy, *adapter(options)]
 
     def listening():
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    with (path := cluster.folder / "lmcache.log").open("w") as log:
+    with (path := folder / "lmcache.log").open("w") as log:
         process = subprocess.Popen(command, env=QUIET, stdout=log, stderr=log, start_new_session=True)
     try:
         wait_for(listening, "LMCache", 300)
@@ -82,12 +91,17 @@ def lmcache_server(cluster):
     assert INTERNAL_ERROR not in path.read_text()
 
 
-def vllm(folder, port, module, name):
+def count(metrics, name):
+    with urllib.request.urlopen(metrics) as reply:
+        return sum(map(float, re.findall(rf"^lmcache_kvkeep_{name}_total\S* (\S+)", reply.read().decode(), re.M)))
+
+
+def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", **env):
     connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
     connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
-    flags = ["--dtype", "bfloat16", "--skip-tokenizer-init", "--no-enable-prefix-caching", "--enable-lora"]
+    flags = [*flags, "--dtype", "bfloat16", "--skip-tokenizer-init", "--no-enable-prefix-caching", "--enable-lora"]
     flags += ["--kv-transfer-config", json.dumps(connector)]
-    env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
+    env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
     return Vllm(folder / "vllm.log", {}, *flags, model=models.llama(folder / "model"), env=env)
 
 
@@ -102,16 +116,15 @@ def miss_then_hit(cluster, server, prompt, **fields):
 
 
 def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_path):
-    port, metrics = lmcache_server
-    with vllm(tmp_path, port, "lmcache.integration.vllm.lmcache_mp_connector", "LMCacheMPConnector") as server:
+    (port, metrics), module = lmcache_server, "lmcache.integration.vllm.lmcache_mp_connector"
+    with vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server:
         miss_then_hit(cluster, server, tokens(0, 600))
-    with urllib.request.urlopen(metrics) as reply:
-        assert re.search(r"^lmcache_kvkeep_loaded_objects_total\S* [1-9]", reply.read().decode(), re.M)
+    assert count(metrics, "loaded_objects") > 0
 
 
 def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):
     prompt = tokens(1, 600)
-    with vllm(tmp_path, lmcache_server[0], "kvkeep.lmcache.vllm", "LMCacheConnector") as server:
+    with vllm(tmp_path, lmcache_server[0]) as server:
 
         def load(name, folder, seed):
             path = models.adapter(tmp_path / folder, seed)
@@ -134,6 +147,40 @@ def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server,
         models.llama(tmp_path / "model", seed=1)
         server.post("/collective_rpc", method="reload_weights")
         miss_then_hit(cluster, server, prompt)
+
+
+def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
+    router = Router(endpoint := f"ipc://{tmp_path}/events")
+    events = ("--kv-events-config", json.dumps({"enable_kv_cache_events": True, "endpoint": endpoint}))
+    # As on a GPU. LMCache sends no events in the mode that it chooses for a CPU.
+    mode = {"LMCACHE_MP_TRANSFER_MODE": "lmcache_driven"}
+    with serving(tmp_path, options, "default") as (port, _), vllm(tmp_path, port, *events, **mode) as server:
+        server.complete(prompt := tokens(2, 600))
+        # Events leave only with a step.
+        held = wait_for(lambda: server.complete([5]) and len(held := router.holds("CPU")) == 2 and held, "the events")
+        assert [run for _, run in held.values()] == [prompt[:256], prompt[256:512]]
+
+
+def test_a_hit_behind_a_slow_link_is_recomputed(tmp_path):
+    with contextlib.ExitStack() as stack:
+        stack.callback((cluster := Cluster(tmp_path, nodes=0)).stop)
+        node = [KVKEEP, "node", "--masters", cluster.masters, "--listen", f"127.0.0.1:{free_port()}"]
+        node += ["--disk", tmp_path / "disk", "--disk-size", "256MiB", "--bandwidth", "1MB"]
+        stack.callback(stack.enter_context(subprocess.Popen(node)).kill)
+        options = {"masters": cluster.masters, "lookup_timeout": PATIENT["lookup_timeout"]}
+        port, metrics = stack.enter_context(serving(tmp_path, options))
+        server, seeds = stack.enter_context(vllm(tmp_path, port)), itertools.count()
+
+        def declines():
+            before = len(cluster.objects())
+            expected = server.complete(prompt := tokens(next(seeds), 1600), max_tokens=1)
+            cluster.wait_for_objects(before + 6)
+            assert server.complete(prompt, max_tokens=1)["token_ids"] == expected["token_ids"]
+            return count(metrics, "declined_loads")
+
+        wait_for(declines, "a load to be declined")
+        # The link's rate was learnt from a load that was cut short at what recomputing costs.
+        assert count(metrics, "failed_loads") > 0
 
 
 def test_lmcache_finds_the_keys_that_outlive_a_node(tmp_path):

@@ -5,6 +5,7 @@ import io
 
 import torch
 import transformers
+import vllm_models
 from harness import MODEL, tiny_model, tokens, wait_for
 from sglang_harness import LENGTH, PAGE, Sglang, running
 
@@ -45,17 +46,76 @@ def test_a_hybrid_with_recurrent_states(options, tmp_path):
         b.assert_hit(prompt, a.ask(prompt)[1], 45)
 
 
+def test_a_mamba_hybrid(options, tmp_path):
+    mamba = {"mamba_n_heads": 4, "mamba_d_head": 64, "mamba_d_state": 16, "mamba_n_groups": 1, "mamba_chunk_size": 64}
+    layers = {"layer_types": ["mamba", "attention"], "num_hidden_layers": 2, "num_key_value_heads": 2}
+    config = transformers.GraniteMoeHybridConfig(**SHAPE | layers, **mamba, num_local_experts=0)
+    model, prompt = save_model(tmp_path / "model", config), tokens(0, 40)
+    flags = ["--max-mamba-cache-size", "64", "--page-size", "1", "--disable-overlap-schedule"]
+    with running(*(Sglang(tmp_path / f"{n}.log", model, options, *flags) for n in "ab")) as (a, b):
+        assert "hybrid_ssm=True" in a.log()
+        prompt += a.fill(prompt, pages=45 + 1)[:, 1].int().tolist() + tokens(1, 10)
+        b.assert_hit(prompt, a.ask(prompt)[1], 45)
+
+
+GUESSING = ["--speculative-num-steps", "1", "--speculative-eagle-topk", "1", "--speculative-num-draft-tokens", "2"]
+GUESSING += ["--attention-backend", "triton"]
+#: Of one layer.
+TOKEN_BYTES = 2 * 2 * 64 * 4
+
+
+def assert_draft_loaded(server):
+    """Answers don't depend on a draft's state. Its layer is stored in the model's pages, or in a pool of its own."""
+    wait_for(lambda: server.count("loaded_bytes") == 5 * PAGE * 4 * TOKEN_BYTES, "the draft's layer too", 20)
+
+
 def test_a_draft_model(options, tmp_path):
     tiny_model().save_pretrained(tmp_path / "model")
     tiny_model(1, num_hidden_layers=1).save_pretrained(tmp_path / "draft")
     flags = ["--speculative-algorithm", "STANDALONE", "--speculative-draft-model-path", tmp_path / "draft"]
-    flags += ["--speculative-num-steps", "1", "--speculative-eagle-topk", "1", "--speculative-num-draft-tokens", "2"]
-    flags += ["--attention-backend", "triton"]
     prompt = tokens(0, 5 * PAGE + 2)
-    with running(Sglang(tmp_path / "log", tmp_path / "model", options, *flags)) as (server,):
+    with running(Sglang(tmp_path / "log", tmp_path / "model", options, *flags, *GUESSING)) as (server,):
         expected = server.fill(prompt, pages=5)
         server.flush()
         server.assert_hit(prompt, expected, 5 * PAGE)
+
+
+def test_an_eagle_head_counts_by_its_weights(options, tmp_path):
+    def serve(seed):
+        head = vllm_models.eagle(tmp_path / f"head{seed}", seed, architecture="LlamaForCausalLMEagle")
+        flags = ["--speculative-algorithm", "EAGLE", "--speculative-draft-model-path", head]
+        return Sglang(tmp_path / f"{seed}.log", model, options, *flags, *GUESSING)
+
+    model, prompt = vllm_models.llama(tmp_path / "model"), tokens(0, 5 * PAGE + 3)
+    with running(serve(0), serve(1)) as (server, other):
+        expected = server.fill(prompt, pages=5)
+        server.flush()
+        server.assert_hit(prompt, expected, 5 * PAGE)
+        assert_draft_loaded(server)
+        other.fill(prompt, pages=5)
+
+
+def test_multi_token_prediction(options, tmp_path):
+    model, prompt = vllm_models.mimo(tmp_path / "model"), tokens(0, 5 * PAGE + 3)
+    with running(Sglang(tmp_path / "log", model, options, "--speculative-algorithm", "NEXTN", *GUESSING)) as (server,):
+        expected = server.fill(prompt, pages=5)
+        server.flush()
+        server.assert_hit(prompt, expected, 5 * PAGE)
+        assert_draft_loaded(server)
+
+
+def test_the_same_checkpoint_misses_when_it_is_quantised(options, tmp_path):
+    def serve(name, *flags):
+        return Sglang(tmp_path / f"{name}.log", model, options, "--dtype", "bfloat16", *flags)
+
+    model, prompt = vllm_models.llama(tmp_path / "model"), tokens(0, 5 * PAGE + 3)
+    with running(serve("plain"), serve("fp8", "--quantization", "fp8")) as servers:
+        answers = [server.fill(prompt, pages=5) for server in servers]
+        assert not torch.allclose(*answers, atol=0.01)
+        for server in servers:
+            expected = server.ask(prompt)[1]
+            server.flush()
+            server.assert_hit(prompt, expected, 5 * PAGE)
 
 
 def test_mla_is_stored_once_for_two_ranks(cluster, options, tmp_path):

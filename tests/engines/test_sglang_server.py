@@ -1,10 +1,13 @@
 """Whole SGLang servers: whose weights, adapter and layers a page belongs to."""
 
+import itertools
+import json
 import re
 
 import pytest
 import torch
 from harness import PATIENT, tiny_model, tokens, wait_for
+from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
 
@@ -119,3 +122,31 @@ def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
             assert server.count("hit_objects") == 0
             server.flush()
             server.assert_hit(prompt, expected)
+
+
+def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    # A page takes 32 KiB on each rank, and a prompt 1.6 MiB.
+    options |= {"local_cache": str(tmp_path / "local"), "local_cache_size": "4MiB"}
+    router = Router(endpoint := f"ipc://{tmp_path}/events")
+    flags = ["--tp-size", "2", "--kv-events-config", json.dumps({"publisher": "zmq", "endpoint": endpoint})]
+    with running(Sglang(tmp_path / "log", model, options, *flags, "--skip-server-warmup")) as (server,):
+        server.fill(prompt := tokens(0, LENGTH))
+        wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced")
+        first = dict(router.holds("DISK"))
+        assert first == router.holds("GPU")
+
+        # A flush tells routers to forget everything, and a load then shows that the pages are still here.
+        server.flush()
+        wait_for(lambda: not router.holds("GPU") and not router.holds("DISK"), "the flush")
+        assert server.ask(prompt)[0] == HIT
+        wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced again")
+        assert router.holds("DISK") == first
+
+        seeds = itertools.count(1)
+
+        def has_left():
+            server.fill(tokens(next(seeds), LENGTH))
+            return not first.keys() <= router.holds("DISK").keys()
+
+        wait_for(has_left, "other prompts to push it out")

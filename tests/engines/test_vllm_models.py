@@ -1,7 +1,9 @@
 """Each kind of model on real vLLM servers: a second server hits, and answers as vLLM's own prefix cache does."""
 
 import json
+import random
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import vllm_models as models
 from harness import Vllm, assert_same, together, tokens, wait_for
@@ -35,7 +37,8 @@ def capacity(server):
     return re.search(r"KV cache size: ([\d,]+) tokens", server.log())[1]
 
 
-def test_sliding_window(tmp_path, options):
+def test_sliding_window(tmp_path, cluster, options):
+    before = cluster.objects()
     model = models.gemma3(tmp_path / "model")
     flags = (*FLAGS, "--block-size", "32", "--max-num-batched-tokens", "512")
     with two_servers(tmp_path, options, model, *flags) as (first, second):
@@ -47,9 +50,48 @@ def test_sliding_window(tmp_path, options):
         second.post("/reset_prefix_cache")
         answer, loaded = second.ask(branch)
         assert loaded == 640
+
+        # With several groups, a failed load starts the request again from nothing.
+        cluster.damage(cluster.objects() - before)
+
+        def load_fails():
+            second.post("/reset_prefix_cache")
+            assert_same(second.complete(branch), answer)
+            return second.metric("kvkeep_failed_loads_total")
+
+        wait_for(load_fails, "a load that finds the damage")
     with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
         assert capacity(plain) == capacity(second)
         assert_same(answer, plain.complete(branch))
+
+
+def test_a_window_shorter_than_a_chunk_under_preemption(tmp_path, options):
+    model, draw = models.gemma3(tmp_path / "model", window=64), random.Random(0)
+    prompts = [tokens(n % 4, draw.randrange(130, 1000)) + tokens(n + 4, draw.randrange(1, 100)) for n in range(16)]
+    flags = (*FLAGS, "--block-size", "32", "--max-num-batched-tokens", "300", "--max-model-len", "1200")
+    cramped = Vllm(tmp_path / "1.log", options, *flags, "--num-gpu-blocks-override", "80", model=model, threads=1)
+    plain = Vllm(tmp_path / "2.log", None, *flags, "--no-enable-prefix-caching", model=model, threads=1)
+
+    def answers(server):
+        with ThreadPoolExecutor(8) as pool:
+            return list(pool.map(lambda prompt: server.complete(prompt, max_tokens=40), prompts))
+
+    with together(cramped, plain):
+        for answer, expected in zip(answers(cramped) + answers(cramped), answers(plain) * 2, strict=True):
+            assert_same(answer, expected)
+        assert cramped.metric("num_preemptions_total") > 0
+        assert cramped.loaded_tokens() > 0
+        cramped.settle()
+
+        # vLLM would load two of these at once, into 56 blocks. Neither could then get the 27 that it needs to go on.
+        heads = [tokens(seed, 768) for seed in range(100, 106)]
+        for head in heads:
+            cramped.complete([*head, 0], max_tokens=1)
+            cramped.settle()
+        cramped.post("/reset_prefix_cache")
+        answer, loaded = cramped.ask(batch := [head + tokens(0, 280) for head in heads])
+        assert loaded > 0
+        assert_same(answer, plain.complete(batch[0]))
 
 
 def test_mamba_hybrid(tmp_path, options):
@@ -90,6 +132,15 @@ def test_eagle(tmp_path, options):
         assert second.ask(PROMPT[:1024] + tokens(1, 50))[1] == 1024 - 128
 
 
+def test_multi_token_prediction(tmp_path, options):
+    flags = (*FLAGS, "--speculative-config", json.dumps({"method": "mtp", "num_speculative_tokens": 1}))
+    with two_servers(tmp_path, options, models.mimo(tmp_path / "model"), *flags) as (first, second):
+        assert_shares(first, second, 1024)
+        assert second.metric("spec_decode_num_draft_tokens_total") > 0
+        # Three layers, and the one that predicts.
+        assert second.metric("kvkeep_loaded_bytes_total") == 1024 * 4 * 1024
+
+
 def test_images_count_by_their_content(tmp_path, options):
     def ask(server, image, **name):
         before = server.loaded_tokens()
@@ -115,3 +166,11 @@ def test_images_count_by_their_content(tmp_path, options):
         again, loaded = ask(second, 0)
         assert loaded == 384
         assert close(again, cat)
+
+        # With its processor's cache emptied, vLLM takes a new image under the old id, and serves the old one's state.
+        before = first.metric("kvkeep_saved_objects_total")
+        first.post("/reset_mm_cache")
+        first.post("/reset_prefix_cache")
+        assert close(ask(first, 2, uuid="photo")[0], cat)
+        first.settle()
+        assert first.metric("kvkeep_saved_objects_total") == before

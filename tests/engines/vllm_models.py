@@ -52,15 +52,30 @@ def deepseek(folder):
     return _write(folder, transformers.DeepseekV3Config(**shape, **latent, **experts))
 
 
-def eagle(folder, seed=0):
+def eagle(folder, seed=0, architecture="LlamaForCausalLM"):
     """A one-layer EAGLE head for `llama`."""
     model = tiny_model(seed + 100, num_hidden_layers=1)
-    model.config.architectures = ["LlamaForCausalLM"]
+    model.config.architectures = [architecture]
     model.config.save_pretrained(folder)
     weights = {f"layers.{name}": tensor for name, tensor in model.model.layers.state_dict().items()}
     del weights["layers.0.input_layernorm.weight"]
     weights |= {"fc.weight": torch.randn(256, 512) * 0.1, "embed_tokens.weight": model.model.embed_tokens.weight.data}
     save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def mimo(folder):
+    """Qwen2 with a layer for multi-token prediction, which is the last of the four made here."""
+    config = transformers.Qwen2Config(**SHAPE, num_hidden_layers=4)
+    weights = load((_write(folder, config) / "model.safetensors").read_bytes())
+    head = "model.mtp_layers.0."
+    weights = {name.replace("model.layers.3.", head): tensor for name, tensor in weights.items()}
+    weights |= {f"{head}{norm}_layernorm.weight": torch.ones(256) for norm in ("token", "hidden", "final")}
+    weights[f"{head}input_proj.weight"] = torch.randn(256, 512) * 0.1
+    save_file(weights, folder / "model.safetensors")
+    changes = {"num_hidden_layers": 3, "layer_types": config.layer_types[:3], "num_nextn_predict_layers": 1}
+    changes["architectures"] = ["MiMoForCausalLM"]
+    (folder / "config.json").write_text(json.dumps(json.loads((folder / "config.json").read_text()) | changes))
     return folder
 
 

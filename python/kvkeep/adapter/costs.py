@@ -12,7 +12,7 @@ GRACE_S = 0.025
 _DECAY = 0.8
 
 
-class _Ratio:
+class Ratio:
     """The ratio of two decaying sums, in which a large measurement counts for more than a small one."""
 
     def __init__(self) -> None:
@@ -34,9 +34,9 @@ class Costs:
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._seconds_per_token = _Ratio()
-        self._seconds_per_byte = _Ratio()
-        self._hit_share = _Ratio()
+        self._seconds_per_token = Ratio()
+        self._seconds_per_byte = Ratio()
+        self._hit_share = Ratio()
         self._lookup_seconds = (0.0, 0.0)
 
     def computed(self, tokens: int, seconds: float) -> None:

@@ -131,22 +131,18 @@ class Store:
                 self._next_sample = float("inf")
                 self._threads.submit(self._sample, keys[: max(1, _SAMPLE_BYTES // object_bytes)], object_bytes)
 
-    def check_masters(self) -> None:
-        """For callers of `client` whose lookup got no answer: begins an outage, unless the masters answer now."""
-
-        def check() -> None:
-            with self._surviving_refusal():
-                if cause := self._probe(self.settings.lookup_timeout):
-                    self._report_outage(cause)
-
-        if self.available and not self._closed.is_set():
-            self._threads.submit(check)
-
     def exists(self, keys: Sequence[bytes]) -> list[bool]:
         """Whether each key is cached, for objects that form no prefix."""
         if keys and self.available:
             with self._surviving_refusal():
                 return self.client.exists(keys, timeout=self.settings.lookup_timeout)
+        return [False] * len(keys)
+
+    def exists_locally(self, keys: Sequence[bytes]) -> list[bool]:
+        """Whether each key would be loaded from this machine's local cache."""
+        if keys and self.available:
+            with self._surviving_refusal():
+                return self.client.exists_locally(keys)
         return [False] * len(keys)
 
     def mark(self, key: bytes, ttl: float) -> bool:
@@ -170,7 +166,7 @@ class Store:
     def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
         loaded = 0
         if (remaining := deadline - time.monotonic()) > 0:
-            with self._timing_load() as sizes, self._surviving_refusal():
+            with self.timing_load() as sizes, self._surviving_refusal():
                 loaded = self.client.load_prefix(keys, buffers, timeout=remaining)
                 sizes.extend(map(size_of, buffers[:loaded]))
         counters.add(loaded_objects=loaded, failed_loads=len(keys) - loaded)
@@ -224,8 +220,11 @@ class Store:
             self._next_sample = began + (time.monotonic() - began) / _SAMPLE_SHARE
 
     @contextmanager
-    def _timing_load(self) -> Iterator[list[int]]:
-        """Time in which loads overlap counts once, so bytes over seconds is the rate of the link."""
+    def timing_load(self) -> Iterator[list[int]]:
+        """Times a load, which adds the sizes of the objects that arrived to the list.
+
+        Time in which loads overlap counts once, so bytes over seconds is the rate of the link.
+        """
         sizes: list[int] = []
         with self._lock:
             if not self._loads:

@@ -1,4 +1,4 @@
-"""LMCache's `native_plugin` L2 adapter. It imports nothing from LMCache.
+"""LMCache's `native_plugin` L2 adapter.
 
 Every submission completes exactly once, with a result for each key: LMCache takes a success without them to mean that
 everything was loaded.
@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import functools
 import importlib.metadata
+import itertools
 import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 from .. import Completion, Result, Status
@@ -20,6 +22,7 @@ from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace, Unsupported, require_version
 from ..adapter.settings import Settings
 from ..adapter.store import Store, stored
+from .prefill import PrefillHints
 
 __all__ = ["Connector"]
 
@@ -53,6 +56,8 @@ class Connector:
         except BaseException:
             self._store.close()
             raise
+        self._hints = PrefillHints(self._store.costs, self._hosted)
+        self._loading_bytes: dict[object, int] = {}
         self._queue = self._store.client.queue()
         self._lock = threading.Lock()
         self._pending: dict[int, _Pending] = {}
@@ -61,17 +66,26 @@ class Connector:
         return self._queue.fileno()
 
     def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
-        sizes, began = [buffer.nbytes for buffer in buffers], time.monotonic()
+        sizes, queued = [buffer.nbytes for buffer in buffers], sum(list(self._loading_bytes.values()))
+        timeout = self._store.costs.load_timeout(self._hints.tokens(keys), queued + sum(sizes))
+        if timeout is None:
+            alike = [self._keyspace.key(key) for key, size in zip(keys, sizes, strict=False) if size == sizes[0]]
+            self._store.decline([] if queued else alike, max(sizes[:1], default=0))
+            return self._submit(keys, None, lambda _: (True, [False] * len(keys)))
+        timing = ExitStack()
+        arrived = timing.enter_context(self._store.timing_load())
+        self._loading_bytes[timing] = sum(sizes)
 
         def judge(results: list[Result]) -> tuple[bool, list[bool]]:
-            # An object that is shorter than its buffer is not the chunk that LMCache expects.
-            done = [r.status is Status.HIT and r.size == size for r, size in zip(results, sizes, strict=False)]
-            loaded_bytes = sum(size for size, loaded in zip(sizes, done, strict=False) if loaded)
-            counters.add(loaded_objects=sum(done), loaded_bytes=loaded_bytes, failed_loads=len(keys) - sum(done))
-            counters.add(load_seconds=time.monotonic() - began)
+            del self._loading_bytes[timing]
+            with timing:
+                # An object that is shorter than its buffer is not the chunk that LMCache expects.
+                done = [r.status is Status.HIT and r.size == size for r, size in zip(results, sizes, strict=False)]
+                arrived.extend(itertools.compress(sizes, done))
+            counters.add(loaded_objects=sum(done), failed_loads=len(keys) - sum(done))
             return _answered(results), done
 
-        return self._submit(keys, lambda ours: self._queue.submit_get(ours, buffers), judge)
+        return self._submit(keys, lambda ours: self._queue.submit_get(ours, buffers, timeout=timeout), judge)
 
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
         sizes = [buffer.nbytes for buffer in buffers]
@@ -88,20 +102,25 @@ class Connector:
         return self._submit(keys, submit if self._store.takes_saves else None, judge)
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
+        began, wait = time.monotonic(), self._store.costs.lookup_wait(self._hints.tokens(keys))
+
         def judge(results: list[Result]) -> tuple[bool, list[bool]]:
             found = [result.status is Status.HIT for result in results]
             # LMCache ignores every key of a lookup that failed, so one key that is out of reach is only a miss.
             answered = _answered(results)
-            counters.add(queried_objects=len(keys), hit_objects=sum(found), failed_lookups=not answered)
-            if not answered:
-                self._store.check_masters()
+            if answered:
+                self._store.costs.looked_up(len(keys), sum(found), time.monotonic() - began)
+                counters.add(queried_objects=len(keys), hit_objects=sum(found))
+            else:
+                # Asking again with no one waiting shows whether the masters are slow or gone.
+                self._store.start_match([self._keyspace.key(key) for key in keys])
             return answered, found
 
         def submit(ours: list[bytes]) -> int:
             self._store.record(ours)
-            return self._queue.submit_exists(ours, timeout=self._settings.lookup_timeout)
+            return self._queue.submit_exists(ours, timeout=wait)
 
-        return self._submit(keys, submit if self._store.available else None, judge)
+        return self._submit(keys, submit if wait and self._store.available else None, judge)
 
     def submit_batch_delete(self, keys: Sequence[str]) -> int:
         def judge(results: list[Result]) -> tuple[bool, list[bool]]:
@@ -119,6 +138,7 @@ class Connector:
         return drained
 
     def close(self) -> None:
+        self._hints.close()
         self._queue.close()
         self._store.close()
 

@@ -10,15 +10,18 @@ import secrets
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from ..adapter.costs import Ratio
 from ..adapter.errors import log, never_raises
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
 from ..vllm.identity import checkpoint, model_keyspace
 from ..vllm.lora import ServerAdapters
 from ..vllm.names import describe_medium
+from ..vllm.prefill_clock import PrefillClock
 from ..vllm.provenance import Labels
 from ..vllm.weights import HARMLESS_CALLS
 from . import supported_version
+from .prefill import PREFILL_HINT
 
 # Before the imports that another release may lack.
 supported_version()
@@ -45,13 +48,25 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._private = self._keyspace.private()
         #: vLLM's own caches know an adapter or an image by a label, and go on serving its first meaning.
         self._labels = Labels()
+        self._tokens_per_second = Ratio()
+        self._clock = PrefillClock(self._tokens_per_second.add)
         intercept(find_caller("EngineCore").model_executor, "collective_rpc", self._call_workers)
+
+    def build_connector_meta(self, scheduler_output: Any) -> Any:
+        self._clock.step(scheduler_output.num_scheduled_tokens)
+        return super().build_connector_meta(scheduler_output)
+
+    def request_finished(self, request: Any, block_ids: Any) -> Any:
+        self._clock.stop(request)
+        return super().request_finished(request, block_ids)
 
     def _get_or_create_request_tracker(self, request: Any) -> Any:
         known = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:
             tracker.cache_salt = self._salt(request) or secrets.token_hex(16)
+            # Also when it is None, since callers too can put entries here.
+            tracker.request_configs = (tracker.request_configs or {}) | {PREFILL_HINT: self._tokens_per_second.get()}
         return tracker
 
     @never_raises(None)

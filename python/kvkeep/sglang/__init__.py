@@ -19,12 +19,14 @@ from ..adapter.counters import SERIES, counters
 from ..adapter.errors import never_raises
 from ..adapter.identity import Unsupported, require_version
 from ..adapter.intercept import find_caller
+from ..adapter.residency import Residency
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 
 # Before the imports that another release may lack.
 require_version("SGLang", sglang.__version__, "1.0.1", "1.0")
 
+from .events import can_publish, describe_pages, shard_of  # noqa: E402
 from .pools import Pool  # noqa: E402
 from .server import NamedModel, Server  # noqa: E402
 
@@ -51,8 +53,15 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
         scheduler = find_caller("Scheduler")
-        self._model = Server(scheduler, settings.model_id) if scheduler else NamedModel(settings.model_id)
+        self._model = (
+            Server(scheduler, settings.model_id, self._withdraw) if scheduler else NamedModel(settings.model_id)
+        )
         self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
+        self._residency = Residency(self._store)
+        self._events: list[object] = []
+        if settings.local_cache and self._model.is_starting and can_publish(storage_config):
+            self.publishes_kv_events = True
+            self.kv_event_shard, self.kv_event_shard_count = shard_of(storage_config)
         try:
             self._store.announce(f"SGLang {sglang.__version__}", self._model.start(self._store.costs))
         except BaseException:
@@ -91,20 +100,20 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         return hicache.PoolTransferResult(max(lengths, default=0), longest if found else {}, sorted(lengths))
 
     def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
-        return _leading(self._load(_KV, keys, host_indices), keys)
+        return _leading(self._load(_KV, keys, host_indices, extra_info), keys)
 
     def batch_set_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
-        return _leading(self._save(_KV, _earlier(extra_info), keys, host_indices), keys)
+        return _leading(self._save(_KV, _earlier(extra_info), keys, host_indices, extra_info), keys)
 
     def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
-        return {t.name: _leading(self._load(t.name, t.keys, t.host_indices), t.keys) for t in transfers}
+        return {t.name: _leading(self._load(t.name, t.keys, t.host_indices, extra_info), t.keys) for t in transfers}
 
     def batch_set_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
         results = {}
         for t in transfers:
             # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
             earlier = _earlier(extra_info) if t.hit_policy == hicache.PoolHitPolicy.ALL_PAGES else []
-            results[t.name] = _leading(self._save(t.name, earlier, t.keys, t.host_indices), t.keys)
+            results[t.name] = _leading(self._save(t.name, earlier, t.keys, t.host_indices, extra_info), t.keys)
         return results
 
     def exists(self, key: str) -> bool:
@@ -119,8 +128,17 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         for name, amount in counters.take().items():
             _series()[name].inc(amount)
 
+    def pending_kv_events(self) -> int:
+        self._events += self._residency.take()
+        return len(self._events)
+
+    def take_kv_events(self) -> list[object]:
+        events, self._events = self._events, []
+        return events
+
     def close(self) -> None:
         self._model.close()
+        self._residency.close()
         self._store.close()
 
     def _copying_call(self, *args: object, **kwargs: object) -> None:
@@ -146,24 +164,41 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         return lengths
 
     @never_raises(0)
-    def _load(self, name: str, names: list[str] | None, indices: torch.Tensor) -> int:
+    def _load(self, name: str, names: list[str] | None, indices: torch.Tensor, extra_info: Any) -> int:
         if not names or (keyspace := self._model.for_loads()) is None:
             return 0
         pool = self._pools[name]
         # A window or a state is worth the whole prefix before it, which has been loaded by now.
         timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens, 0) if name == _KV else None
         deadline = time.monotonic() + (timeout or self._store.timeout)
-        return self._store.load(pool.keys(keyspace, names), pool.pages(len(names), indices), deadline)
+        keys = pool.keys(keyspace, names)
+        loaded = self._store.load(keys, pool.pages(len(names), indices), deadline)
+        self._offer(name, names, keys[:loaded], extra_info)
+        return loaded
 
     @never_raises(0)
-    def _save(self, name: str, earlier: list[str], names: list[str] | None, indices: torch.Tensor) -> int:
+    def _save(
+        self, name: str, earlier: list[str], names: list[str] | None, indices: torch.Tensor, extra_info: Any
+    ) -> int:
         if not names:
             return 0
         if (keyspace := self._model.for_saves()) is None:
             counters.add(dropped_saves=len(names))
             return 0
         pool, deadline = self._pools[name], time.monotonic() + self._store.timeout
-        return self._store.save(pool.keys(keyspace, [*earlier, *names]), pool.pages(len(names), indices), deadline)
+        chain = pool.keys(keyspace, [*earlier, *names])
+        saved = self._store.save(chain, pool.pages(len(names), indices), deadline)
+        self._offer(name, names, chain[len(earlier) :][:saved], extra_info)
+        return saved
+
+    def _offer(self, pool: str, names: list[str], keys: list[bytes], extra_info: Any) -> None:
+        # Routers match prefixes on full attention.
+        if pool == _KV and (pages := describe_pages(names, keys, extra_info)):
+            self._residency.offer(pages)
+
+    def _withdraw(self) -> None:
+        if self.publishes_kv_events:
+            self._residency.withdraw_all()
 
 
 def _earlier(extra_info: Any) -> list[str]:

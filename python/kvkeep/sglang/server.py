@@ -48,6 +48,8 @@ _MODEL_ARGUMENTS = (
 class NamedModel:
     """Outside a server there are no weights to look at, so the user names them."""
 
+    is_starting = False
+
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
             raise Unsupported('outside a server, set "model_id" to identify the weights')
@@ -69,10 +71,13 @@ class NamedModel:
 
 
 class Server:
-    def __init__(self, scheduler: Any, model_id: str | None) -> None:
+    """`on_reset` is called when what routers have been told about this server no longer holds."""
+
+    def __init__(self, scheduler: Any, model_id: str | None, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
         self._scheduler = scheduler
+        self._on_reset = on_reset
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)
         self._wrappers = ExitStack()
         self._adapters: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
@@ -89,6 +94,10 @@ class Server:
         self._watches_flushes = False
         self._prefills: dict[float, int] = {}
         self._last_result = 0.0
+
+    @property
+    def is_starting(self) -> bool:
+        return not self._running
 
     def start(self, costs: Costs) -> Keyspace:
         self._costs = costs
@@ -115,6 +124,7 @@ class Server:
         """Other servers may be using the same pages, so this one only stops seeing them."""
         log.warning("kvkeep: %s, so this server loads and saves nothing until it is restarted", reason)
         self._shares = False
+        self._on_reset()
 
     def close(self) -> None:
         self._wrappers.close()
@@ -148,6 +158,7 @@ class Server:
             log.info("kvkeep: the weights changed; key space %s", keyspace)
             self._mixed |= self._used
             self._keyspace = keyspace
+            self._on_reset()
         self._changing = False
         self._warn_if_mixed()
 
@@ -158,6 +169,7 @@ class Server:
     def _on_flush(self, reset: Callable[[], None]) -> None:
         reset()
         self._used = self._mixed = False
+        self._on_reset()
 
     def _on_batch(self, run: Callable[..., Any], batch: Any, *args: Any, **kwargs: Any) -> Any:
         self._used = True

@@ -96,6 +96,9 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     request_finished_all_groups = request_finished
 
+    def take_events(self) -> list[Any]:
+        return self._scheduler.take_events()
+
     def has_pending_push_work(self) -> bool:
         return self._scheduler.needs_step
 

@@ -34,6 +34,15 @@ class Group:
     object_blocks: int
     is_full: bool
     is_recurrent: bool
+    #: The most blocks that a request holds at once, if this group frees them as it goes.
+    block_limit: int | None
+
+    def most_blocks(self, resumed_tokens: int, tokens: int, guessed_tokens: int) -> int:
+        """A bound on the blocks of a prompt of `tokens` that resumes after `resumed_tokens`, until its first output."""
+        end = (tokens + 2 * guessed_tokens) // self.block_tokens + 1
+        blocks = end - self.skipped_tokens(resumed_tokens) // self.block_tokens
+        # A recurrent layer also keeps a state for each guess, and a checkpoint.
+        return min(blocks, self.block_limit or blocks) + self.is_recurrent * (guessed_tokens + 1)
 
     def first_chunk_needed(self, chunks: int) -> int:
         """To resume after `chunks`."""
@@ -78,6 +87,7 @@ def describe_groups(cache: Any, managers: Sequence[Any]) -> list[Group]:
         block, skipped = manager.block_size, manager.get_num_skipped_tokens
         most_needed = max(end // block - skipped(end) // block for end in range(chunk, (chunk + 1) * chunk, chunk))
         is_full, is_recurrent = kinds[number] == "FullAttentionManager", kinds[number] == "MambaManager"
-        return Group(number, block, chunk, skipped, max(1, min(most_needed, chunk // block)), is_full, is_recurrent)
+        object_blocks, limit = max(1, min(most_needed, chunk // block)), manager.max_admission_blocks_per_request
+        return Group(number, block, chunk, skipped, object_blocks, is_full, is_recurrent, limit)
 
     return [describe(number, manager) for number, manager in enumerate(managers)]

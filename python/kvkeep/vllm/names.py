@@ -15,6 +15,10 @@ from vllm.multimodal.hasher import MultiModalHasher
 
 from ..adapter.identity import Keyspace
 
+_HANDFUL = 64
+#: These act on an item after the processor has made its tensors.
+_ENCODER_SETTINGS = ("video_pruning", "mm_encoder_attn", "mm_encoder_fp8_scale_path", "mm_device_do_normalize")
+
 
 @dataclass(frozen=True)
 class Medium:
@@ -70,14 +74,22 @@ class Names:
 def describe_medium(config: Any, item: Any) -> Medium:
     settings, place = config.model_config.multimodal_config, item.mm_position
     digest = None
-    # With the shared-memory cache, an item's data is only its address there.
-    if item.data and settings.mm_processor_cache_type != "shm":
+    tensors = {name: element.data for name, element in sorted((item.data or {}).items())}
+    # In place of its content, an item may have only its size, or its address in shared memory: a handful of numbers.
+    # And with an encoder connector, what the model is given comes from another server.
+    if _count_values(list(tensors.values())) > max(place.length, _HANDFUL) and config.ec_transfer_config is None:
         digest = MultiModalHasher.hash_kwargs(
             settings.mm_hasher_algorithm,
             modality=item.modality,
-            tensors={name: element.data for name, element in sorted(item.data.items())},
+            tensors=tensors,
             is_embed=place.is_embed,
-            encoder=(settings.compute_hash(), settings.video_pruning_rate),
+            encoder=repr([value for name, value in vars(settings).items() if name.startswith(_ENCODER_SETTINGS)]),
         )
     is_adapted = bool(config.lora_config and config.lora_config.enable_tower_connector_lora)
     return Medium(item.identifier, place.offset, place.offset + place.length, digest, is_adapted)
+
+
+def _count_values(data: object) -> int:
+    if isinstance(data, (list, tuple)):
+        return sum(map(_count_values, data))
+    return int(data.numel()) if isinstance(data, torch.Tensor) else 0

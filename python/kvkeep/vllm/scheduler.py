@@ -10,6 +10,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 from concurrent.futures import wait
+from dataclasses import replace
 from typing import Any
 
 import vllm
@@ -21,6 +22,7 @@ from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 from .engine import wants_every_token
+from .events import Events
 from .groups import describe_groups
 from .holds import Holds
 from .lookup import Found, Lookup, Lookups
@@ -29,6 +31,7 @@ from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
 from .prefill_clock import PrefillClock
 from .provenance import Provenance
+from .room import Room
 from .tracked import Tracked
 from .weights import ServerWeights
 
@@ -52,10 +55,11 @@ class Scheduler:
         executor = engine and engine.model_executor
         self._weights = ServerWeights(config, settings.model_id, executor, self._provenance.encoder_cache_cleared)
         self._adapters = ServerAdapters()
-        self._clock = PrefillClock(self._store.costs)
+        self._clock = PrefillClock(self._store.costs.computed)
         self._tracked: dict[str, Tracked] = {}
         self._admitted: list[Tracked] = []
         self._loading_bytes: dict[str, int] = {}
+        self._events: Events | None = None
         self._is_asked = False
         self._plan = Plan()
 
@@ -64,12 +68,17 @@ class Scheduler:
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
         self._holds = Holds(self._pool, self._weights.worker_count)
+        # One block stands for those that a group has dropped.
+        self._room = Room(self._pool.num_gpu_blocks - 1, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
+        folder = self._store.settings.local_cache
+        if folder and self._pool.enable_kv_cache_events:
+            self._events = Events(self._store, folder, manager, self._groups)
         intercept(manager, "reset_prefix_cache", self._reset_prefix_cache)
 
     @property
     def needs_step(self) -> bool:
-        return bool(self._holds) or self._weights.needs_step
+        return bool(self._holds or (self._events and self._events.is_busy)) or self._weights.needs_step
 
     @never_raises(None)
     def arrive(self, request: Any) -> None:
@@ -86,6 +95,7 @@ class Scheduler:
             return None
         tracked = self._track(request)
         tracked.local_tokens, tracked.is_admitted = local_tokens, False
+        self._room.leave(request.request_id)
         lookup = tracked.lookup
         # Beside NIXL, the prefill server has the whole prompt ready.
         is_handed_over = self._has_siblings and (request.kv_transfer_params or {}).get("do_remote_prefill")
@@ -116,7 +126,8 @@ class Scheduler:
 
     def take_plan(self, step: Any) -> Plan:
         self._note_admissions()
-        self._clock.step(self._tracked, step.num_scheduled_tokens)
+        self._room.end_step(step.num_scheduled_tokens)
+        self._clock.step(step.num_scheduled_tokens)
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
             if tracked := self._tracked.get(request_id):
@@ -154,7 +165,12 @@ class Scheduler:
             counters.add(dropped_saves=tracked.put_off_objects)
             self._forget(tracked)
 
+    def take_events(self) -> list[Any]:
+        return [] if self._events is None else self._events.take()
+
     def close(self) -> None:
+        if self._events is not None:
+            self._events.close()
         self._lookups.close()
         self._store.close()
 
@@ -186,9 +202,17 @@ class Scheduler:
 
     def _forget(self, tracked: Tracked) -> None:
         del self._tracked[tracked.request.request_id]
+        self._room.leave(tracked.request.request_id)
         self._provenance.note_foreign_block(tracked)
         if lookup := tracked.lookup:
-            tracked.after_saves(lambda: self._lookups.remove_marker(lookup))
+            tracked.after_saves(lambda: self._publish(tracked, lookup))
+
+    def _publish(self, tracked: Tracked, lookup: Lookup) -> None:
+        """Lets decode servers and routers know that the request's saves have ended."""
+        self._lookups.remove_marker(lookup)
+        if self._events is not None and tracked.keyspace == self._weights.keyspace:
+            names = tracked.names.first(tracked.names.count(tracked.request.num_tokens))
+            self._events.offer_request(tracked.request, replace(lookup, names=names))
 
     def _await_lookup(self, lookup: Lookup, tokens: int) -> bool:
         """Whether the request should go on, with or without an answer."""
@@ -197,9 +221,11 @@ class Scheduler:
         wait([lookup.found], max(0, lookup.began + min(patience, _LOOKUP_PAUSE_S) - time.monotonic()))
         return lookup.found.done() or time.monotonic() >= lookup.began + patience
 
-    def _choose_load(self, tracked: Tracked, lookup: Lookup, found: Found) -> int:
+    def _choose_load(self, tracked: Tracked, lookup: Lookup, found: Found) -> int | None:
         if (tokens := found.chunks * self._chunk_tokens - tracked.local_tokens) <= 0:
             return 0
+        if not self._room.fits(found.chunks * self._chunk_tokens, tracked.request.num_tokens):
+            return None
         # All workers load at once, so the first stands for them, or the first that has the group.
         parts = []
         for group in self._groups:
@@ -230,6 +256,7 @@ class Scheduler:
                 transfers.append(Transfer(group.number, names[min(targets) :], list(targets.values())))
         self._loading_bytes[tracked.request.request_id] = tracked.load_bytes
         tracked.awaited_tokens = chunks * self._chunk_tokens
+        self._room.park(tracked.request.request_id, tracked.awaited_tokens, tracked.request.num_tokens)
         keeps_prefix = len(self._groups) == 1 and self._groups[0].is_full
         return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
 
@@ -247,6 +274,8 @@ class Scheduler:
             self._store.announce(f"vLLM {vllm.__version__}", keyspace)
         elif keyspace != earlier:
             log.info("kvkeep: the weights have changed, and the key space is now %s", keyspace)
+            if self._events is not None:
+                self._events.withdraw_all()
             for tracked in self._tracked.values():
                 if tracked.is_admitted:
                     self._provenance.runs_with(tracked, keyspace, tracked.adapter)
@@ -303,6 +332,8 @@ class Scheduler:
         self._weights.suspect()
         if is_reset := reset():
             self._provenance.prefix_cache_cleared()
+            if self._events is not None:
+                self._events.withdraw_all()
         return is_reset
 
 
