@@ -1,9 +1,10 @@
 """Loads into a GPU, for a model of Llama 3.1 8B's shape. It needs torch, transformers and kvkeep.
 
 python tests/engines/bench_gpu.py pool          # GB/s into scattered pages of a pool like vLLM's
-python tests/engines/bench_gpu.py first-token   # transformers with random weights, against recomputing
+python tests/engines/bench_gpu.py transformers  # time to first token, with random weights
+KVKEEP_VLLM_GPU_FLAGS= python tests/engines/bench_gpu.py vllm   # the same, over HTTP
 
-Each run saves new state, reads it for the first time, and compares every byte.
+Each run saves new state and reads it for the first time. The first two compare every byte.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import torch
-from harness import free_port, wait_for
+from harness import Vllm, free_port, together, wait_for
 from transformers import AutoModelForCausalLM, LlamaConfig
 
 from kvkeep._local_cluster import KVKEEP
@@ -28,6 +29,15 @@ from kvkeep.adapter.store import Settings, Store
 from kvkeep.transformers import BLOCK_TOKENS, PrefixCache, _chain
 
 LAYERS, HEADS, HEAD_SIZE, PAGE_TOKENS = 32, 8, 128, 16
+CONFIG = LlamaConfig(
+    architectures=["LlamaForCausalLM"],
+    hidden_size=4096,
+    intermediate_size=14336,
+    num_hidden_layers=LAYERS,
+    num_key_value_heads=HEADS,
+    vocab_size=128_256,
+    max_position_embeddings=131_072,
+)
 SOURCES = ("the local cache", "nodes", "nodes, with TLS")
 
 
@@ -106,7 +116,7 @@ def pool(args):
                 report(f"{n} tokens from {name}", lambda n=n: pool_run(store, mover, pages, state, n), args.runs)
 
 
-def first_token_run(model, cache, client, tokens):
+def transformers_run(model, cache, client, tokens):
     def answer(past):
         rest = ids if past is None else ids[:, past.get_seq_length() :]
         return model(rest, past_key_values=past, logits_to_keep=1).logits.argmax().item(), past
@@ -125,12 +135,9 @@ def first_token_run(model, cache, client, tokens):
 
 
 @torch.no_grad()
-def first_token(args):
-    shape = {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": LAYERS}
-    shape |= {"num_attention_heads": 32, "num_key_value_heads": HEADS, "vocab_size": 128_256}
+def in_transformers(args):
     with torch.device("cuda"):
-        config = LlamaConfig(**shape, max_position_embeddings=131_072)
-        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).eval()
+        model = AutoModelForCausalLM.from_config(CONFIG, dtype=torch.bfloat16).eval()
     for name in args.sources:
         with (
             source(name, args.dir) as options,
@@ -138,19 +145,44 @@ def first_token(args):
             PrefixCache(model, **options) as cache,
         ):
             for n in args.tokens:
-                report(f"{n} tokens from {name}", lambda n=n: first_token_run(model, cache, client, n), args.runs)
+                report(f"{n} tokens from {name}", lambda n=n: transformers_run(model, cache, client, n), args.runs)
+
+
+def vllm_run(plain, ours, tokens):
+    def ask(server):
+        seconds = timed(server.complete, prompt, 1)[0]
+        server.settle()
+        return seconds
+
+    prompt, before = torch.randint(CONFIG.vocab_size, (tokens,)).tolist(), ours.loaded_tokens()
+    recompute, miss, hit = ask(plain), ask(ours), ask(ours)
+    times = {"without kvkeep, s": recompute, "a miss, s": miss, "a hit, s": hit, "miss / without": miss / recompute}
+    return times | {"tokens loaded": ours.loaded_tokens() - before}
+
+
+def in_vllm(args):
+    flags = ["--skip-tokenizer-init", "--load-format", "dummy", "--dtype", "bfloat16", "--no-enable-prefix-caching"]
+    flags += ["--max-model-len", str(max(args.tokens) + 1), "--kv-cache-memory-bytes", "16G"]
+    for name in args.sources:
+        with source(name, args.dir) as options, tempfile.TemporaryDirectory() as folder:
+            CONFIG.save_pretrained(folder)
+            both = enumerate([None, options | {"model_id": "random"}])
+            with together(*(Vllm(f"{folder}/{n}.log", ours, *flags, model=folder) for n, ours in both)) as servers:
+                for n in args.tokens:
+                    report(f"{n} tokens from {name}", lambda n=n: vllm_run(*servers, n), args.runs)
 
 
 def main():
+    benchmarks = {"pool": pool, "transformers": in_transformers, "vllm": in_vllm}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("benchmark", choices=["pool", "first-token"])
+    parser.add_argument("benchmark", choices=benchmarks)
     parser.add_argument("--sources", nargs="+", choices=SOURCES, default=SOURCES)
     parser.add_argument("--tokens", type=int, nargs="+", default=[8000, 32_000])
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--dir", default="/dev/shm", help="where to keep 20 GiB of files")
     args = parser.parse_args()
     print(f"{torch.cuda.get_device_name()}, {os.cpu_count()} cores, files in {args.dir}")
-    {"pool": pool, "first-token": first_token}[args.benchmark](args)
+    benchmarks[args.benchmark](args)
 
 
 if __name__ == "__main__":
