@@ -111,3 +111,20 @@ fn a_begun_purge_finishes_through_a_failover_and_erases_every_disk() {
     site.run(&["purge", "kept"]).succeeds();
     assert_eq!(traces(&site, 0, 1000..1200) + traces(&site, 1, 1000..1200), 0, "a finished purge has erased");
 }
+
+#[test]
+fn the_purge_command_waits_through_a_failover() {
+    let mut site = Site::open(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(3, 1) });
+    let client = site.client("gone");
+    assert_eq!(client.put("key", secret(0)).unwrap().status, Status::Saved);
+    std::thread::scope(|scope| {
+        // A purge waits for the puts that were granted before it.
+        scope.spawn(|| client.put("slow", kvkeep_cluster::Value::new(b"slow", 0).to_vec(3 << 20)));
+        site.cluster.wait_for("the put to begin", |status| status.namespaces[0].writing + status.objects > 1).unwrap();
+        let purge = site.command(&["purge", "gone", "--timeout", "60s"]).spawn().unwrap();
+        eventually("the purge to begin", || client.exists(&["key"]).unwrap() == [false]);
+        let primary = site.cluster.primary().unwrap();
+        site.cluster.masters[primary].kill();
+        assert!(purge.wait_with_output().unwrap().status.success());
+    });
+}

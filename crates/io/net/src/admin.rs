@@ -105,10 +105,13 @@ impl Admin {
         mut page: impl FnMut(AdminReply),
     ) -> Result<AdminReply, AdminError> {
         let deadline = Instant::now() + timeout;
+        let may_repeat =
+            matches!(request, AdminRequest::Purge(_) | AdminRequest::Drain { .. } | AdminRequest::SetQuota { .. });
         loop {
             let primary = self.find(deadline, |finder| Some(finder.primary()?.0))?;
             match self.exchange(primary, &request, timeout, &mut page) {
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
+                Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
                 result => return result,
             }
         }
