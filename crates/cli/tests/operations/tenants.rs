@@ -121,7 +121,7 @@ fn the_purge_command_waits_through_a_failover() {
         // A purge waits for the puts that were granted before it.
         scope.spawn(|| client.put("slow", kvkeep_cluster::Value::new(b"slow", 0).to_vec(3 << 20)));
         site.cluster.wait_for("the put to begin", |status| status.namespaces[0].writing + status.objects > 1).unwrap();
-        let purge = site.command(&["purge", "gone", "--timeout", "60s"]).spawn().unwrap();
+        let purge = site.command(&["purge", "gone"]).spawn().unwrap();
         eventually("the purge to begin", || client.exists(&["key"]).unwrap() == [false]);
         let primary = site.cluster.primary().unwrap();
         site.cluster.masters[primary].kill();
