@@ -336,5 +336,63 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Symptom:** `read_into` gave `MISS`, not `UNAVAILABLE`. Its copy was on a disk that was failing for a while, and the object's other copy had rotted.
 - **Found by** the simulator, once in 100,000 seeds.
 - **Cause:** a new lookup made the client forget a refusal that was worth retrying, even if it no longer listed that copy.
-- **Fix:** the refusal of an unlisted copy is kept as a doubt.
-- **Guarded by** `a_held_location_does_not_miss_for_the_rot_of_another_copy`, for as long as that seed takes the same course.
+- **Fix:** we first kept the refusal of an unlisted copy as a doubt. A copy that was hidden from the start had no refusal to
+  keep, so now each lookup says whether the object has hidden copies.
+- **Guarded by** `a_corrupt_copy_is_a_miss_only_if_no_other_is_hidden` and `a_rotten_copy_beside_one_that_is_out_of_reach_is_no_miss`.
+
+## A report that started over dropped a disk's records
+
+- **Symptom:** after a partition that outlasted the lease, a sound disk came back without most of its objects.
+- **Found by** the simulator, in 6 of 60,000 seeds. Its pages hold as few as 2 copies. Real ones hold 16,384, more than any disk of the chaos tool.
+- **Cause:** a node that sent its mount twice answered two fences, and the second started its report over. Pages were asked for as
+  "first" or "next", so the last page of the old report passed for the whole of the new one.
+- **Fix:** each request and each page names its offset. The node keeps no cursor.
+- **Guarded by** `a_page_that_was_on_its_way_when_a_report_started_over_loses_nothing`.
+
+## A master could not read its own log back
+
+- **Symptom:** a master applied nothing more, won an election, and never became primary.
+- **Found by** the simulator, once in 60,000 seeds.
+- **Cause:** one sync held entries and then their replacements. Reading back stopped at the first record, which seemed to follow a gap.
+- **Fix:** a frame is read to its end.
+- **Guarded by** `so_are_those_that_replace_entries_of_the_same_sync`.
+
+## A replaced voter won with its partner's old disk
+
+- **Symptom:** two entries at one index.
+- **Found by** the simulator, in 3 of 60,000 seeds.
+- **Cause:** all three had [the two bad disks that no rule survives](master-rejoin.md#a-demoted-master-that-returns), and the simulator
+  did not count the replaced voter as one. In two, the partner could hear the master that knew better, but only the candidate listened.
+- **Fix:** a recovering voter listens too. The simulator spoils no disk until a replaced voter has heard.
+- **Guarded by** `nor_can_it_if_only_its_partner_hears_the_witness`.
+
+## A lost order held up a purge
+
+- **Symptom:** a disk erased nothing for 30 s.
+- **Found by** the simulator, once in 60,000 seeds.
+- **Cause:** a link was reset under an order to copy. The node was back before it counted as silent, so the copy's grant stayed open.
+- **Fix:** a copy is given up with its link.
+- **Guarded by** the simulator's check that every purge finishes.
+
+## `purge` failed when the primary died
+
+- **Symptom:** "the request may or may not have taken effect", though the purge went on.
+- **Found by** the chaos tool, in 1 of 8 runs.
+- **Fix:** a purge, a drain or a quota is asked of the next primary.
+- **Guarded by** `the_purge_command_waits_through_a_failover`.
+
+## A node kept four times its RAM cache
+
+- **Symptom:** 141 MB of heap stayed resident, with a cache of 32 MiB.
+- **Found by** the test below, in about one run of ten.
+- **Cause:** we think that mimalloc gave each disk thread a large page for cached chunks, which one chunk kept resident. Purging each second did not help.
+- **Fix:** cached chunks come from the node's own pools, in steps of 16 KiB. 60 runs of 60 then passed.
+- **Guarded by** `after_bursts_of_reads_a_node_holds_little_more_than_its_ram_cache`.
+
+## A tenant's records could outlast its credential
+
+- **Symptom:** a peer whose records never ended where a message did kept its lane after its authority was retired. One that sent a byte
+  in each record kept a buffer for ever.
+- **Found by** reading the lane's code.
+- **Fix:** trust is checked at every message, and one time limit covers a whole chunk.
+- **Guarded by** `retiring_an_authority_ends_the_connections_that_it_vouched_for` and `a_peer_that_trickles_a_body_in_tiny_records_is_dropped`.

@@ -21,11 +21,6 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 }
 
 #[test]
-fn a_held_location_does_not_miss_for_the_rot_of_another_copy() {
-    assert_eq!(run(Plan::from_seed(18949), &[]).violation, None);
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     let traces: std::collections::BTreeSet<_> = (0..8)
         .map(|seed| {
