@@ -5,8 +5,8 @@ It gets the settings under which it did best: TCP in the clear with pooled conne
 machine, so that the machine's workers share its hot cache. That cache holds only objects of the memory tier, so the
 replay gives Mooncake memory where kvkeep has disks. Its `MC_` and `MOONCAKE_` variables override these settings.
 
-On separate machines, start `mooncake_master --default_kv_lease_ttl=1s` on one, and `peer.py lend HOST:PORT BYTES` on each
-node. Then give each worker's replay that address as `--masters`.
+On separate machines, start `mooncake_master --default_kv_lease_ttl=1s` on one, and `peer.py lend HOST:PORT BYTES` on
+each node. Then give each worker's replay that address as `--masters`.
 """
 
 from __future__ import annotations
