@@ -396,3 +396,12 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Found by** reading the lane's code.
 - **Fix:** trust is checked at every message, and one time limit covers a whole chunk.
 - **Guarded by** `retiring_an_authority_ends_the_connections_that_it_vouched_for` and `a_peer_that_trickles_a_body_in_tiny_records_is_dropped`.
+
+## A master that was catching up led alone
+
+- **Symptom:** two entries at one index.
+- **Found by** the simulator, once in 80,000 seeds.
+- **Cause:** a master on an old disk was sent a snapshot from just after a `recover`, when it had been the sole voter. It was cut off
+  before the next entries came, and a sole voter needs no one's vote.
+- **Fix:** a sole voter that has heard a later leader marks its disk as bad until it has recovered.
+- **Guarded by** `and_does_not_lead_alone_when_it_is_cut_off_before_it_has_caught_up`.

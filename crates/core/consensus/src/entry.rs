@@ -109,6 +109,6 @@ pub(crate) enum DiskState {
     /// It started empty, and has not finished recovering since.
     #[default]
     Empty,
-    /// It lost entries to damage, and has not finished recovering since.
+    /// It lost entries to damage or is known to be an old copy, and has not finished recovering since.
     Damaged,
 }

@@ -6,7 +6,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::{Consensus, library::message};
 use crate::{
     LogIndex,
-    entry::{Payload, Position},
+    entry::{DiskState, Payload, Position},
     message::Body,
 };
 
@@ -28,6 +28,7 @@ impl Consensus {
             self.raft.become_follower(term, crate::membership::raft_id(from));
         }
         self.leader_spoke(from);
+        self.followed_in_term = term;
         match body {
             Body::Heartbeat { commit } => {
                 // The index rests on what some boot acknowledged, and this one may hold less.
@@ -58,6 +59,16 @@ impl Consensus {
                 _ => continue,
             };
             self.release = Some(Release { entry: Position { term: entry.term, index }, needs_commit });
+        }
+    }
+
+    /// A sole voter asks no one before it leads. One that is only at that point of catching up with a later leader must
+    /// not, even after a restart.
+    pub(super) fn notice_an_old_disk(&mut self) {
+        let is_behind = self.me.recovering && self.followed_in_term > self.log().last().term;
+        if is_behind && self.me.disk == DiskState::Intact && self.members.all_voters().eq([&self.config.me]) {
+            probe::reached("consensus: a sole voter heard of a later leader");
+            self.me.disk = DiskState::Damaged;
         }
     }
 

@@ -65,6 +65,8 @@ pub struct Consensus {
     reading_back: Option<Duration>,
     /// The entry that will end this boot's recovery.
     release: Option<Release>,
+    /// The latest in which another master has led this boot.
+    followed_in_term: u64,
     last_ticket: u64,
     election: Election,
     lead: Option<Leading>,
@@ -115,6 +117,7 @@ impl Consensus {
             apply_budget: APPLY_BYTES,
             reading_back: None,
             release: None,
+            followed_in_term: 0,
             last_ticket: 0,
             election: Election::default(),
             lead: None,
@@ -185,6 +188,7 @@ impl Consensus {
     pub fn next_output(&mut self) -> Option<Output> {
         if self.outputs.is_empty() {
             self.end_recovery_if_due();
+            self.notice_an_old_disk();
             self.run_election();
             self.run_leading();
             self.apply();

@@ -238,25 +238,52 @@ fn nor_can_it_if_only_its_partner_hears_the_witness() {
     }
 }
 
+/// A group of three, and the disk that its first master had while it was the sole voter.
+fn grown(seed: u64) -> (World, BTreeMap<String, Vec<u8>>) {
+    let mut world = World::new(1, seed);
+    world.wait_until_healthy();
+    let spare = world.spare();
+    world.isolate(spare);
+    world.consensus(0).add_master(&address(spare)).unwrap();
+    world.run(500);
+    let old_disk = world.masters[0].folder.files();
+    world.cut.clear();
+    world.wait_until_healthy();
+    let spare = world.spare();
+    world.consensus(0).add_master(&address(spare)).unwrap();
+    world.wait_until_healthy();
+    world.run(500);
+    (world, old_disk)
+}
+
 #[test]
 fn a_disk_from_when_its_master_was_the_sole_voter_gives_way_to_the_grown_group() {
     for seed in 0..20 {
-        let mut world = World::new(1, seed);
-        world.wait_until_healthy();
-        let spare = world.spare();
-        world.isolate(spare);
-        world.consensus(0).add_master(&address(spare)).unwrap();
-        world.run(500);
-        let old_disk = world.masters[0].folder.files();
-        world.cut.clear();
-        world.wait_until_healthy();
-        let spare = world.spare();
-        world.consensus(0).add_master(&address(spare)).unwrap();
-        world.wait_until_healthy();
-        world.run(500);
+        let (mut world, old_disk) = grown(seed);
         (1..3).for_each(|master| world.kill(master));
         world.restart_with(0, old_disk);
         (1..3).for_each(|master| world.start(master));
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
+fn and_does_not_lead_alone_when_it_is_cut_off_before_it_has_caught_up() {
+    for seed in 0..20 {
+        let (mut world, old_disk) = grown(seed);
+        world.kill(0);
+        world.wait_for_progress();
+        world.cut.extend([(0, 1), (0, 2)]);
+        world.restart_with(0, old_disk);
+        world.run(200);
+        world.isolate(0);
+        if seed % 2 == 1 {
+            world.kill(0);
+            world.start(0);
+        }
+        world.run(3000);
+        assert!(!world.process(0).primary);
+        world.cut.clear();
         world.wait_until_healthy();
     }
 }
