@@ -31,16 +31,10 @@ pub struct Encoding {
     footprint: u64,
 }
 
-/// A trial of bodies that the client encrypts once. It uses a fixed key, and works only on compressible bodies.
-pub static ONCE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRIAL_ONCE").is_ok());
-
 impl Encoding {
     /// `plans` has one for each chunk.
     pub fn new(size: u64, plans: Vec<Plan>) -> Self {
-        let compressed = compressed_footprint(
-            size,
-            plans.iter().map(|plan| plan.encoded_len() as u64 + if *ONCE { 16 } else { 0 }).sum(),
-        );
+        let compressed = compressed_footprint(size, plans.iter().map(|plan| plan.encoded_len() as u64).sum());
         match compressed < footprint(size) {
             true => Self { plans, footprint: compressed },
             false => Self { plans: Vec::new(), footprint: footprint(size) },

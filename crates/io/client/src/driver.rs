@@ -255,7 +255,7 @@ impl Driver {
         deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result, local.as_deref()));
         for (session, number) in to_dial {
             let driver = self.clone();
-            kvkeep_net::lane_thread(&self.threads)
+            self.threads
                 .spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, number)).await });
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));

@@ -19,7 +19,7 @@ use kvkeep_protocol::{
     data::{Begin, FromNode, ToNode, TransferId},
     limits::{BULK_BYTES, CHUNK_BYTES},
 };
-use tokio::sync::Notify;
+use tokio::{sync::Notify, task::yield_now};
 use tokio_util::sync::CancellationToken;
 
 use crate::transfer::{Body, Transfer};
@@ -128,7 +128,6 @@ impl Session {
     }
 
     async fn receive(&self, lane: &mut LaneReceiver, on_end: OnEnd<'_>) -> io::Result<Infallible> {
-        let mut turns = 0;
         loop {
             match lane.next().await? {
                 FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
@@ -140,7 +139,7 @@ impl Session {
                     drop(staging);
                     outcome.into_iter().for_each(|outcome| on_end(header.transfer, outcome));
                     if u64::from(header.length) >= BULK_BYTES {
-                        kvkeep_net::take_turns(&mut turns).await;
+                        yield_now().await;
                     }
                 }
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
@@ -169,7 +168,6 @@ impl Session {
 
     async fn send(&self, lane: &mut LaneSender, number: u8, on_end: OnEnd<'_>) -> io::Result<Infallible> {
         let work = self.state().lanes.entry(number).or_default().clone();
-        let mut turns = 0;
         let mut writing: Option<(Arc<Transfer>, u32)> = None;
         loop {
             if number == 0 {
@@ -197,7 +195,7 @@ impl Session {
             writing = (index + 1 < chunk_count(transfer.identity.size)).then_some((transfer, index + 1));
             if is_bulk {
                 // Other lanes, and this one's replies, get a turn between chunks.
-                kvkeep_net::take_turns(&mut turns).await;
+                yield_now().await;
             }
         }
     }

@@ -47,10 +47,7 @@ impl Sessions {
     /// Adds lanes for large objects, up to a quarter of the descriptors. One that fails to open is not tried again.
     pub fn widen(&mut self, node: &Address, width: usize) {
         let Some((session, lanes)) = self.open.get_mut(node) else { return };
-        let width = (width * std::env::var("TRIAL_WIDE").map_or(1, |n| n.parse().unwrap()))
-            .min(self.lanes_per_node)
-            .try_into()
-            .unwrap_or(u8::MAX);
+        let width = width.min(self.lanes_per_node).try_into().unwrap_or(u8::MAX);
         session.set_width(width);
         while *lanes < width && self.lanes < self.descriptors / 4 {
             *lanes += 1;

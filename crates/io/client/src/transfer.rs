@@ -34,17 +34,7 @@ pub(crate) enum Body {
     Write(Arc<Encoding>),
 }
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-
-fn nonce(index: u32) -> Nonce {
-    Nonce::assume_unique_for_key(*u128::from(index).to_le_bytes().first_chunk().unwrap())
-}
-
 impl Transfer {
-    fn key(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.identity.object.0).unwrap())
-    }
-
     pub fn is_bulk(&self) -> bool {
         self.identity.size >= BULK_BYTES
     }
@@ -52,15 +42,8 @@ impl Transfer {
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
-        let is_whole = download.deliver(header, stored, |range| {
-            if *chunks::ONCE {
-                let (mut opened, (sealed, tag)) = (kvkeep_net::Scratch::take(), stored.split_at(stored.len() - 16));
-                let opened = &mut opened[..sealed.len()];
-                self.key().open_separate_gather(nonce(header.index), Aad::empty(), sealed, tag, opened).unwrap();
-                return self.gate.decode(range, opened);
-            }
-            self.gate.decode(range, stored).inspect(|()| self.keep(header, stored))
-        });
+        let is_whole = download
+            .deliver(header, stored, |range| self.gate.decode(range, stored).inspect(|()| self.keep(header, stored)));
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()
     }
 
@@ -69,13 +52,7 @@ impl Transfer {
     pub fn encode(&self, index: u32, staging: &mut [u8]) -> Result<ChunkHeader, Failure> {
         let Body::Write(encoding) = &self.body else { return Err(Failure::Refused(Refusal::Malformed)) };
         let range = chunks::range(self.identity.size, index);
-        let mut length = self.gate.read(range, |chunk| encoding.encode(index, chunk, staging))?;
-        if *chunks::ONCE {
-            let tag =
-                self.key().seal_in_place_separate_tag(nonce(index), Aad::empty(), &mut staging[..length]).unwrap();
-            staging[length..][..16].copy_from_slice(tag.as_ref());
-            length += 16;
-        }
+        let length = self.gate.read(range, |chunk| encoding.encode(index, chunk, staging))?;
         let header = ChunkHeader::new(self.id, &self.identity, index, &staging[..length]);
         self.keep(&header, &staging[..length]);
         Ok(header)

@@ -100,24 +100,9 @@ impl Lane {
     }
 }
 
-fn trial(name: &str) -> Option<i32> {
-    std::env::var(format!("TRIAL_{name}")).ok()?.parse().ok()
-}
-static LOWAT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| trial("LOWAT").is_some());
 fn tune(socket: &TcpStream) -> io::Result<()> {
     // What waits in the kernel can't be put in order or withdrawn, so little may.
-    set_option(
-        socket,
-        libc::IPPROTO_TCP,
-        libc::TCP_NOTSENT_LOWAT,
-        trial("NOTSENT").unwrap_or(CHUNK_BYTES as libc::c_int),
-    );
-    if trial("CUBIC").is_some() {
-        let _ = SockRef::from(socket).set_tcp_congestion(b"cubic");
-    }
-    if let Some(n) = trial("SNDBUF") {
-        let _ = SockRef::from(socket).set_send_buffer_size(n as usize);
-    }
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, CHUNK_BYTES as libc::c_int);
     let (local, peer) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
     let socket = SockRef::from(socket);
     if peer == local || peer.to_canonical().is_loopback() {
@@ -288,17 +273,8 @@ impl Input {
         let mut filled = into.len().min(self.ahead.len() - self.used);
         into[..filled].copy_from_slice(&self.ahead[self.used..][..filled]);
         self.used += filled;
-        let mut marked = false;
         while filled < into.len() {
             filled += self.read(&mut into[filled..]).await?;
-            let left = into.len() - filled;
-            if *LOWAT && left > 0 && (marked || left > 64 << 10) {
-                set_option(self.socket.as_ref(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, left as i32);
-                marked = true;
-            }
-        }
-        if marked {
-            set_option(self.socket.as_ref(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
         }
         Ok(())
     }

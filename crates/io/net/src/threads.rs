@@ -26,27 +26,3 @@ impl Drop for Threads {
         self.0.take().expect("taken only by drop").shutdown_background();
     }
 }
-
-pub fn trial(name: &str) -> Option<usize> {
-    std::env::var(format!("TRIAL_{name}")).ok()?.parse().ok()
-}
-
-/// A trial of one thread for each group of lanes, with no stealing.
-pub fn lane_thread(otherwise: &Handle) -> Handle {
-    use std::sync::{
-        LazyLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    };
-    static NEXT: AtomicUsize = AtomicUsize::new(0);
-    static ALL: LazyLock<Vec<Threads>> =
-        LazyLock::new(|| (0..trial("OWN").unwrap_or(0)).map(|_| Threads::start("kvkeep-own", 1).unwrap()).collect());
-    if ALL.is_empty() { otherwise.clone() } else { ALL[NEXT.fetch_add(1, Relaxed) % ALL.len()].handle().clone() }
-}
-
-pub async fn take_turns(chunks: &mut usize) {
-    static EVERY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| trial("YIELD").unwrap_or(1));
-    *chunks += 1;
-    if chunks.is_multiple_of(*EVERY) {
-        tokio::task::yield_now().await;
-    }
-}

@@ -76,9 +76,7 @@ pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<Tcp
             Ok((socket, _)) => {
                 shared.connections.count.fetch_add(1, Relaxed);
                 let mut place = Place(shared.clone(), None);
-                let socket = socket.into_std().unwrap();
-                kvkeep_net::lane_thread(&tokio::runtime::Handle::current()).spawn(async move {
-                    let socket = TcpStream::from_std(socket).unwrap();
+                tokio::spawn(async move {
                     match serve(&mut place, socket).await {
                         Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
                             tracing::warn!(%error, "closing a connection that sent a bad request");

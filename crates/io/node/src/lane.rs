@@ -26,15 +26,11 @@ pub(crate) fn malformed(what: &'static str) -> io::Error {
 }
 
 async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver) -> io::Result<Infallible> {
-    let mut turns = 0;
     loop {
         match lane.next().await? {
             ToNode::Begin(begin) => session.begin(&begin)?,
             ToNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
-                receive_chunk(session, header, lane).await?;
-                if u64::from(header.length) >= BULK_BYTES {
-                    kvkeep_net::take_turns(&mut turns).await;
-                }
+                receive_chunk(session, header, lane).await?
             }
             ToNode::Width(width) => session.set_width(width),
             ToNode::End(id) => session.end(id, None),
@@ -64,11 +60,13 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
             });
         }
     }
+    if u64::from(header.length) >= BULK_BYTES {
+        tokio::task::yield_now().await;
+    }
     Ok(())
 }
 
 async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
-    let mut turns = 0;
     let (work, mut ahead) = (session.join(number), FuturesOrdered::new());
     loop {
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
@@ -99,7 +97,7 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
                 if chunk.len() as u64 >= BULK_BYTES {
                     drop(chunk);
                     // Other lanes, and this one's requests, get a turn between chunks.
-                    kvkeep_net::take_turns(&mut turns).await;
+                    tokio::task::yield_now().await;
                 }
             }
             Ok(_) => {}
