@@ -22,7 +22,7 @@ full_link() { io --link 10Gbit && io --link 25Gbit; }
 loopback() { clients=1,8 io; }
 many_nodes() {
     stress flood --nodes 400 --disk-size 16MiB --block-size 512 --blocks 32 --prefixes 2000 --clients 8 --rate 1000 \
-        --duration 5s --timeout 2s --calls load-prefix,save-prefix
+        --duration 30s --timeout 2s --calls load-prefix,save-prefix
 }
 closed_loop() { flood --link 4Gbit --calls load-prefix,save-prefix --clients 1,16,256; }
 open_loop() { flood --link 4Gbit --calls load-prefix,save-prefix --clients 16 --offered 1,3,10; }
@@ -48,7 +48,7 @@ shared_prefix() { stress shared-prefix --machines 1 --clients 8 --blocks 32 --pr
 cold_miss() { stress cold-miss --block-size 64KiB --prefixes 100 --disk-size 64MiB; }
 forgotten_flows() { stress forgotten-flows --nodes 1 --prefixes 8; }
 wrong_address() { stress wrong-address --nodes 3 --block-size 64KiB --disk-size 256MiB; }
-idle_clients() { stress idle-clients --nodes 1 --blocks 1 --clients 1000 --disk-size 64MiB; }
+idle_clients() { stress idle-clients --nodes 1 --blocks 1 --clients 500 --disk-size 64MiB; }
 bursts() { "$kvkeep" bench stress bursts --deployed --dir "$disk_dir" --nodes 1 --prefixes 32 --duration 24s; }
 exists() { stress exists --nodes 1 --disk-size 16MiB; }
 

@@ -22,7 +22,7 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// What one lane is expected to carry, in bytes a second, which is under half of what a core can. More lanes than a
 /// node's rate needs would only overflow the queues on its link, and a lane that carries more earns another.
-const LANE_RATE: f64 = 1e9;
+const LANE_RATE: f64 = 400e6;
 
 /// The one estimate for a node: the bytes of large objects that it has moved lately, and the time in which it had any
 /// to move.

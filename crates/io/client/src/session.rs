@@ -17,9 +17,9 @@ use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address, chunk_count,
     data::{Begin, FromNode, ToNode, TransferId},
-    limits::{BULK_BYTES, CHUNK_BYTES},
+    limits::CHUNK_BYTES,
 };
-use tokio::{sync::Notify, task::yield_now};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::transfer::{Body, Transfer};
@@ -136,11 +136,7 @@ impl Session {
                     lane.body(stored).await?;
                     let transfer = self.state().transfers.get(&header.transfer).cloned();
                     let outcome = transfer.and_then(|transfer| transfer.deliver(&header, stored));
-                    drop(staging);
                     outcome.into_iter().for_each(|outcome| on_end(header.transfer, outcome));
-                    if u64::from(header.length) >= BULK_BYTES {
-                        yield_now().await;
-                    }
                 }
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
                 FromNode::Credit(id) => self.credit(id),
@@ -190,13 +186,7 @@ impl Session {
                     continue;
                 }
             }
-            drop(staging);
-            let is_bulk = transfer.is_bulk();
             writing = (index + 1 < chunk_count(transfer.identity.size)).then_some((transfer, index + 1));
-            if is_bulk {
-                // Other lanes, and this one's replies, get a turn between chunks.
-                yield_now().await;
-            }
         }
     }
 }

@@ -26,6 +26,7 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
+    task::yield_now,
     time::timeout,
 };
 use tokio_rustls::TlsStream;
@@ -48,6 +49,8 @@ const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
 const LOOKAHEAD_BYTES: usize = 2048;
 /// A peer that takes this long over one frame or chunk, sending or reading, loses its connection.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// About a millisecond of work. Yielding wakes another thread, which after every chunk costs a tenth of the CPU.
+const TURN_BYTES: usize = 2 << 20;
 /// Finds peers whose machine has gone without a word, and keeps firewalls from forgetting an idle lane.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
 
@@ -94,8 +97,15 @@ impl Lane {
         let input = Input { socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
         Ok(Self {
             peer,
-            sender: LaneSender { socket: writing, cipher: sealing, shared: Vec::new() },
-            receiver: LaneReceiver { input, cipher: opening, shared: Vec::new(), used: 0, trust },
+            sender: LaneSender { socket: writing, turn: Turn::default(), cipher: sealing, shared: Vec::new() },
+            receiver: LaneReceiver {
+                input,
+                turn: Turn::default(),
+                cipher: opening,
+                shared: Vec::new(),
+                used: 0,
+                trust,
+            },
         })
     }
 }
@@ -116,8 +126,22 @@ async fn unless_stalled<T>(step: impl Future<Output = io::Result<T>>) -> io::Res
     timeout(STALL_LIMIT, step).await.map_err(|_| timed_out("the peer stalled"))?
 }
 
+/// The bytes that one direction has moved since it last let the other direction, and other lanes, run.
+#[derive(Default)]
+struct Turn(usize);
+
+impl Turn {
+    async fn yield_if_over(&mut self) {
+        if self.0 >= TURN_BYTES {
+            self.0 = 0;
+            yield_now().await;
+        }
+    }
+}
+
 pub struct LaneSender {
     socket: OwnedWriteHalf,
+    turn: Turn,
     cipher: Option<Cipher>,
     /// The record that frames and small bodies are gathering in.
     shared: Vec<u8>,
@@ -140,9 +164,12 @@ impl LaneSender {
         }
         frame::encode(message, &mut self.shared);
         if body.len() >= BULK_BYTES as usize {
-            return self.write(body).await;
+            self.write(body).await?;
+        } else {
+            self.shared.extend_from_slice(body);
         }
-        self.shared.extend_from_slice(body);
+        self.turn.0 += body.len();
+        self.turn.yield_if_over().await;
         Ok(())
     }
 
@@ -183,6 +210,7 @@ async fn write_all(socket: &OwnedWriteHalf, mut parts: &mut [IoSlice<'_>]) -> io
 
 pub struct LaneReceiver {
     input: Input,
+    turn: Turn,
     cipher: Option<Cipher>,
     /// An opened record, of which `used` bytes have been handed out.
     shared: Vec<u8>,
@@ -198,6 +226,7 @@ impl LaneReceiver {
 
     /// Waits as long as it takes for a message to begin. One that is malformed or over 4 KiB is `InvalidData`.
     pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
+        self.turn.yield_if_over().await;
         if self.used == self.shared.len() {
             self.shared = Vec::new();
             self.used = 0;
@@ -214,6 +243,7 @@ impl LaneReceiver {
 
     /// Fills `into` with the bytes that follow a message. After an error it may hold anything.
     pub async fn body(&mut self, into: &mut [u8]) -> io::Result<()> {
+        self.turn.0 += into.len();
         let mut filled = self.take_shared(into);
         if filled == into.len() {
             return Ok(());

@@ -7,7 +7,7 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     data::{ChunkHeader, FromNode, ToNode},
-    limits::{BULK_BYTES, CHUNK_BYTES},
+    limits::CHUNK_BYTES,
 };
 
 use crate::{disk_threads::Direction, node::Shared, session::Session};
@@ -60,9 +60,6 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
             });
         }
     }
-    if u64::from(header.length) >= BULK_BYTES {
-        tokio::task::yield_now().await;
-    }
     Ok(())
 }
 
@@ -94,11 +91,6 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
                 let header = ChunkHeader { transfer, index, length: chunk.len() as u32, checksum: chunk.checksum() };
                 lane.send_with(&FromNode::Chunk(header), &chunk).await?;
                 session.moved(Direction::Read);
-                if chunk.len() as u64 >= BULK_BYTES {
-                    drop(chunk);
-                    // Other lanes, and this one's requests, get a turn between chunks.
-                    tokio::task::yield_now().await;
-                }
             }
             Ok(_) => {}
             Err(refusal) => session.end(transfer, Some(Err(refusal))),

@@ -99,7 +99,7 @@ fn a_fast_node_earns_more_lanes_and_a_slow_link_keeps_one() {
         }
         stage.width
     };
-    assert_eq!([400, 12, 400].map(&mut width_after), [1, 5, 1]);
+    assert_eq!([400, 12, 400].map(&mut width_after), [1, 11, 1]);
 }
 
 #[test]
