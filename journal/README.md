@@ -23,6 +23,13 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Prefix spread](prefix-spread.md) | Over how many disks does one save go? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
+| | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
+| Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
+| | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |
+| | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |
+| Fewer bytes | [Codec](codec.md) | A library's entropy coder, or our own vector code? |
+| | [Compressed copies](compressed-copies.md) | How does a compressed copy get its space? |
+| | [Local cache](local-cache.md) | How do workers share a cache, when any may freeze? |
 | Clients | [Client](client.md) | How is a deadline kept, with no buffer touched afterwards? |
 | | [Wake-ups](wake-ups.md) | Where does a transfer's time go? |
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |

@@ -1,5 +1,8 @@
 # The client: gates, streams and when to give up
 
+The gates still stand. [Lanes](lanes.md), [the node's scheduler](node-scheduler.md) and [majority lookups](lookups-without-a-primary.md)
+replaced the rest.
+
 ## Keeping a deadline without touching a buffer afterwards
 
 A call must return at its deadline, and after that nothing may touch its buffers. The transfer may be blocked on a frozen

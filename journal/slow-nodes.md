@@ -1,5 +1,7 @@
 # Slow nodes and overload
 
+The client's rules here were those of 9595fdd. [The node's scheduler](node-scheduler.md) replaced them.
+
 ## A slow node hides its own demand
 
 The first rule for hot copies counted the bytes looked up: over 256 MiB a second for each copy. Callers who wait for a node

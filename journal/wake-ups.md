@@ -1,5 +1,7 @@
 # Where a transfer's time goes: wake-ups
 
+This is the path of 9595fdd, with a thread for each connection. [Lanes](lanes.md) replaced it.
+
 ## The problem
 
 Batches of eight 2 MiB objects missed their targets, and CPU per GB was about twice what copying and hashing explain. In a
