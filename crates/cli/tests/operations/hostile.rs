@@ -65,7 +65,7 @@ impl Draw {
 
     fn request(&mut self, disks: &[NamespaceId]) -> Request {
         let (key, object) = (self.id(40), self.id(4));
-        match self.0.random_range(0..9) {
+        match self.0.random_range(0..10) {
             0 | 1 => {
                 let (keys, (prefix, probe)) = (self.many(|draw| draw.id(40)), self.0.random());
                 Request::Lookup(Lookup { keys, prefix, probe, asked: self.number() as u32 })
@@ -74,6 +74,7 @@ impl Draw {
             3 => Request::Remove { key, object: self.0.random_bool(0.7).then_some(object) },
             4 => Request::Slow(self.many(|draw| (draw.id(40), draw.of(disks)))),
             5 => Request::Unreachable(self.many(|draw| draw.of(disks))),
+            6 => Request::Unsaved(self.many(Self::wanted)),
             _ => Request::Reserve(self.reserve(disks)),
         }
     }

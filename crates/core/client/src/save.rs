@@ -49,6 +49,8 @@ pub(crate) struct Save {
     commits: BTreeMap<RequestId, Vec<usize>>,
     avoid: Vec<NamespaceId>,
     backoff: Backoff,
+    /// The first block of a chain that was given up for lack of time.
+    shed_from: Option<usize>,
 }
 
 struct Block {
@@ -107,6 +109,7 @@ impl Save {
             commits: BTreeMap::new(),
             avoid: Vec::new(),
             backoff: Backoff::default(),
+            shed_from: None,
         }
     }
 
@@ -144,6 +147,7 @@ impl Save {
             return self.settle(index, Cause::Node(Refusal::Overloaded));
         }
         self.settle(index, Status::Declined);
+        self.shed_from = self.shed_from.into_iter().chain([index]).min();
         for later in index + 1..self.blocks.len() {
             if !self.blocks[later].writes.is_empty() {
                 self.abort(cx, later);
@@ -197,6 +201,10 @@ impl Save {
         let mut is_cornered = false;
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
+                Reserved::Granted(_) | Reserved::Later if self.shed_from.is_some_and(|shed| shed < index) => {
+                    self.abort(cx, index);
+                    self.settle(index, Status::Declined);
+                }
                 Reserved::Granted(grants) => self.write(cx, index, grants),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
@@ -243,7 +251,11 @@ impl Save {
         self.reserved.len() > self.written.len() + self.commits.values().map(Vec::len).sum::<usize>()
     }
 
-    fn outcome(&self) -> Outcome {
+    fn outcome(&self, cx: &mut Context) -> Outcome {
+        if let Some(first) = self.shed_from {
+            let blocks = self.blocks[first..].iter().map(|block| block.wanted);
+            cx.masters.tell(Request::Unsaved(blocks.take(MAX_BATCH).collect()), &mut cx.effects);
+        }
         Outcome::Answers(self.blocks.iter().filter_map(|block| block.answer).collect())
     }
 }
@@ -251,7 +263,7 @@ impl Save {
 impl Task for Save {
     fn advance(&mut self, cx: &mut Context) -> Step {
         if self.open == 0 {
-            return Step::Done(self.outcome());
+            return Step::Done(self.outcome(cx));
         }
         // Near the deadline, waiting for the rest would put what is written at risk.
         let gather = GATHER.min((self.terms.deadline - cx.now) / 8);
@@ -319,6 +331,8 @@ impl Task for Save {
         }
         let names: Vec<_> = self.reserved.iter().map(|index| self.blocks[*index].name()).collect();
         cx.masters.abort(&names, &mut cx.effects);
+        let unwritten = self.blocks.iter().position(|block| block.wanted.link.is_some() && !block.writes.is_empty());
+        self.shed_from = self.shed_from.into_iter().chain(unwritten).min();
         let was_granted = self.blocks.iter().any(|block| block.granted.is_some());
         for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.answer.is_none()) {
             let is_behind = !block.writes.is_empty() || was_granted && self.waiting.contains(&index);
@@ -326,6 +340,6 @@ impl Task for Save {
             block.answer = Some(cause.unwrap_or(obstacle).into());
             block.writes.drain(..).for_each(|(job, _)| cx.stop(job));
         }
-        self.outcome()
+        self.outcome(cx)
     }
 }

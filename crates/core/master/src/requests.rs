@@ -55,7 +55,10 @@ impl Master {
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read().catalog, tenant, reads);
             }
-            let answered = !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_));
+            let answered = !matches!(
+                request,
+                Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_) | Request::Unsaved(_)
+            );
             if self.as_primary(now, |primary, cx| primary.request(cx, caller, tenant, request)).is_none() && answered {
                 self.out.reply(caller, Reply::NotPrimary);
             }

@@ -25,6 +25,9 @@ pub enum Request {
     Slow(Vec<(KeyDigest, NamespaceId)>),
     /// This client can't connect to these disks' nodes. A hint for placement. Not answered.
     Unreachable(Vec<NamespaceId>),
+    /// The end of a chain, from the first block that the nodes had no time for. A hint, by which the chain ranks better
+    /// if it is offered again. Not answered.
+    Unsaved(Vec<Wanted>),
 }
 
 impl Request {
@@ -37,6 +40,7 @@ impl Request {
             Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
+            Self::Unsaved(blocks) => blocks.len(),
             Self::Remove { .. } => 1,
         }
     }

@@ -163,6 +163,39 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
 }
 
 #[test]
+fn the_primary_hears_once_of_all_that_a_chain_left_unsaved() {
+    let put = || Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() };
+    let unsaved = |stage: &Stage| {
+        let hints = stage.sent.iter().filter_map(|sent| match &sent.request {
+            Request::Unsaved(blocks) => Some(Vec::from_iter(blocks.iter().map(|block| block.identity.key))),
+            _ => None,
+        });
+        Vec::from_iter(hints)
+    };
+    let mut stage = Stage::new();
+    let call = stage.start(put());
+    stage.answer(Reply::Reserved(vec![Reserved::Exists, granted(1, &[1]), granted(1, &[1])]));
+    for node in [2, 3] {
+        stage.end(0, Err(OVERLOADED));
+        stage.sent.clear();
+        stage.wait_ms(2);
+        // The second block is given up while the third waits for its new grant, which is then of no use.
+        if node == 3 {
+            stage.end(0, Err(OVERLOADED));
+        }
+        stage.answer(Reply::Reserved(vec![granted(1, &[node])]));
+    }
+    assert_eq!(stage.statuses(call), [Exists, Declined, Declined]);
+    assert_eq!(unsaved(&stage), [&keys(3)[1..]]);
+
+    let mut stage = Stage::new();
+    stage.start(put());
+    stage.answer(Reply::Reserved(vec![Reserved::Exists, Reserved::Exists, granted(1, &[1])]));
+    stage.trickle_ms(5000);
+    assert_eq!(unsaved(&stage), [&keys(3)[2..]]);
+}
+
+#[test]
 fn an_overloaded_primary_gets_one_put_at_a_time_the_newest_first_and_no_needless_abort() {
     let mut stage = Stage::new();
     (1..=50).for_each(|size| _ = stage.put(&[size]));

@@ -76,6 +76,34 @@ pub(super) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Opti
     }
 }
 
+/// Remembers the blocks of a chain that its writer gave up, as if they had been declined here.
+pub(super) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
+    if blocks.is_empty() {
+        return;
+    }
+    for (wanted, rank) in blocks.iter().zip(assess(cx, tenant, blocks, false)) {
+        let key = wanted.identity.key;
+        if cx.catalog.copies(Name { tenant, key }).next().is_none() {
+            cx.ranking.policy.decline(cx.now, &Hint { key, rank, parent: None });
+            cx.out.totals.declined += 1;
+        }
+    }
+}
+
+/// One rank for each block of a chain, which is not empty.
+fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Vec<Rank> {
+    let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
+    let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
+    let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
+    cx.ranking.policy.assess(&kvkeep_eviction::Save {
+        keys: &keys,
+        parent,
+        depth: depth(&blocks[0]),
+        ends_chain,
+        pinned,
+    })
+}
+
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
     pub fn answer(mut self, cx: &mut Context, held: Held) -> Reply {
@@ -94,7 +122,7 @@ impl Granting<'_> {
         let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
         let (directory, mut readable, mut existing) = (self.namespaces.directory(), Vec::new(), 0);
         let find = |at, readable: &mut _| directory.find(cx.catalog, held.copies(first + at), readable);
-        let ranks = self.assess(cx, blocks);
+        let ranks = assess(cx, tenant, blocks, self.request.pin);
         // The leading blocks that exist count as used.
         while existing < blocks.len() && find(existing, &mut readable).is_ok() {
             existing += 1;
@@ -129,18 +157,6 @@ impl Granting<'_> {
             }
             answers.push(answer);
         }
-    }
-
-    fn assess(&self, cx: &Context, blocks: &[Wanted]) -> Vec<Rank> {
-        let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
-        let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant: self.tenant, key }).next());
-        cx.ranking.policy.assess(&kvkeep_eviction::Save {
-            keys: &keys,
-            parent,
-            depth: depth(&blocks[0]),
-            ends_chain: blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last),
-            pinned: self.request.pin,
-        })
     }
 
     fn is_busy(&mut self, wanted: &Wanted) -> bool {

@@ -145,6 +145,7 @@ impl Primary {
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
             Request::Slow(copies) => self.copies.heat.were_late(cx, tenant, &copies),
+            Request::Unsaved(blocks) => grants::unsaved(cx, tenant, &blocks),
             Request::Unreachable(disks) => {
                 self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
             }

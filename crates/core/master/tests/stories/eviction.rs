@@ -91,3 +91,25 @@ fn saves_that_do_not_fit_together_all_finish() {
         save_on_full_disks(seed, &[(1000, FITS), (2000, FITS), (3000, FITS)]);
     }
 }
+
+#[test]
+fn a_chain_that_the_nodes_had_no_time_for_ranks_better_when_it_returns() {
+    let mut stage = Stage::with_nodes(NODES);
+    (0..2000).for_each(|key| _ = stage.put(key));
+    let chain = |stage: &mut Stage, head: u128, length: u16| {
+        let block = |depth: u16| {
+            let key = head + u128::from(depth);
+            let link = Link { parent: (depth > 0).then(|| (key - 1).into()), depth, is_last: depth + 1 == length };
+            Wanted { link: Some(link), ..stage.wanted(key, 1).objects[0] }
+        };
+        Vec::from_iter((0..length).map(block))
+    };
+    let unsaved = chain(&mut stage, 5000, 3);
+    stage.try_ask(CLIENT, Request::Unsaved(unsaved));
+    let [returning, new] = [5000, 6000].map(|head| {
+        let reserve = Reserve { objects: chain(&mut stage, head, 4), ..stage.wanted(head, 1) };
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &reserve) else { panic!() };
+        grants[0].priority
+    });
+    assert!(returning > new, "{returning} against {new}");
+}
