@@ -7,6 +7,8 @@
 Four worker machines, which each cache a tenth of the cluster's size, reach four nodes through one 10 Gbit/s link. The
 systems run at the same time, each on a network of its own and in about 8 GB of memory. Flags after `--` go to
 `kvkeep bench replay`, in place of those of the same name here.
+
+A search for the capacity starts at a system's one rate, as in `kvkeep=90`. Several rates are replayed with no search.
 """
 
 from __future__ import annotations
@@ -51,23 +53,42 @@ SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
     "mooncake": ([], PEER),
     "mooncake-no-failover": (["--fault"], PEER),
 }
+LABELS = {
+    "kvkeep": "kvkeep",
+    "older": "kvkeep at 9595fdd",
+    "mooncake": "Mooncake Store",
+    "mooncake-no-failover": "Mooncake Store, with no failover",
+}
+
+
+def brief(report: dict[str, Any]) -> dict[str, float]:
+    cost, seconds = report["cost"], report["seconds"]
+    figures = {name: report[name] for name in ["requests_per_s", "on_time_gb_per_s", "load_p99_ms", "declined_blocks"]}
+    figures["share"] = report["on_time_share"]["overall"]
+    figures["link_bytes_per_hit_byte"] = cost["network"]["bytes_to_workers"] / max(1, report["hit_bytes"])
+    # A peer's processes are not counted.
+    figures["cores"] = (cost["client_cpu_seconds"] + cost["server_cpu_seconds"]) / seconds
+    return {name: round(value, 3) for name, value in figures.items()}
 
 
 def sweep(args: argparse.Namespace, choice: str) -> None:
-    system, _, rate = choice.partition("=")
+    system, _, rates = choice.partition("=")
     without, added = SYSTEMS[system]
     without = without + [flag.partition("=")[0] for flag in args.flags]
-    flags = [f"{name}={value}" for name, value in SETUP.items() if name not in without]
+    flags = [f"{name}={value}" for name, value in SETUP.items() if name not in without] + added + args.flags
     program = args.older if system == "older" else args.kvkeep
-    command = [program, "bench", "replay", "--sweep", "--json", f"--rate={rate or 10}", *flags, *added, *args.flags]
-    result = json.loads(subprocess.check_output(command))
-    keep = ["requests_per_s", "offered_gb_per_s", "on_time_gb_per_s", "load_p99_ms", "declined_blocks"]
 
-    def brief(step: dict[str, Any]) -> dict[str, Any]:
-        return {name: round(step[name], 3) for name in keep} | {"share": round(step["on_time_share"]["overall"], 3)}
+    def replay(*more: str) -> Any:
+        return json.loads(subprocess.check_output([program, "bench", "replay", "--json", *flags, *more]))
 
-    capacity = result["capacity"] and brief(result["capacity"])
-    print(json.dumps({"system": system, "capacity": capacity, "steps": list(map(brief, result["steps"]))}), flush=True)
+    result: dict[str, Any] = {"system": system}
+    if "," in rates:
+        once = ["--no-control"] * any(flag.startswith("--fault") for flag in flags)
+        steps = [replay(f"--rate={rate}", *once) | {"requests_per_s": float(rate)} for rate in rates.split(",")]
+    else:
+        found = replay("--sweep", f"--rate={rates or 10}")
+        result["capacity"], steps = found["capacity"] and round(found["capacity"]["requests_per_s"], 1), found["steps"]
+    print(json.dumps(result | {"steps": list(map(brief, steps))}), flush=True)
 
 
 def measure(args: argparse.Namespace) -> None:
@@ -79,23 +100,26 @@ def measure(args: argparse.Namespace) -> None:
 
 
 def plot(args: argparse.Namespace) -> None:
-    steps: dict[str, list[dict[str, float]]] = {}
+    """Each line joins the worst run at each rate."""
+    steps: dict[str, list[dict[str, float]]] = {system: [] for system in SYSTEMS}
     for result in map(json.loads, args.results.read_text().splitlines()):
-        steps.setdefault(result["system"], []).extend(result["steps"])
+        steps[result["system"]] += result["steps"]
     pyplot = importlib.import_module("matplotlib.pyplot")
     pyplot.rcParams["svg.fonttype"] = "none"
-    figure, (traffic, share) = pyplot.subplots(1, 2, figsize=(10, 4), layout="constrained")
-    for system, points in steps.items():
-        points.sort(key=lambda point: point["requests_per_s"])
-        offered = [point["requests_per_s"] for point in points]
-        traffic.plot(offered, [point["on_time_gb_per_s"] for point in points], marker=".", label=system)
-        share.plot(offered, [100 * point["share"] for point in points], marker=".")
-    share.axhline(95, color="grey", linestyle=":")
+    figure, (traffic, share) = pyplot.subplots(1, 2, figsize=(10, 4.4), layout="constrained")
+    for system, points in filter(lambda item: item[1], steps.items()):
+        points.sort(key=lambda point: (point["requests_per_s"], -point["share"]))
+        worst = {point["requests_per_s"]: point for point in points}
+        label = LABELS.get(system, system)
+        traffic.plot(list(worst), [point["on_time_gb_per_s"] for point in worst.values()], marker=".", label=label)
+        share.plot(list(worst), [100 * point["share"] for point in worst.values()], marker=".")
+    share.axhline(95, color="grey", linestyle=":", label="95%, at which capacity is read")
     for axes, label in [(traffic, "Prefix bytes on time, GB/s"), (share, "Share of a fault-free LRU's hits, %")]:
         axes.set(xlabel="Offered load, requests a second", ylabel=label, xlim=(0, None), ylim=(0, None))
         axes.grid(alpha=0.3)
-    traffic.legend()
-    figure.savefig(args.image)
+    figure.suptitle("On-time traffic behind a 10 Gbit/s link, over 30 s in which the primary is killed")
+    figure.legend(loc="outside lower center", ncols=5, frameon=False, fontsize="small")
+    figure.savefig(args.image, metadata={"Date": None} if args.image.suffix == ".svg" else None)
 
 
 def main() -> None:
@@ -103,7 +127,7 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("measure")
     command.set_defaults(run=measure)
-    command.add_argument("systems", nargs="+", metavar="SYSTEM[=FIRST_RATE]", help=", ".join(SYSTEMS))
+    command.add_argument("systems", nargs="+", metavar="SYSTEM[=RATE,...]", help=", ".join(SYSTEMS))
     command.add_argument("--kvkeep", default="target/release/kvkeep")
     command.add_argument("--older", default="kvkeep", help="an earlier version's program")
     command.add_argument("--jobs", type=int, default=4, help="systems at the same time")

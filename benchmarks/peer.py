@@ -24,6 +24,7 @@ import socketserver
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -39,6 +40,8 @@ LOG = "mooncake.log"
 NO_ROOM = -200
 #: Mooncake evicts at this share of its memory, and is given enough that it holds as much as kvkeep's disks do.
 HIGH_WATERMARK = 0.9
+#: Each way, on each machine. A call spins while it waits, so with no bound a backlog takes every core and never clears.
+CALLS_AT_ONCE = 8
 SETTINGS = {
     "MC_FORCE_TCP": "1",
     "MC_TCP_ENABLE_CONNECTION_POOL": "1",
@@ -201,11 +204,18 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
     def save(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
         return [code == 0 for code in store.batch_put_from(keys, addresses, sizes)]
 
+    calls = {call.__name__: (call, threading.Semaphore(CALLS_AT_ONCE)) for call in (load, save)}
+
     class Handler(socketserver.StreamRequestHandler):
         def handle(self) -> None:
             request = json.loads(self.rfile.readline())
-            call = load if request["call"] == "load" else save
-            done = call(request["keys"], [base + offset for offset in request["offsets"]], request["sizes"])
+            call, turns = calls[request["call"]]
+            done = [False] * len(request["keys"])
+            if turns.acquire(timeout=setup["timeout_s"]):
+                try:
+                    done = call(request["keys"], [base + offset for offset in request["offsets"]], request["sizes"])
+                finally:
+                    turns.release()
             self.wfile.write(json.dumps(done).encode() + b"\n")
 
     class Server(socketserver.ThreadingUnixStreamServer):

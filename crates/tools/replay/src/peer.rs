@@ -58,6 +58,7 @@ impl Peer {
             "local_cache_size": args.deployment.local_cache_size,
             "largest_block": args.block_size.sizes().max(),
             "fault": args.fault,
+            "timeout_s": args.timeout.as_secs_f64(),
         }))?;
         ensure!(!peer.sockets.is_empty(), "the peer has no socket");
         Ok(peer)

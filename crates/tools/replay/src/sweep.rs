@@ -14,7 +14,7 @@ const LEAST_SHARE: f64 = 0.95;
 /// The factor between speeds, until one has passed and one has failed.
 const STRIDE: f64 = 1.4;
 /// The search ends once the speeds that passed and failed are within this factor.
-const PRECISION: f64 = 1.1;
+const PRECISION: f64 = 1.05;
 const MOST_STEPS: usize = 12;
 /// If this many fail first, the load is not the cause.
 const MOST_STEPS_DOWN: usize = 5;
