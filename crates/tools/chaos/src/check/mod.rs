@@ -30,7 +30,7 @@ pub struct Args {
     /// Namespaces whose disks were destroyed, as `kvkeep status` names them.
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     pub lost: Vec<NamespaceId>,
-    /// Refuse a run with fewer hits. One in which under a twentieth of the reads hit is always refused.
+    /// Refuse a run with fewer hits. One in which under a twentieth of the load's reads hit is always refused.
     #[arg(long, value_name = "COUNT", default_value_t = 1000)]
     pub min_hits: u64,
 }
@@ -166,7 +166,8 @@ impl Checker {
         }
         let mut verdict = self.verdict;
         self.keys.iter().for_each(|(key, history)| history.judge(key, &self.losses, &self.drains, &mut verdict));
-        if verdict.hits < min_hits.max(verdict.reads / 20) {
+        // The read-back goes twice through every key, however few of them a short run has put.
+        if verdict.hits < min_hits.max(verdict.reads.saturating_sub(2 * verdict.read_back) / 20) {
             verdict.broke(Rule::TooFewHits, format!("{} of {} reads hit", verdict.hits, verdict.reads));
         }
         verdict
