@@ -35,7 +35,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |
 | | [On time](on-time.md) | Where did the late and missed bytes go? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
-| | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store? |
+| | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store, and the engine moving? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |

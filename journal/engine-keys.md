@@ -16,7 +16,7 @@ goes on to write fluent nonsense. `tests/engines/test_vllm_identity.py` changes 
 | Headers and samples of each file | Small | A fine-tune of a few tensors keeps the header and could miss the samples |
 | The Hub commit | None | Chosen for Hub models |
 | SHA-256 of the files | One more read at each start | Chosen for local paths |
-| SHA-256 of the tensors | A copy off the GPU | Chosen for transformers, the only engine that hands over its model |
+| SHA-256 of the tensors | A copy off the GPU | Chosen for transformers and SGLang, and for vLLM once its weights have changed |
 
 Only the three that were chosen, and `model_id`, were built.
 
@@ -25,10 +25,11 @@ Only the three that were chosen, and `model_id`, were built.
 A digest of files describes the engine's memory only if they haven't changed since it read them. So files whose change time is
 after the engine's start are refused. This is the one check that uses a clock, and it is a guard on top of the digest.
 
-vLLM's workers read a LoRA adapter whenever they like and keep it by id, so the same rule applies on every request. The price
-is that adapters written after the start are not cached until the next one.
+Weights also change while an engine runs. The first adapters moved to a random key space on the signals that they knew of, so a
+pause ended all sharing, and an update with another signal was saved under the old keys. Now every call to the workers that is not
+known to be harmless is followed by a look at the tensors. [SGLang](adapters-that-trusted-their-callers.md#sglang) hashes them.
+vLLM sums them on their device, and hashes them only if the sum has changed, so an unchanged server keeps its checkpoint's keys.
 
-Neither vLLM nor SGLang says what the weights have become after an update. On the signals that they do give, the adapter moves
-to a random keyspace. That keeps its own hits and gives up sharing. An update with no signal is invisible, and the manual says so.
-
-Media ids in vLLM's hashes can be chosen by the caller, so caching stops at the first image.
+vLLM's block hashes know a LoRA adapter by its path, and an image by an id that the caller may choose. So the connector makes its
+own chain, from the files as each worker read them and from the tensors that the encoder is given. vLLM's own caches still go by
+those labels, so state that is computed on top of a label with two meanings is not saved.

@@ -1,4 +1,4 @@
-# How the vLLM connector avoids poisoning the store
+# How the vLLM connector stays right and keeps the engine moving
 
 ## The problem
 
@@ -26,10 +26,30 @@ connector sets it and says so. The fault tests run without the flag, and would c
 
 **vLLM's tiering interface** would have done the GPU copies for us, but refuses to run on a CPU, so CI could not have tested it.
 
+## Parked requests can deadlock vLLM
+
+One run of the preemption test hung. With random prompts on a Gemma 3 shape and 80 blocks, three servers of three hung, after 7, 21
+and 43 rounds of 32 requests. Each had three finished loads parked, nothing running, and too few free blocks for the first of them.
+
+vLLM sets blocks aside for parked requests, but admits a new one if only its loaded part fits. And it compares a sliding window's
+limit with the length of a block table that is mostly placeholders, so for those layers it sets nothing aside. The code is the same
+in 0.32 and 0.36, and nothing in it is particular to this connector.
+
+| Option | Verdict |
+|---|---|
+| Recompute when the cache is tight | Loses hits just when the server is busiest. Not built |
+| One load at a time | A short load waits behind a long one. Not built |
+| **Wait until the peak needs of all parked requests fit the whole pool** | Running requests and saves give their blocks back, so only parked ones count. It acts only where a request could hardly have run |
+
+The same three servers then ran 134 rounds with no hang. The test now has prompts that are sized to cause it.
+
 ## Traps found in the source
 
 - After a load that fails at its first block, vLLM asks for a match again. Answering the same would loop for ever, so a request gets
   one load between preemptions.
 - A local hit can end inside a chunk. Other requests may be reading those blocks, so that part of the object is loaded and thrown away.
-- Saves first started in `wait_for_save`, which vLLM puts off under speculative decoding. They now start in `get_finished`, which
-  follows every forward pass.
+- Under speculative decoding, `get_finished` comes before the draft model has written its layers, and `wait_for_save` after. Saves
+  start in the latter, or at the next step if vLLM skips it.
+- `MultiConnector` forwards one start-up handshake, and NIXL needs it. Workers describe themselves in an ordinary step's report.
+- If another process takes its port while it starts, vLLM reports a complete start and serves nothing. The tests claim their ports as
+  `kvkeep up` does.

@@ -26,6 +26,9 @@ from kvkeep._local_cluster import KVKEEP
 sys.path.insert(0, str(Path(__file__).parents[2] / "benchmarks"))
 import peer
 
+#: Left to itself, glibc tunes these by what a process has freed, which made one server a quarter slower than another.
+STEADY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(1 << 30)}
+
 
 class Text:
     """Prose from Python's own manual, so that the state is as compressible as a chat's."""
@@ -75,10 +78,11 @@ def first_token(args, folder, text):
     """Each prompt goes to a server with kvkeep and to one without, in alternating order."""
     draw = random.Random(0)
     with deployment(folder, args.link) as cluster, ExitStack() as stack:
-        servers = [Vllm(folder / f"{n}.log", n and options_of(cluster), threads=args.threads) for n in range(3)]
-        plain, ours, other = stack.enter_context(together(*servers))
+        options = [None, None, options_of(cluster), options_of(cluster)]
+        servers = [Vllm(folder / f"{n}.log", options[n], threads=args.threads, env=STEADY) for n in range(4)]
+        plain, twin, ours, other = stack.enter_context(together(*servers))
 
-        def compare(name, prepare=lambda prompt: None):
+        def compare(name, prepare=lambda prompt: None, ours=ours):
             rows, before = [], ours.loaded_tokens()
             for run in range(args.runs):
                 prepare(prompt := text.take(draw, args.tokens))
@@ -109,6 +113,7 @@ def first_token(args, folder, text):
         for server in servers:
             timed(server, text.take(draw, args.tokens))
         print(f"{args.tokens} tokens, median (range) of {args.runs}: without kvkeep, with it, and each pair's ratio")
+        compare("the noise: no kvkeep", ours=twin)
         compare("a miss")
         compare("a hit", save)
         with shaped("tbf", "rate", "20mbit", "burst", "64kb", "latency", "50ms"):

@@ -40,12 +40,13 @@ _claims = []
 def free_port():
     """Below the ephemeral range, so that no outgoing connection takes it before it is used.
 
-    vLLM binds late and shares its port without complaint, so each is also claimed against other tests by a name.
+    vLLM listens late, and if its port has been taken by then it serves nothing and says nothing. So each port is also
+    claimed by a name, as `kvkeep up` claims its own.
     """
     while True:
-        port, claim = random.SystemRandom().randrange(10_000, 20_000), socket.socket(socket.AF_UNIX)
+        port, claim = random.SystemRandom().randrange(10_000, 20_000), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         with socket.socket() as probe, contextlib.suppress(OSError):
-            claim.bind(f"\0kvkeep-test-port-{port}")
+            claim.bind(f"\0kvkeep-port-{port}")
             probe.bind(("127.0.0.1", port))
             _claims.append(claim)
             return port

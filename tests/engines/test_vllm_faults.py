@@ -116,6 +116,21 @@ def test_cluster_down(cluster, server):
     assert_recovers(server, prompt, expected)
 
 
+def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
+    prompt, expected, _ = save(cluster, server)
+    cluster.stop()
+    with start(cluster, "late.log") as late:
+        try:
+            for _ in range(3):
+                assert_same(late.complete(prompt), expected)
+            assert late.log().count("nothing is cached") == 1
+            assert f"can't reach {cluster.masters}" in late.log()
+            assert "Traceback" not in late.log()
+        finally:
+            cluster.start()
+        assert_recovers(late, prompt, expected)
+
+
 def test_no_block_stays_held(server):
     server.complete(prompt_of(2))
     wait_for(lambda: server.metric("kv_cache_usage_perc") == 0, "the blocks to be freed")

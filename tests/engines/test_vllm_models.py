@@ -65,6 +65,13 @@ def test_sliding_window(tmp_path, cluster, options):
         assert_same(answer, plain.complete(branch))
 
 
+def test_attention_sinks(tmp_path, options):
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16")
+    with two_servers(tmp_path, options, models.gpt_oss(tmp_path / "model"), *flags) as (first, second):
+        assert_shares(first, second, 1024)
+        assert second.metric("kvkeep_loaded_objects_total") == 8 + 1
+
+
 def test_a_window_shorter_than_a_chunk_under_preemption(tmp_path, options):
     model, draw = models.gemma3(tmp_path / "model", window=64), random.Random(0)
     prompts = [tokens(n % 4, draw.randrange(130, 1000)) + tokens(n + 4, draw.randrange(1, 100)) for n in range(16)]
@@ -110,6 +117,8 @@ def test_mamba_hybrid(tmp_path, options):
         answer, loaded = second.ask(branches[1])
         assert loaded == block
         assert_same(answer, first.complete(branches[1]))
+    with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
+        assert capacity(plain) == capacity(second)
 
 
 def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, options):

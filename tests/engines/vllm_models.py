@@ -33,6 +33,12 @@ def gemma3(folder, window=200):
     return _write(folder, transformers.Gemma3TextConfig(**SHAPE, **shape, tie_word_embeddings=False))
 
 
+def gpt_oss(folder):
+    """Sliding-window and full layers in turn, with attention sinks."""
+    shape = {"num_hidden_layers": 2, "head_dim": 64, "sliding_window": 128, "num_local_experts": 4}
+    return _write(folder, transformers.GptOssConfig(**SHAPE, **shape, num_experts_per_tok=2))
+
+
 def qwen3_next(folder):
     """Three gated delta-net layers, which vLLM keeps as Mamba states, and one with full attention."""
     linear = {"linear_num_key_heads": 2, "linear_num_value_heads": 4}
