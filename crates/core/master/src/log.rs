@@ -78,7 +78,7 @@ impl Master {
     fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
         self.lookups.read().catalog.prefetch_for(commands, &mut self.prefetch);
         if let Role::Primary(primary) = &self.role {
-            primary.prefetch_releases(&self.prefetch.leaving);
+            primary.prefetch(commands, &self.prefetch.leaving);
         }
         let lookups = self.lookups.clone();
         let applied = &mut *lookups.write();

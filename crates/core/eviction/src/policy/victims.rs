@@ -71,6 +71,7 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
             }
             let sample = self.policy.sample(self.queues, List::Unpinned);
             let (value, slot) = sample.into_iter().map(|(slot, entry)| (self.policy.value(entry), slot)).min()?;
+            let slot = self.policy.first_of_equals(slot, value);
             let descendants = self.policy.table.descendants(slot, MAX_WALK);
             if self.skip_if_growing(slot, &descendants) {
                 continue;
@@ -162,6 +163,16 @@ impl Policy {
                 self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
             }
         }
+    }
+
+    /// Goes back along the chain while the blocks are worth no more, and no other branch needs them. Otherwise one
+    /// save's blocks, which are all but equal, would take several samples to find.
+    fn first_of_equals(&self, slot: Slot, value: Value) -> Slot {
+        let is_equal = |&earlier: &Slot| {
+            let entry = self.table.get(earlier);
+            entry.state() == State::Live && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
+        };
+        self.branch(slot).take_while(is_equal).last().unwrap_or(slot)
     }
 
     fn choose(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) {

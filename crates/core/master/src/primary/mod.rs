@@ -210,8 +210,12 @@ impl Primary {
         grants::end(reservation, &mut self.namespaces, &mut self.evictions, false);
     }
 
-    /// Reads ahead in the free maps, for ranges that the log is about to free.
-    pub fn prefetch_releases(&self, leaving: &[(NamespaceNumber, Extent)]) {
+    /// For commands that are about to be applied, and the ranges that they will free.
+    pub fn prefetch(&self, commands: &[Command], leaving: &[(NamespaceNumber, Extent)]) {
+        self.reservations.prefetch(commands.iter().filter_map(|command| match command {
+            Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
+            _ => None,
+        }));
         let map = |&(number, extent): &_| Some((self.namespaces.get(number)?.serving()?.free_map(), extent));
         FreeMap::prefetch_releases(&leaving.iter().filter_map(map).collect::<Vec<_>>());
     }

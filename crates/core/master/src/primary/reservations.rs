@@ -13,7 +13,7 @@ use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
 use kvkeep_protocol::{
     ConnectionId, ObjectId, TenantId, Time,
     objects::{Committed, Reply, Written},
-    probe,
+    prefetch_whole, probe,
 };
 
 use super::barriers::Barriers;
@@ -80,6 +80,10 @@ impl Reservations {
         self.by_name.get(&name).map(Box::as_ref)
     }
 
+    pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
+        names.filter_map(|name| self.get(name)).for_each(prefetch_whole);
+    }
+
     pub fn insert(&mut self, reservation: Reservation) {
         self.saving.set(reservation.name(), true);
         let earlier = self.by_name.insert(reservation.name(), Box::new(reservation));
@@ -87,6 +91,7 @@ impl Reservations {
     }
 
     pub fn commit(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
+        self.prefetch(objects.iter().map(|written| Name { tenant, key: written.key }));
         let mut in_log = false;
         for written in &objects {
             let name = Name { tenant, key: written.key };
