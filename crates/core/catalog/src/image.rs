@@ -34,7 +34,7 @@ impl Frozen {
         self.pages.iter().flat_map(|page| page.records())
     }
 
-    pub fn extents(&self) -> impl Iterator<Item = (Slot, Extent)> {
+    pub fn extents(&self) -> impl Iterator<Item = (Slot, Extent)> + Clone {
         self.pages.iter().flat_map(|page| {
             page.records().flat_map(|(slot, record)| page.extents(record).map(move |extent| (slot, extent)))
         })

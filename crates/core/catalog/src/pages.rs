@@ -52,7 +52,7 @@ type Spill = Option<Arc<Vec<Blocks>>>;
 
 /// The extents of a live record, in the order of the body. `spill` is looked at only if they are several.
 #[inline]
-fn extents<'a>(record: &Record, spill: impl FnOnce() -> &'a Spill) -> impl Iterator<Item = Extent> {
+fn extents<'a>(record: &Record, spill: impl FnOnce() -> &'a Spill) -> impl Iterator<Item = Extent> + Clone {
     let only = Extent { offset: u64::from(record.at) * BLOCK_BYTES, length: record.footprint() };
     let spilled = (record.extent_count > 1).then(spill).and_then(|spill| Some(&spill.as_ref()?[record.spilled()]));
     (0..usize::from(record.extent_count)).map(move |at| spilled.map_or(only, |spilled| spilled[at].extent()))
@@ -75,11 +75,11 @@ pub(crate) struct FrozenPage {
 }
 
 impl FrozenPage {
-    pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> {
+    pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> + Clone {
         extents(record, || &self.spill)
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
+    pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> + Clone {
         self.rows.iter().map(|(row, record)| (Slot(self.first.0 + row as u32), record))
     }
 }

@@ -130,7 +130,7 @@ pub(crate) struct FrozenRows {
 }
 
 impl FrozenRows {
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &Record)> {
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &Record)> + Clone {
         let cells = self.cells.iter().enumerate().filter(|&(row, _)| self.live.has(row));
         // SAFETY: `freeze` put these rows in `viewed`, and they stay there while this shares the cells.
         cells.map(|(row, cell)| (row, unsafe { &*cell.0.get() }))

@@ -95,18 +95,21 @@ impl Filter {
 fn merge(frozen: &Frozen, Report { pages, copies, .. }: Report) -> Outcome {
     let mut report = Vec::with_capacity(copies);
     pages.into_iter().for_each(|page| report.extend(page.into_iter().map(|reported| reported.copy)));
-    report.sort_unstable();
+    let mut records: Vec<_> = frozen.records().map(|(_, record)| record.copy_id()).collect();
+    // Copies lie in long runs of rising generations, which this sort merges.
+    report.sort();
     report.dedup();
-    let mut records: Vec<_> = frozen.records().map(|(_, record)| (record.generation, record)).collect();
-    records.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.object.cmp(&b.1.object)));
-    let (mut missing, mut unknown) = (Vec::new(), Vec::new());
+    records.sort();
+    let (mut lacked, mut unknown) = (Vec::new(), Vec::new());
     let mut report = report.into_iter().peekable();
-    for (_, record) in records {
-        unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record.copy_id())));
-        if report.next_if_eq(&record.copy_id()).is_none() && !probe::broken(Guard::ReportReplaces) {
-            missing.push(frozen.name_of(record));
+    for record in records {
+        unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record)));
+        if report.next_if_eq(&record).is_none() && !probe::broken(Guard::ReportReplaces) {
+            lacked.push(record);
         }
     }
     unknown.extend(report);
-    Outcome::Merged { missing, unknown }
+    let records = frozen.records().map(|(_, record)| record).take_while(|_| !lacked.is_empty());
+    let missing = records.filter(|record| lacked.binary_search(&record.copy_id()).is_ok());
+    Outcome::Merged { missing: missing.map(|record| frozen.name_of(record)).collect(), unknown }
 }

@@ -35,6 +35,48 @@ pub struct Conflict {
     pub tags: Vec<u32>,
 }
 
+/// What the extents leave of `bounds`, in order. `None` if they overlap or lie outside.
+fn holes(bounds: Extent, extents: impl Iterator<Item = Extent>) -> Option<Vec<Run>> {
+    let mut used: Vec<Run> = Vec::new();
+    for extent in extents {
+        let run = extent.fits(bounds).then(|| Run::of(extent))?;
+        // The blocks of a prefix lie side by side, and joining them leaves far less to sort.
+        match used.last_mut() {
+            Some(last) if last.end == run.start => last.end = run.end,
+            _ => used.push(run),
+        }
+    }
+    used.sort_unstable_by_key(|run| run.start);
+    let (Run { start: mut reach, end }, mut holes) = (Run::of(bounds), Vec::new());
+    for run in used.into_iter().chain([Run { start: end, end }]) {
+        if run.start.checked_sub(reach)? > 0 {
+            holes.push(Run { start: reach, end: run.start });
+        }
+        reach = run.end;
+    }
+    Some(holes)
+}
+
+fn conflict(bounds: Extent, records: impl Iterator<Item = (Extent, u32)>) -> Conflict {
+    let (mut records, mut tags) = (Vec::from_iter(records), Vec::new());
+    records.sort_unstable_by_key(|(extent, _)| extent.offset);
+    // How far the extents so far reach, and whose reaches furthest. Any earlier extent that the next one overlaps is
+    // that one, or overlaps that one and is already listed.
+    let (mut reach, mut furthest) = (0, 0);
+    for (extent, tag) in records {
+        tags.extend((!extent.fits(bounds)).then_some(tag));
+        if extent.length > 0 && extent.offset < reach {
+            tags.extend([tag, furthest]);
+        }
+        if extent.length > 0 && extent.end() > reach {
+            (reach, furthest) = (extent.end(), tag);
+        }
+    }
+    tags.sort_unstable();
+    tags.dedup();
+    Conflict { tags }
+}
+
 /// The free ranges of one namespace.
 #[derive(Clone, Debug)]
 pub struct FreeMap {
@@ -50,43 +92,14 @@ impl FreeMap {
     ///
     /// # Panics
     /// If `bounds` is not the data range of a valid geometry.
-    pub fn excluding(bounds: Extent, records: impl IntoIterator<Item = (Extent, u32)>) -> Result<Self, Conflict> {
+    pub fn excluding(
+        bounds: Extent,
+        records: impl IntoIterator<Item = (Extent, u32), IntoIter: Clone>,
+    ) -> Result<Self, Conflict> {
         assert!(bounds.fits(Extent { offset: 0, length: MAX_DISK_BYTES }), "invalid bounds {bounds:?}");
-        let mut records: Vec<_> = records.into_iter().collect();
-        records.sort_unstable_by_key(|(extent, _)| extent.offset);
-
-        let mut tags = Vec::new();
-        let mut holes = Vec::new();
-        // How far the extents so far reach, and whose reaches furthest. Any earlier extent that the next one overlaps
-        // is that one, or overlaps that one and is already listed.
-        let (mut reach, mut furthest) = (0, 0);
-        let mut hole_between = |from: u64, to: u64| {
-            let (from, to) = (from.max(bounds.offset), to.min(bounds.end()));
-            if from < to {
-                holes.push(Run::of(Extent { offset: from, length: to - from }));
-            }
-        };
-        for (extent, tag) in records {
-            if !extent.fits(bounds) {
-                tags.push(tag);
-            }
-            if extent.length == 0 {
-                continue;
-            }
-            if extent.offset < reach {
-                tags.extend([tag, furthest]);
-            }
-            hole_between(reach, extent.offset);
-            if extent.end() > reach {
-                (reach, furthest) = (extent.end(), tag);
-            }
-        }
-        hole_between(reach, bounds.end());
-        if !tags.is_empty() {
-            tags.sort_unstable();
-            tags.dedup();
-            return Err(Conflict { tags });
-        }
+        let records = records.into_iter();
+        let holes =
+            holes(bounds, records.clone().map(|(extent, _)| extent)).ok_or_else(|| conflict(bounds, records))?;
         let hole_blocks = holes.iter().map(|hole| hole.length()).sum();
         Ok(Self {
             bounds: Run::of(bounds),
