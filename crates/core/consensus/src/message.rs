@@ -29,6 +29,8 @@ pub(crate) struct Standing {
     pub boot: BootId,
     pub recovering: bool,
     pub disk: DiskState,
+    /// It has yet to load its snapshot, or to apply the log after it. Its log counts all the same.
+    pub loading: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -107,7 +107,8 @@ impl Consensus {
         if to == Some(&self.config.me) {
             return Ok(());
         }
-        let fit = |who: &&Address| **who != self.config.me && self.is_live(who) && to.is_none_or(|to| to == *who);
+        let has_loaded = |who: &Address| self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
+        let fit = |who: &&Address| has_loaded(who) && self.is_live(who) && to.is_none_or(|to| to == *who);
         let Some(best) = self.members.voters.iter().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
             return Err(Refused::Invalid(match to {
                 Some(to) => format!("{to} is not a standby that is reachable and has caught up"),

@@ -99,8 +99,12 @@ impl Consensus {
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time) -> Self {
         let Restored { hard, log, snapshot } = restored;
         let mut rng = SmallRng::from_seed(seed);
-        let me =
-            Standing { boot: BootId(rng.random()), recovering: !probe::broken(Guard::Recovering), disk: hard.disk };
+        let me = Standing {
+            boot: BootId(rng.random()),
+            recovering: !probe::broken(Guard::Recovering),
+            disk: hard.disk,
+            loading: false,
+        };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
             config,
@@ -273,6 +277,7 @@ impl Consensus {
             self.cluster = self.log().membership_at(committed).map(|(_, membership)| membership.cluster);
         }
         if self.snapshots.is_loading() {
+            self.me.loading = true;
             return;
         }
         // Committed entries are durable on a majority, so they need not wait for this master's own sync.
@@ -285,6 +290,7 @@ impl Consensus {
                 self.outputs.push_back(Output::Apply { index, bytes: bytes.clone() });
             }
         }
+        self.me.loading &= self.applied < committed;
         self.announce_if_due();
     }
 

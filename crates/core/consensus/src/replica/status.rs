@@ -130,6 +130,7 @@ impl Consensus {
             Some(_) if self.primary() == Some(who) => Role::Primary,
             Some(standing) if standing.recovering || !self.has_settled_as_voter(who) => Role::Recovering,
             // An operator goes on to the next master when this one says so.
+            Some(standing) if standing.loading => Role::Recovering,
             Some(_) if *who == self.config.me && self.durable.is_storing_disk_state(self.me.disk) => Role::Recovering,
             Some(_) => Role::Standby,
         }

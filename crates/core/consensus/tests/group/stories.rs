@@ -447,6 +447,26 @@ fn a_hand_over_goes_to_the_named_master() {
     assert!(world.wait_until("the hand-over", |world| world.primary() == Some(standby)) < 30);
 }
 
+#[test]
+fn a_master_that_is_loading_its_snapshot_shows_as_recovering_and_is_not_handed_over_to() {
+    let mut world = World::healthy(3);
+    let (primary, standby) = (world.primary().unwrap(), world.standby());
+    world.consensus(standby).snapshot_now();
+    world.run(500);
+    world.kill(standby);
+    world.masters[standby].loads_slowly = true;
+    world.start(standby);
+    world.run(3000);
+    for viewer in [primary, standby] {
+        assert_eq!(world.consensus(viewer).status().masters[standby].role, Role::Recovering);
+    }
+    assert!(matches!(world.consensus(primary).hand_over(Some(&address(standby))), Err(Refused::Invalid(_))));
+    world.masters[standby].loads_slowly = false;
+    world.consensus(standby).snapshot_loaded();
+    world.wait_until_healthy();
+    world.consensus(primary).hand_over(Some(&address(standby))).unwrap();
+}
+
 /// Raft trusts its peers, so a mangled message may cost history. It must not cost the process.
 #[test]
 fn mangled_messages_cause_no_panic() {

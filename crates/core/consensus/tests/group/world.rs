@@ -45,6 +45,8 @@ pub struct Master {
     pub process: Option<Process>,
     pub frozen: bool,
     pub joins: bool,
+    /// The story says when a snapshot has loaded.
+    pub loads_slowly: bool,
     pub sync_ms: u64,
 }
 
@@ -306,6 +308,7 @@ impl World {
     }
 
     fn act(&mut self, master: usize, process: &mut Process, output: Output) {
+        let loads_slowly = self.masters[master].loads_slowly;
         match output {
             Output::Send { to, message } => {
                 let bytes = borsh::to_vec(&message).unwrap();
@@ -363,7 +366,9 @@ impl World {
                 let mut bytes = Vec::new();
                 process.snapshots.read(&meta).unwrap().read_to_end(&mut bytes).unwrap();
                 process.state = borsh::from_slice::<(_, Vec<u8>)>(&bytes).unwrap().0;
-                process.consensus.snapshot_loaded();
+                if !loads_slowly {
+                    process.consensus.snapshot_loaded();
+                }
             }
         }
     }
