@@ -1,7 +1,7 @@
-//! From a key's hash to the slots of its copies, in 11 to 14 bytes a record and one cache miss a lookup.
+//! From a key's hash to the slots of its copies, in 12 bytes a record and one cache miss a lookup.
 //!
 //! Linear probing over words that hold 32 bits of hash and a slot. The table is cut into shards that grow one at a
-//! time, and growing reads no record, so no insert pauses for more than a fraction of a millisecond.
+//! time, and growing reads no record, so no insert pauses for long.
 //!
 //! Invariant: a shard's words are in ascending order, each at or after its home with no vacancy in between. So a probe
 //! ends at the first greater word, and seldom leaves two cache lines.
@@ -14,11 +14,24 @@ use crate::{RunAll, Slot, Task};
 
 /// 200 million records make shards of 200,000.
 const SHARDS: usize = 1024;
+const GROWTH: f64 = 1.3;
 /// Greater than any word, as no slot is `u32::MAX`.
 const VACANT: u64 = u64::MAX;
 /// These words lie in two cache lines.
 const WINDOW: usize = 9;
 const PREFETCHED: usize = 64;
+
+/// The room for a shard that holds `len` words, so that it is under three quarters full.
+///
+/// Shards fill at the same pace. With the same sizes they would all grow within a second, and stall the master for
+/// hundreds of milliseconds. So each has a series of sizes of its own.
+fn homes(shard: usize, len: usize) -> usize {
+    let mut homes = 2.0 * (1.0 + (GROWTH - 1.0) * shard as f64 / SHARDS as f64);
+    while homes as usize * 3 <= len * 4 {
+        homes *= GROWTH;
+    }
+    homes as usize
+}
 
 #[derive(Clone, Debug)]
 struct Shard {
@@ -112,7 +125,7 @@ impl Index {
             Box::new(move || {
                 let mut words = mem::take(&mut pieces).concat();
                 words.sort_unstable();
-                *shard = Shard::of(words.iter().copied(), words.len(), words.len() * 3 / 2);
+                *shard = Shard::of(words.iter().copied(), words.len(), homes(number, words.len()));
             }) as Task
         });
         run_all(&mut tasks.collect::<Vec<_>>());
@@ -146,7 +159,7 @@ impl Index {
         let shard = &mut self.shards[hash as usize % SHARDS];
         if shard.len * 4 >= shard.homes * 3 {
             let words = shard.words.iter().copied().filter(|&word| word != VACANT);
-            *shard = Shard::of(words, shard.len, shard.len * 7 / 4 + 2);
+            *shard = Shard::of(words, shard.len, homes(hash as usize % SHARDS, shard.len));
         }
         shard.place(word(hash, slot));
     }
@@ -169,6 +182,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn shards_grow_at_different_times() {
+        for len in (50_000..200_000).step_by(500) {
+            let growing = (0..SHARDS).filter(|&shard| homes(shard, len) < homes(shard, len + 500)).count();
+            assert!(growing < SHARDS / 20, "{growing} at {len}");
+        }
+    }
 
     proptest! {
         #[test]

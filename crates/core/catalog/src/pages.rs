@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
-    NamespaceNumber, Record, RunAll, Slot, Task,
+    NamespaceNumber, Paged, Record, RunAll, Slot, Task,
     command::total_length,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
@@ -105,8 +105,8 @@ impl PageList {
 
 #[derive(Debug, Default)]
 pub(crate) struct Pages {
-    pages: Vec<Page>,
-    live: Vec<RowSet>,
+    pages: Paged<Page>,
+    live: Paged<RowSet>,
     spills: Vec<Spill>,
     unowned: Vec<usize>,
     /// Made ahead while a snapshot is loaded.

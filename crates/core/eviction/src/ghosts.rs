@@ -3,9 +3,10 @@
 //! A chain comes back as a whole, so one key can speak for many: only tips and a sample of other keys are kept.
 //! Invariant: the table takes about four bytes for each record. A false match only misjudges a block.
 
+use kvkeep_catalog::Paged;
 use kvkeep_protocol::KeyDigest;
 
-use crate::{history::History, paged::Paged};
+use crate::history::History;
 
 const WAYS: usize = 8;
 const RECORDS_PER_GHOST: usize = 2;

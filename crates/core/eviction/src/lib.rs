@@ -13,7 +13,6 @@ mod budget;
 mod ghosts;
 mod history;
 mod model;
-mod paged;
 mod pins;
 mod policy;
 mod shadow;

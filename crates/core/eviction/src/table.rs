@@ -4,11 +4,12 @@
 
 mod links;
 
+use kvkeep_catalog::Paged;
 use kvkeep_protocol::Geometry;
 pub use links::Descendant;
 use links::{FORKED, Fork};
 
-use crate::{Queue, Slot, history::History, paged::Paged, pins::Size};
+use crate::{Queue, Slot, history::History, pins::Size};
 
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
