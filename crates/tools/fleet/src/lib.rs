@@ -69,6 +69,10 @@ pub struct Args {
     /// Run only these phases after the fill.
     #[arg(long, value_delimiter = ',', value_name = "PHASES")]
     only: Vec<Phase>,
+    /// After the phases, run this shell command with KVKEEP_MASTERS and KVKEEP_CREDENTIALS set. It may start workers with
+    /// more clients than one process has descriptors for.
+    #[arg(long, value_name = "COMMAND")]
+    then: Option<String>,
     /// Use no TLS.
     #[arg(long)]
     plaintext: bool,
@@ -131,5 +135,6 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     for &phase in Phase::value_variants().iter().filter(|phase| args.only.is_empty() || args.only.contains(phase)) {
         run.phase(phase)?;
     }
+    args.then.iter().try_for_each(|command| run.run_command(command))?;
     run.finish()
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    process::Command,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -118,6 +119,17 @@ impl<'a> Run<'a> {
         self.audit(false)
     }
 
+    /// Lets other programs load the cluster.
+    pub fn run_command(&mut self, command: &str) -> Result<()> {
+        let client = self.fleet.cluster.client_config(TENANT);
+        let masters = Vec::from_iter(client.masters.iter().map(ToString::to_string)).join(",");
+        let mut shell = Command::new("sh");
+        shell.args(["-c", command]).env("KVKEEP_MASTERS", masters);
+        let status = shell.envs(client.credentials.map(|path| ("KVKEEP_CREDENTIALS", path))).status()?;
+        anyhow::ensure!(status.success(), "the command of --then ended with {status}");
+        self.audit(false)
+    }
+
     /// Fails if any promise was broken, but only after printing every figure.
     pub fn finish(mut self) -> Result<()> {
         self.report.say("whole run")?;
@@ -190,15 +202,22 @@ impl<'a> Run<'a> {
     ) -> Result<Tally> {
         let (primary, _) = self.fleet.primary()?;
         let pid = self.fleet.cluster.masters[primary].pid().context("the primary has ended")?;
-        let mut before = Default::default();
-        let tally = self.offer(streams, self.args.duration, |fleet| {
+        let (duration, mut before, mut after) = (self.args.duration, BTreeMap::new(), BTreeMap::new());
+        let tally = self.offer(streams, duration, |fleet| {
+            let began = Instant::now();
             before = thread_seconds(pid)?;
-            meanwhile(fleet)
+            meanwhile(fleet)?;
+            sleep(duration.saturating_sub(began.elapsed()));
+            after = thread_seconds(pid)?;
+            Ok(())
         })?;
         self.report.traffic(name, &tally)?;
         let busy = |(id, (name, seconds))| (name, (seconds - before.get(&id).map_or(0.0, |it| it.1)) / tally.elapsed_s);
-        let threads: Vec<_> = thread_seconds(pid)?.into_iter().map(busy).collect();
-        let (thread, share) = threads.iter().max_by(|a, b| a.1.total_cmp(&b.1)).context("a process has threads")?;
+        // Writing a snapshot keeps a thread busy at any load, and no request waits for it.
+        let serves = |(name, _): &(String, f64)| name != "snapshot";
+        let threads: Vec<_> = after.into_iter().map(busy).collect();
+        let busiest = threads.iter().filter(|thread| serves(thread)).max_by(|a, b| a.1.total_cmp(&b.1));
+        let (thread, share) = busiest.context("a process has threads")?;
         self.report.set(&format!("{name}busiest_thread"), thread.as_str())?;
         self.report.measured(&format!("{name}busiest_thread_share"), *share)?;
         self.report.measured(&format!("{name}primary_cores"), threads.iter().map(|thread| thread.1).sum())?;

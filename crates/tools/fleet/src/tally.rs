@@ -29,6 +29,9 @@ pub struct Keys {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outcomes {
     pub seconds: Vec<Keys>,
+    /// Keys that were hit, missed or saved only after the traffic had stopped. In an overload that is seconds of work.
+    #[serde(default)]
+    after_stop: u64,
     /// How many requests took each number of microseconds, to two digits, whatever their answer.
     micros: BTreeMap<u64, u64>,
 }
@@ -91,14 +94,19 @@ impl Outcomes {
 
 impl Tally {
     pub fn of(&self, kind: Kind) -> &Outcomes {
-        static NONE: Outcomes = Outcomes { seconds: Vec::new(), micros: BTreeMap::new() };
+        static NONE: Outcomes = Outcomes { seconds: Vec::new(), after_stop: 0, micros: BTreeMap::new() };
         self.kinds.get(&kind).unwrap_or(&NONE)
     }
 
-    /// Keys a second that were hit, missed or saved.
+    /// Keys a second that were hit, missed or saved while requests were being made.
     pub fn rate(&self, kind: Kind) -> f64 {
         let keys = self.of(kind).total();
-        (keys.done() + keys.missed) as f64 / self.elapsed_s.max(1e-9)
+        (keys.done() + keys.missed - self.of(kind).after_stop) as f64 / self.elapsed_s.max(1e-9)
+    }
+
+    /// Leaves these recorded keys out of the rate.
+    pub fn ended_after_stop(&mut self, kind: Kind, keys: Keys) {
+        self.kinds.entry(kind).or_default().after_stop += keys.done() + keys.missed;
     }
 
     pub fn record(&mut self, kind: Kind, second: usize, took: Duration, keys: Keys) {
@@ -122,6 +130,7 @@ impl Tally {
         self.elapsed_s = self.elapsed_s.max(other.elapsed_s);
         for (&kind, theirs) in &other.kinds {
             let ours = self.kinds.entry(kind).or_default();
+            ours.after_stop += theirs.after_stop;
             theirs.seconds.iter().enumerate().for_each(|(second, &keys)| ours.count(second, keys));
             theirs.micros.iter().for_each(|(&micros, count)| *ours.micros.entry(micros).or_default() += count);
         }
@@ -131,6 +140,16 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_that_drains_after_the_stop_is_not_in_the_rate() {
+        let (mut one, keys) = (Tally { elapsed_s: 2.0, ..Tally::default() }, Keys { late: 100, ..Keys::default() });
+        (0..3).for_each(|_| one.record(Kind::Put, 0, Duration::from_secs(1), keys));
+        one.ended_after_stop(Kind::Put, keys);
+        let mut all = Tally::default();
+        all.add(&one);
+        assert_eq!((all.rate(Kind::Put), all.of(Kind::Put).total().done()), (100.0, 300));
+    }
 
     #[test]
     fn tallies_add_up_through_json() {

@@ -254,6 +254,9 @@ impl Shared {
         *(if is_miss { &mut keys.missed } else { &mut keys.failed }) = (call.keys.len() - done) as u64;
         let mut tally = self.tallies[call.thread].lock();
         tally.record(stream.kind, (call.due - self.began).as_secs() as usize, took, keys);
+        if self.stop.load(Relaxed) {
+            tally.ended_after_stop(stream.kind, keys);
+        }
         tally.wrong_bytes += wrong_bytes;
         drop(tally);
         in_flight.fetch_sub(1, Relaxed);
