@@ -2,18 +2,41 @@
 //!
 //! Invariant: a master's port never changes, because its address is its name among the others.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use kvkeep_cluster::{Cluster, Port, Spec};
+use kvkeep_units::parse_size;
 use serde::{Deserialize, Serialize};
 
-use crate::{output, up::Args};
+use crate::output;
 
 pub const FILE: &str = "layout.json";
 const VERSION: u64 = 1;
 const USUAL_BASE_PORT: u16 = 7100;
 const FIRST_NODE_OFFSET: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds the cluster's data and logs. The same directory again resumes the same cluster
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many masters [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
+    pub masters: Option<u16>,
+    /// How many storage nodes. A resumed cluster may grow [default: 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
+    pub nodes: Option<u16>,
+    /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
+    #[arg(long, value_parser = parse_size)]
+    pub disk_size: Option<u64>,
+    /// Masters listen from this port on, and nodes from 10 above it. 0 picks free ports [default: 7100, if free]
+    #[arg(long)]
+    pub base_port: Option<u16>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Layout {

@@ -5,39 +5,20 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::{Path, PathBuf},
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
-use kvkeep_units::parse_size;
 use serde_json::json;
 
+pub use crate::layout::Args;
 use crate::{layout, output};
 
 /// How long a start may take before `up` says what it is waiting for.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// Holds the cluster's data and logs. The same directory again resumes the same cluster
-    #[arg(long)]
-    pub dir: PathBuf,
-    /// How many masters [default: 3]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
-    pub masters: Option<u16>,
-    /// How many storage nodes. A resumed cluster may grow [default: 4]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
-    pub nodes: Option<u16>,
-    /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
-    #[arg(long, value_parser = parse_size)]
-    pub disk_size: Option<u64>,
-    /// Masters listen from this port on, and nodes from 10 above it. 0 picks free ports [default: 7100, if free]
-    #[arg(long)]
-    pub base_port: Option<u16>,
-}
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     catch_interrupts()?;

@@ -9,13 +9,14 @@
 
 mod block;
 mod float;
+mod isa;
 mod slices;
 mod vector;
 
 use block::{BLOCK_BYTES, Scratch, Upcoming};
 use float::Float;
+pub use isa::Codec;
 use slices::{Gather, Scatter};
-pub use vector::Codec;
 
 /// The longest chunk.
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;

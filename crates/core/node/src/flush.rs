@@ -14,7 +14,10 @@ use kvkeep_protocol::{
 };
 
 use self::erase::Step;
-use crate::{Access, Disk, Effect, Node, WriteId, index::SEGMENT_SLOTS, superblock::Superblock};
+use crate::{
+    Access, Disk, Effect, Node, WriteId,
+    superblock::{SEGMENT_SLOTS, Superblock},
+};
 
 /// How long cleared slots and a newer mark may wait for the disk. Nothing that was promised rests on either.
 const LAZY: Duration = Duration::from_secs(2);

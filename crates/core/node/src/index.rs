@@ -13,11 +13,11 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{Disk, superblock::Superblock};
+use crate::{
+    Disk,
+    superblock::{SEGMENT_SLOTS, SLOT_BYTES, Superblock},
+};
 
-pub(crate) const SLOT_BYTES: usize = 128;
-/// The index is read in pieces of this many slots: 1 MiB.
-pub(crate) const SEGMENT_SLOTS: u32 = 8192;
 const SLOT_EXTENTS: usize = 7;
 const CHECKED_BYTES: usize = SLOT_BYTES - 8;
 

@@ -13,14 +13,14 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{
-    Disk,
-    index::{SEGMENT_SLOTS, SLOT_BYTES},
-};
+use crate::Disk;
 
 pub const FORMAT_VERSION: u32 = 2;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
 const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
+pub(crate) const SLOT_BYTES: usize = 128;
+/// The index is read in pieces of this many slots: 1 MiB.
+pub(crate) const SEGMENT_SLOTS: u32 = 8192;
 
 const MAGIC: &[u8; 12] = b"kvkeep disk\n";
 /// The magic and the version. Every later format must keep these where they are.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use crate::problem::Problem;
 use crate::{Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId, mount::Disk};
 
 /// Any master answers `Status` and `Recover`. The rest are for the primary.
@@ -67,26 +68,6 @@ pub struct ClusterStatus {
     pub namespaces: Vec<NamespaceStatus>,
     pub tenants: Vec<TenantStatus>,
     pub totals: Totals,
-}
-
-/// Something that is wrong, or that keeps being tried without progress.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Problem {
-    /// A fixed name in snake case, such as `mount_stuck`.
-    pub kind: String,
-    /// What it is about: a namespace's id, an address or a path.
-    pub subject: String,
-    /// A sentence that stands alone.
-    pub message: String,
-}
-
-impl Problem {
-    /// In one mount.
-    pub const MOST_PER_NODE: usize = 64;
-
-    pub fn new(kind: &str, subject: impl ToString, message: impl Into<String>) -> Self {
-        Self { kind: kind.into(), subject: subject.to_string(), message: message.into() }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

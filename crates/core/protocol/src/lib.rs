@@ -13,6 +13,7 @@ pub mod objects;
 mod peer;
 mod prefetch;
 pub mod probe;
+mod problem;
 mod time;
 
 pub use checksum::Identity;

@@ -13,9 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Address, Epoch, ExtentGeneration, Geometry, Identity, InstanceId, KeyDigest, MountGeneration, ObjectId, TenantId,
-    admin::Problem,
     data::{Grant, GrantKey},
     objects::CopyAt,
+    problem::Problem,
 };
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,7 @@
 use std::arch::is_x86_feature_detected as is_feature_detected;
 use std::arch::x86_64::*;
 
-use super::{LANES, Vector};
+use crate::vector::{LANES, Vector};
 
 compile!("AVX-512", Avx512, "avx512bw", "avx512vbmi", "avx512vbmi2", "bmi2", "popcnt");
 

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 
 use super::shuffles::{COMPRESS, EXPAND, eighths};
-use super::{LANES, Vector};
+use crate::vector::{LANES, Vector};
 
 compile!("portable", Portable);
 

@@ -7,7 +7,7 @@ use std::arch::asm;
 use std::arch::is_aarch64_feature_detected as is_feature_detected;
 
 use super::shuffles::{COMPRESS, EXPAND};
-use super::{LANES, Vector};
+use crate::vector::{LANES, Vector};
 
 compile!("NEON", Neon, "neon");
 

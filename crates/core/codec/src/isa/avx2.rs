@@ -6,7 +6,7 @@ use std::arch::is_x86_feature_detected as is_feature_detected;
 use std::arch::x86_64::*;
 
 use super::shuffles::{COMPRESS, EXPAND, eighths};
-use super::{LANES, Vector};
+use crate::vector::{LANES, Vector};
 
 compile!("AVX2", Avx2, "avx2", "bmi2", "popcnt");
 
