@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
+use kvkeep_net::{Error, HANDSHAKE_TIMEOUT, Spawner};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -67,7 +67,7 @@ impl Drop for Place {
     }
 }
 
-pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<TcpListener>) {
+pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<TcpListener>, threads: Spawner) {
     loop {
         match listener.accept().await {
             Ok((socket, _)) if shared.connections.count() >= shared.connections.limit => {
@@ -75,9 +75,10 @@ pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<Tcp
             }
             Ok((socket, _)) => {
                 shared.connections.count.fetch_add(1, Relaxed);
-                let mut place = Place(shared.clone(), None);
-                tokio::spawn(async move {
-                    match serve(&mut place, socket).await {
+                // The socket leaves this thread's runtime for that of the thread that serves it.
+                let (mut place, socket) = (Place(shared.clone(), None), socket.into_std());
+                threads.spawn(async move {
+                    match async { serve(&mut place, socket?.try_into()?).await }.await {
                         Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
                             tracing::warn!(%error, "closing a connection that sent a bad request");
                         }

@@ -2,6 +2,7 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
+use kvkeep_net::Spawner;
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     NamespaceId, Principal,
@@ -25,12 +26,13 @@ const SOURCE_WAIT: Duration = Duration::from_secs(2);
 
 /// Each disk's logic bounds the orders that it puts here.
 pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
+pub(crate) type CopyOrders = mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
-pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>) {
+pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, threads: Spawner) {
     let copiers = Arc::new(Semaphore::new(MAX_COPIERS));
     while let Some((namespace, order)) = orders.recv().await {
         let (shared, permit) = (shared.clone(), copiers.clone().acquire_owned().await);
-        tokio::spawn(async move {
+        threads.spawn(async move {
             let durable = copy(&shared, &order).await;
             metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable { "saved" } else { "failed" })
                 .increment(1);

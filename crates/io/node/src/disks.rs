@@ -11,7 +11,7 @@ use std::{
 };
 
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Role};
-use kvkeep_node::{CopyOrder, Disk, Stopped};
+use kvkeep_node::{Disk, Stopped};
 use kvkeep_protocol::{
     Address, ClusterId, NamespaceId, Principal, TenantId,
     admin::Problem,
@@ -23,7 +23,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Config, DiskConfig, DiskProblem, Error,
-    copier::CopyQueue,
+    copier::{CopyOrders, CopyQueue},
     file::DiskFile,
     node::{Server, Shared, random_id},
     read::Reading,
@@ -42,8 +42,6 @@ pub struct Node {
 
 /// Where the disks are served, and by what.
 struct Served(Address, Weak<Shared>);
-
-pub(crate) type CopyOrders = tokio::sync::mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
 enum Stage {
     /// The way to the masters is not known yet, so nor is the interface that their other clients can reach.

@@ -22,8 +22,8 @@ use crate::{
     Config, Error,
     buffer::Pool,
     connections::{self, Connections},
-    copier,
-    disks::{CopyOrders, DiskState, DiskStatus, status},
+    copier::{self, CopyOrders},
+    disks::{DiskState, DiskStatus, status},
     fork::ParentOnly,
     pacer::Pacer,
     read::RamCache,
@@ -84,9 +84,10 @@ impl Server {
         let threads = Threads::start("kvkeep-lane", MAX_THREADS)?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
-        tokio::spawn(connections::keep_accepting(shared.clone(), ParentOnly::new(listener.try_into()?)?));
+        let (listener, spawner) = (ParentOnly::new(listener.try_into()?)?, threads.spawner());
+        tokio::spawn(connections::keep_accepting(shared.clone(), listener, spawner.clone()));
         tokio::spawn(connections::keep_ticking(shared.clone()));
-        tokio::spawn(copier::keep_copying(shared.clone(), copy_orders));
+        tokio::spawn(copier::keep_copying(shared.clone(), copy_orders, spawner.clone()));
         drop(inside);
 
         let for_links = shared.clone();
