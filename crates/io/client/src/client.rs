@@ -74,7 +74,7 @@ impl Client {
         let node = config.disk.as_ref().map(|disk| disk.lend(&endpoint, &config.masters)).transpose()?;
         let threads = Threads::start("kvkeep-lane", config.settings.streams)?;
         let local_disks = node.as_ref().map(Node::local_disks);
-        let (driver, links) = Driver::start(&config, endpoint, threads.spawner().clone(), local_disks)?;
+        let (driver, links) = Driver::start(&config, endpoint, threads.handle().clone(), local_disks)?;
         let tenant = TenantId::of(&config.tenant);
         let lends = node.is_some();
         let services = Arc::new(Mutex::new(Some((links, node, threads))));

@@ -18,7 +18,7 @@ use kvkeep_client_core::{
     Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings, Status,
     chunks::{Download, Encoding},
 };
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Spawner};
+use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId, Time, chunk_count,
@@ -29,7 +29,7 @@ use rustix::{
     io::Errno,
     rand::{GetRandomFlags, getrandom},
 };
-use tokio::task::yield_now;
+use tokio::{runtime::Handle, task::yield_now};
 
 use crate::{
     Completion, Config, Error,
@@ -53,7 +53,7 @@ pub(crate) struct Driver {
     endpoint: Endpoint,
     tenant: TenantId,
     settings: Settings,
-    threads: Spawner,
+    threads: Handle,
     local_disks: Option<LocalDisks>,
 }
 
@@ -107,7 +107,7 @@ impl Driver {
     pub fn start(
         config: &Config,
         endpoint: Endpoint,
-        threads: Spawner,
+        threads: Handle,
         local_disks: Option<LocalDisks>,
     ) -> Result<(Arc<Self>, MasterLinks), Error> {
         let (mut seed, mut session) = ([0; 32], [0; 16]);

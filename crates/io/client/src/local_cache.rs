@@ -13,7 +13,7 @@ use std::{
 
 use kvkeep_client_core::chunks;
 use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache};
-use kvkeep_net::{Scratch, Spawner, Threads};
+use kvkeep_net::{Scratch, Threads};
 use kvkeep_protocol::{Identity, TenantId, chunk_count, data::ChunkHeader};
 
 use crate::{Config, Error, config, gate::Gate};
@@ -76,15 +76,14 @@ impl Local {
 
     /// Gives `answer` each block's buffer and whether it is loaded, with its gate closed, unless the caller closes that first.
     pub fn load(&self, blocks: Vec<Arc<Block>>, answer: impl Fn(usize, bool) + Send + Sync + 'static) {
-        let (cache, threads, most_readers) = (self.cache.clone(), self.threads.spawner().clone(), self.most_readers);
-        let load = Load { cache, threads, most_readers, answer: Box::new(answer), reads: Mutex::default() };
-        self.threads.spawner().spawn(Arc::new(load).run(blocks));
+        let (cache, most_readers) = (self.cache.clone(), self.most_readers);
+        let load = Load { cache, most_readers, answer: Box::new(answer), reads: Mutex::default() };
+        self.threads.handle().spawn(Arc::new(load).run(blocks));
     }
 }
 
 struct Load {
     cache: Arc<LocalCache>,
-    threads: Spawner,
     most_readers: usize,
     answer: Box<dyn Fn(usize, bool) + Send + Sync>,
     reads: Mutex<Reads>,
@@ -149,7 +148,7 @@ impl Load {
         while reads.readers < reads.chunks.len().div_ceil(CHUNKS_PER_READER).min(self.most_readers) {
             reads.readers += 1;
             let load = self.clone();
-            self.threads.spawn(async move {
+            tokio::spawn(async move {
                 while let Some((block, hit, index)) = load.next_chunk() {
                     load.read_chunk(&block, &hit, index);
                     tokio::task::yield_now().await;

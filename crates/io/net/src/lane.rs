@@ -49,7 +49,8 @@ const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
 const LOOKAHEAD_BYTES: usize = 2048;
 /// A peer that takes this long over one frame or chunk, sending or reading, loses its connection.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
-/// About half a millisecond of work, for which the thread's other lanes wait.
+/// About half a millisecond of work, for which the thread's other lanes wait. Yielding after every chunk costs a tenth
+/// of a client's CPU, since it wakes another thread.
 const TURN_BYTES: usize = 1 << 20;
 /// Finds peers whose machine has gone without a word, and keeps firewalls from forgetting an idle lane.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));

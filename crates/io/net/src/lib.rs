@@ -41,5 +41,5 @@ pub use master_links::{LinkEvent, LinkSender, MasterLinks};
 pub use scratch::Scratch;
 pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;
-pub use threads::{Spawner, Threads};
+pub use threads::Threads;
 pub use web::Viewer;

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Error, HANDSHAKE_TIMEOUT, Spawner};
+use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     fork::ParentOnly,
     lane::{self, malformed},
+    lane_threads::Spawner,
     node::Shared,
     session::{Session, SessionName, tick_schedulers},
 };

@@ -2,7 +2,6 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
-use kvkeep_net::Spawner;
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     NamespaceId, Principal,
@@ -16,6 +15,7 @@ use tokio::{
 };
 
 use crate::{
+    lane_threads::Spawner,
     node::{Shared, random_id},
     write::Writing,
 };

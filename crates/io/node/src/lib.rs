@@ -14,6 +14,7 @@ mod file;
 mod fork;
 mod huge_pages;
 mod lane;
+mod lane_threads;
 mod node;
 mod pacer;
 mod read;

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection, Threads};
+use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{NamespaceId, control::FromMaster, data::Refusal, limits::HEARTBEAT};
 use metrics::{Histogram, counter, gauge, histogram};
@@ -25,16 +25,15 @@ use crate::{
     copier::{self, CopyOrders},
     disks::{DiskState, DiskStatus, status},
     fork::ParentOnly,
+    lane_threads::LaneThreads,
     pacer::Pacer,
     read::RamCache,
     session::Schedulers,
     volume::Volume,
 };
 
-/// Threads for lanes, at most. One moves 2 to 4 GB/s.
-const MAX_THREADS: usize = 16;
 /// Chunks that one lane or write may have on their way from or to a device, until this many buffers are in use in all.
-const DEPTH: usize = 8;
+const DEPTH: usize = 16;
 const DEEP_BUFFERS: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// After this a stop returns anyway. A thread that is stuck in the disk keeps the file locked until it comes back.
@@ -43,7 +42,7 @@ const STOP_WAIT: Duration = Duration::from_secs(6);
 /// Dropping it stops the threads. In a forked child it does nothing.
 pub(crate) struct Server {
     process: u32,
-    running: Option<(Arc<Shared>, MasterLinks, Thread, Threads)>,
+    running: Option<(Arc<Shared>, MasterLinks, Thread, LaneThreads)>,
 }
 
 pub(crate) struct Shared {
@@ -81,7 +80,7 @@ impl Server {
             stopping: AtomicBool::new(false),
         });
 
-        let threads = Threads::start("kvkeep-lane", MAX_THREADS)?;
+        let threads = LaneThreads::start()?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (ParentOnly::new(listener.try_into()?)?, threads.spawner());
