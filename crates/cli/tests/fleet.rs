@@ -183,6 +183,9 @@ fn memory_and_log_level_off_with_a_standby_down_and_it_catches_up() -> Result<()
 fn at_the_record_limit_a_new_disk_takes_its_room_from_the_old() -> Result<()> {
     let mut fleet = started(shape(8, RECORDS / 6))?;
     fleet.worker.fill(RECORDS)?;
+    // With no budget the old disks decline the lender's puts, which they would take whenever its own sync is slow.
+    fleet.cluster.nodes.iter_mut().for_each(|node| node.argv.push("--write-budget=0.000001".into()));
+    fleet.start_nodes(0..8)?;
     fleet.start_lenders(1, disk_bytes(RECORDS))?;
     fleet.lenders.as_ref().unwrap().fill(RECORDS / 4)?;
     assert_eq!(fleet.audit(true)?, Findings::default());
@@ -299,12 +302,17 @@ fn workers_load_a_running_cluster_and_notice_a_lost_disk() -> Result<()> {
     let (dir, masters) = (cluster.dir().display().to_string(), cluster.masters_flag());
     let load =
         |worker, flags| bench(&format!("load --masters {masters} --worker {worker} --ledger {dir}/{worker} {flags}"));
+    let mut filled = 0;
     for worker in 0..2 {
         let (figures, _) = load(worker, "--fill 2048 --duration 1s --gets 2000 --puts 200 --lone 0.5")?;
+        // A prefix that is saved only in part is made up for by a whole one.
+        let keys = figures["filled_keys"].as_u64().unwrap_or_default();
+        assert!((2048..2048 + 32).contains(&keys), "{figures}");
+        filled += keys;
         std::fs::write(format!("{dir}/{worker}.json"), figures.to_string())?;
     }
     let (merged, _) = bench(&format!("merge {dir}/0.json {dir}/1.json"))?;
-    assert!(merged["filled_keys"] == 4096 && merged["get_keys_per_s"].as_f64() > Some(0.0), "{merged}");
+    assert!(merged["filled_keys"] == filled && merged["get_keys_per_s"].as_f64() > Some(0.0), "{merged}");
 
     let (figures, is_sound) = load(0, "--verify")?;
     assert!(is_sound && figures["verified_keys"].as_u64() > Some(2048), "{figures}");

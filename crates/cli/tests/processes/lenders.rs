@@ -3,13 +3,19 @@
 use std::thread;
 
 use kvkeep::{Client, Config, Disk};
-use kvkeep_cluster::Cluster;
+use kvkeep_cluster::{Cluster, Process};
 use kvkeep_protocol::{NamespaceId, limits::REPORT_PAGE, mount::NodeMessage};
 
 use crate::support::*;
 
-fn disk_holding(rig: &Rig, objects: &Objects) -> Result<NamespaceId> {
-    Ok(rig.locate(&objects.keys()[0])?.copies[0].namespace)
+/// A lender whose disk holds all of its objects. The node is down meanwhile, or it would take them whenever a sync is slow.
+fn full_lender(rig: &mut Rig, count: usize) -> Result<(Process, Objects, NamespaceId)> {
+    rig.nodes[0].kill();
+    let (lender, lent) = rig.lender("worker", count)?;
+    rig.revive()?;
+    let disk = rig.locate(&lent.keys()[0])?.copies[0].namespace;
+    assert_eq!(rig.wait_state(disk, Open)?.objects, count as u64);
+    Ok((lender, lent, disk))
 }
 
 /// Other clients' puts go to the node, since the lender's disk may be away.
@@ -25,9 +31,8 @@ fn hold_last_page(board: &Switchboard, disk: NamespaceId) {
 
 #[test]
 fn a_lender_killed_within_its_lease_and_again_mid_report_keeps_100_000_keys() -> Result<()> {
-    let (rig, board) = behind_a_switchboard()?;
-    let (mut lender, lent) = rig.lender("worker", 100_000)?;
-    let disk = disk_holding(&rig, &lent)?;
+    let (mut rig, board) = behind_a_switchboard()?;
+    let (mut lender, lent, disk) = full_lender(&mut rig, 100_000)?;
     let load = Load::start(&rig)?;
 
     hold_last_page(&board, disk);
@@ -53,8 +58,7 @@ fn a_lender_killed_within_its_lease_and_again_mid_report_keeps_100_000_keys() ->
 #[test]
 fn a_report_that_the_primary_dies_in_is_made_again() -> Result<()> {
     let (mut rig, board) = behind_a_switchboard()?;
-    let (mut lender, lent) = rig.lender("worker", REPORT_PAGE + 1000)?;
-    let disk = disk_holding(&rig, &lent)?;
+    let (mut lender, lent, disk) = full_lender(&mut rig, REPORT_PAGE + 1000)?;
     let load = Load::start(&rig)?;
 
     hold_last_page(&board, disk);
@@ -97,9 +101,8 @@ fn a_report_replaces_the_old_instances_entries() -> Result<()> {
 
 #[test]
 fn a_lender_frozen_past_its_lease_wakes_warm() -> Result<()> {
-    let rig = Rig::new(1)?;
-    let (mut lender, lent) = rig.lender("worker", 1000)?;
-    let disk = disk_holding(&rig, &lent)?;
+    let mut rig = Rig::new(1)?;
+    let (mut lender, lent, disk) = full_lender(&mut rig, 1000)?;
     let load = Load::start(&rig)?;
 
     lender.freeze();
@@ -114,9 +117,8 @@ fn a_lender_frozen_past_its_lease_wakes_warm() -> Result<()> {
 
 #[test]
 fn an_old_instance_that_was_only_frozen_changes_nothing_when_it_wakes() -> Result<()> {
-    let rig = Rig::new(1)?;
-    let (mut old, lent) = rig.lender("worker", 1000)?;
-    let disk = disk_holding(&rig, &lent)?;
+    let mut rig = Rig::new(1)?;
+    let (mut old, lent, disk) = full_lender(&mut rig, 1000)?;
     let before = rig.wait_state(disk, Open)?;
 
     // A frozen process keeps its lock, so its successor can only run on a copy, as after a machine's migration.
