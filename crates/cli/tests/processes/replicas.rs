@@ -155,3 +155,23 @@ fn a_drain_with_nowhere_to_go_says_so_and_can_be_cancelled() -> Result<()> {
     rig.all_hit(&rig.put("new", 6, &SIZES)?)?;
     rig.finish()
 }
+
+#[test]
+fn a_standby_that_missed_a_drain_turns_no_hit_into_a_miss() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let (objects, disk) = (rig.put("moved", 200, &[KB])?, rig.disk_of(0)?.id);
+    let (moved, _) = rig.split(&objects, disk)?;
+    let stale = rig.roles()?[1];
+    rig.masters[stale].freeze();
+    rig.run(&["drain", &disk.to_string()]).succeeds();
+    rig.primary_process()?.freeze();
+    rig.masters[stale].wake();
+
+    let hurried = rig.client.with_timeout(BRIEFLY);
+    for _ in 0..10 {
+        assert_eq!(count(&moved.try_get(&hurried)?, Status::Miss), 0);
+    }
+    rig.masters.iter_mut().for_each(|master| master.wake());
+    rig.all_hit(&objects)?;
+    rig.finish()
+}

@@ -161,6 +161,8 @@ mod tests {
     use clap::{Parser, ValueEnum};
     use kvkeep_traffic::{Generator, Kind, Shape};
 
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     #[derive(Parser)]
@@ -202,6 +204,25 @@ mod tests {
         assert!(hits[..change].iter().sum::<usize>() > change / 2 && lru[..change].iter().all(|&hits| hits == 0));
         let behind = hits.iter().zip(&lru).skip(change).filter(|(ours, theirs)| ours < theirs).count();
         assert!(behind <= PROMPTS_HELD as usize, "behind on {behind} requests");
+    }
+
+    #[test]
+    fn uniform_traffic_that_nearly_fits_hits_about_as_under_lru() {
+        const PROMPTS_HELD: u64 = 200;
+        let mut rng = SmallRng::seed_from_u64(1);
+        let prompt = |_| {
+            let number = rng.random_range(0..PROMPTS_HELD * 13 / 10);
+            Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() }
+        };
+        let requests: Vec<_> = (0..40 * PROMPTS_HELD).map(prompt).collect();
+        let mut cache =
+            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
+        cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
+        let lru: usize = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits.iter().sum();
+        let hits: usize =
+            requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES)).sum();
+        let [rate, lru_rate] = [hits, lru].map(|hits| hits as f64 / (10 * requests.len()) as f64);
+        assert!(lru_rate > 0.7 && rate > lru_rate - 0.03, "{rate} against {lru_rate}");
     }
 
     #[test]
