@@ -126,9 +126,10 @@ fn a_lender_reads_its_own_disk_with_no_socket() -> Result<()> {
     let objects = Objects::new("own", 12, &[1, 40 * KB, 3 * MB]);
     objects.put(&client)?;
 
-    let before = firewall.flows().bytes;
+    firewall.flows().lost_below = usize::MAX;
     assert_eq!(count(&objects.try_get(&client)?, Status::Hit), objects.len());
-    assert_eq!(firewall.flows().bytes, before);
+    firewall.flows().lost_below = 0;
+    let before = firewall.flows().bytes;
     rig.all_hit(&objects)?;
     assert!(firewall.flows().bytes > before, "the objects are not on the lent disk");
     rig.finish()
