@@ -15,12 +15,14 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |
 | | [Lookups without a primary](lookups-without-a-primary.md) | How do loads go on through a failover? |
 | | [Master speed](master-speed.md) | Where did the primary's time go? |
+| | [Master I/O](master-io.md) | How do requests get to and from the primary's thread? |
+| | [The primary in parts](primary-in-parts.md) | Who owns which state, and how does the crux fail to compile? |
 | | [One master group](one-master-group.md) | Where does it run out, and what would ten times the fleet take? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
-| | [Prefix spread](prefix-spread.md) | Over how many disks does one save go? |
+| | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
@@ -37,6 +39,13 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store, and the engine moving? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
+| Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
+| | [Hit rate](hit-rate.md) | How does a prompt count once? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
+| | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
+| | [Audit](audit.md) | Do recorded histories bear the promises out? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |
 | | [Bugs](bugs.md) | What did the tests and runs find, and what guards each fix? |
+| | [Adapters that trusted their callers](adapters-that-trusted-their-callers.md) | How did one user get another's attention state? |
+| | [Decisions in the log](decisions-in-the-log.md) | How did a failover undo what a master had decided? |
+| | [Mounts and identity](mounts-and-identity.md) | Why could a mount never finish, or trust a guess? |

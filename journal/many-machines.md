@@ -32,9 +32,10 @@ and a client opens connections as it goes. Any other packet with nothing behind 
 | Tell operators to tune their hosts | Defaults should be right |
 | Connect to every node ahead of need | Not built. A stopped read closes its connection, so dials would still lie on the path of loads |
 | Dial again beside an unanswered dial, after 25 ms and then twice as long each time | Kept. It also tries a host's other addresses sooner |
-| Ask for a least timeout of 20 ms on each socket | Kept. It needs Linux 6.15, and older kernels keep their own |
+| Ask for a least timeout of 20 ms on each socket | Kept at first. It needs Linux 6.15, and older kernels keep their own |
+| Ask for 50 ms | Replaced it. A peer without the option may delay an acknowledgement by 40 ms. On loopback, of 100 messages that had no reply and followed a run of requests, 20 ms resent all 100, and 50 ms none |
 
-We measured the last two together, one run each on 43 nodes. The two builds also differ by a few unrelated commits.
+We measured redialling and 20 ms together, one run each on 43 nodes. The two builds also differ by a few unrelated commits.
 
 | | Before | After |
 |---|---|---|

@@ -1,5 +1,7 @@
 # How wide to spread a prefix
 
+**Chosen:** a prefix keeps to two nodes, in runs of 64 MiB. Striping over eight disks is at 9595fdd.
+
 ## The problem
 
 A prefix on one node loads at that node's bandwidth, and is lost only with that node. A prefix on many loads at their sum,
@@ -31,15 +33,25 @@ node killed halfway through 999 requests. Median and range of three runs.
 | 8 | 44 (41 to 54) | 95.0% (93.9 to 95.6) |
 | 16 | 53 (51 to 54) | 94.8% (94.4 to 96.0) |
 
-## The choice
+## The first choice, and why it was wrong
 
-The default stays 8. A spread of 1 loses 12 points of on-time share, in a run that includes a node's loss, and its queues
-are there all the time. A spread of 8 loses 5% of the hits round a failure, and once only: the request that finds a block
-gone saves it again.
+We kept 8, since a spread of 1 lost 12 points of on-time share all the time, and 8 lost 5% of the hits only round a failure.
 
-## What is uncertain
+That rested on short documents saved at once. The limit was for one save, and a conversation drew new disks at each turn, so a
+long one lay on every node. With prefixes of 32 blocks and one node down, 74% of the blocks remained and 9% could be used.
 
-- The runs do not tell 2 from 4, and 16 was not timed. It could only help saves of over eight blocks.
-- With nodes ten times as fast the gain would be smaller. `--spread 2` suits those, if they also fail often.
-- The limit is for one save. A conversation draws new disks at each turn, so a long one is spread widely whatever the
-  setting. That is probably why the agent runs had 4 to 8 loads cut short at every spread.
+## Runs
+
+The primary now follows a new block's ancestors to the disks that they lie on. `benchmarks/data_path.sh node_down`, as the share
+of prefix bytes that can be used with one node down:
+
+| Nodes | Striped | Runs: saved at once | Runs: saved 4 blocks a turn | Target |
+|---|---|---|---|---|
+| 4 | 9% | 75% | 75% | 50% |
+| 8 | 19% | 88% | 88% | 75% |
+
+A branch off a shared block starts afresh. Otherwise every conversation would lie beside its system prompt.
+
+Runs cost hit rate where a disk holds only a few prefixes, since each disk evicts by itself. On the conversation trace at 2%
+capacity over 16 disks of 228 blocks, `bench policy --disks 16` fell from 15.6% to 12.1%, against LRU's 7.9%. At 5% it fell from
+23.5% to 22.5%. A disk of 8 TB holds some 400,000 blocks.

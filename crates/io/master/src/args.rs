@@ -32,7 +32,7 @@ pub struct Args {
     /// Further clients and nodes are turned away. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
-    /// Take a snapshot after this much log, or after a quarter of the last snapshot's size if that is more. [default: 64MiB]
+    /// Take a snapshot after this much log, or after a sixth of the last snapshot's size if that is more. [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub snapshot_after: Option<u64>,
     /// How long the primary may be silent before a standby calls an election. [default: 300ms]
