@@ -109,6 +109,8 @@ pub(crate) enum DiskState {
     /// It started empty, and has not finished recovering since.
     #[default]
     Empty,
-    /// It lost entries to damage or is known to be an old copy, and has not finished recovering since.
+    /// It lost entries to damage, and has not finished recovering since.
     Damaged,
+    /// As the sole voter in its own log, it heard a later leader, and has not finished recovering since.
+    Behind,
 }

@@ -269,10 +269,13 @@ impl Consensus {
     /// Whether some majority, which alone may have stored an entry, is known to have lost its history.
     /// Empty disks are no loss while the best log shows that the cluster has not been used: that is how one is created.
     pub(super) fn too_many_disks_lost(&self, disk: impl Fn(&Address) -> Option<DiskState>) -> bool {
+        // A disk that is only behind has lost nothing, once the election includes a master that it is behind.
+        let is_alone = self.members.all_voters().count() == 1;
+        let disk = |who: &Address| disk(who).filter(|&state| is_alone || state != DiskState::Behind);
         let lost = |voters: &BTreeSet<Address>| {
             voters.iter().filter(|who| disk(who) > Some(DiskState::Intact)).count() > voters.len() / 2
         };
-        let damaged = self.members.all_voters().any(|who| disk(who) == Some(DiskState::Damaged));
+        let damaged = self.members.all_voters().any(|who| disk(who) > Some(DiskState::Empty));
         (lost(&self.members.voters) || lost(&self.members.outgoing)) && (damaged || !self.log().never_held_proposals())
     }
 

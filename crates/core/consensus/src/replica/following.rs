@@ -68,7 +68,7 @@ impl Consensus {
         let is_behind = self.me.recovering && self.followed_in_term > self.log().last().term;
         if is_behind && self.me.disk == DiskState::Intact && self.members.all_voters().eq([&self.config.me]) {
             probe::reached("consensus: a sole voter heard of a later leader");
-            self.me.disk = DiskState::Damaged;
+            self.me.disk = DiskState::Behind;
         }
     }
 

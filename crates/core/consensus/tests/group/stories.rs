@@ -289,6 +289,28 @@ fn and_does_not_lead_alone_when_it_is_cut_off_before_it_has_caught_up() {
 }
 
 #[test]
+fn a_sole_voter_that_crashes_twice_as_its_group_grows_needs_no_operator() {
+    for second_crash_ms in (0..1000).step_by(20) {
+        let mut world = World::new(1, 0);
+        world.wait_until_healthy();
+        // So the entry that promotes the spare reaches it, and is lost here.
+        world.masters[0].sync_ms = 50;
+        let spare = world.spare();
+        world.consensus(0).add_master(&address(spare)).unwrap();
+        world.wait_until("the promotion", |world| {
+            world.consensus(spare).status().masters.iter().any(|it| it.address == address(spare) && it.voter)
+        });
+        world.run(3);
+        [0, spare].into_iter().for_each(|master| world.kill(master));
+        [0, spare].into_iter().for_each(|master| world.start(master));
+        world.run(second_crash_ms);
+        world.kill(0);
+        world.start(0);
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
 fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
     let mut world = World::healthy(3);
     let (primary, one) = (world.primary().unwrap(), world.standby());
