@@ -405,3 +405,20 @@ first, so each began just before its deadline. Loads that have not begun in time
   before the next entries came, and a sole voter needs no one's vote.
 - **Fix:** a sole voter that has heard a later leader marks its disk as bad until it has recovered.
 - **Guarded by** `and_does_not_lead_alone_when_it_is_cut_off_before_it_has_caught_up`.
+
+## That mark then stopped a growing group
+
+- **Symptom:** two masters with sound disks waited for an operator, saying that most disks were damaged.
+- **Found by** the simulator, once in 100,000 seeds, after a `recover`. Adding a second master does the same.
+- **Cause:** the sole voter lost the entry that promoted the other in a crash, heard that one lead, marked its disk, and crashed again.
+  It was the whole outgoing half of the joint membership, so no election could be held.
+- **Fix:** being behind is a state of its own, which bars only an election of that master alone.
+- **Guarded by** `a_sole_voter_that_crashes_twice_as_its_group_grows_needs_no_operator`.
+
+## A primary that woke served an expired object
+
+- **Symptom:** a hit 3 s after the object's time to live had ended.
+- **Found by** the [audit](audit.md). The chaos checker allows 20 s, so it could not see this.
+- **Cause:** the threads that answer lookups took the time from the core thread's last tick, which was before the freeze.
+- **Fix:** they read the clock themselves.
+- **Guarded by** `a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile`.

@@ -82,15 +82,16 @@ impl Lookups {
         Self(Arc::new(Shared { applied: RwLock::new(applied), status: RwLock::default(), usage: Mutex::default() }))
     }
 
+    /// `unix_s` is the caller's wall clock, since a master that wakes from a pause may answer before its next tick.
     /// `timer` says how long the lookup has taken, for the totals.
-    pub fn answer(&self, tenant: TenantId, lookup: &Lookup, timer: impl FnOnce() -> Duration) -> Reply {
+    pub fn answer(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32, timer: impl FnOnce() -> Duration) -> Reply {
         if lookup.keys.is_empty() {
             return Reply::View(View { status: self.0.status.read().clone(), found: None });
         } else if lookup.keys.len() > MAX_BATCH {
             return Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys"));
         }
         let applied = self.read();
-        let found = applied.find_all(tenant, lookup);
+        let found = applied.find_all(tenant, lookup, unix_s.max(applied.unix_s));
         let status = RaftStatus { leads: matches!(applied.source, Source::Primary { .. }), ..applied.status.clone() };
         drop(applied);
         match found {
@@ -135,7 +136,7 @@ impl Lookups {
 }
 
 impl Applied {
-    fn find_all(&self, tenant: TenantId, lookup: &Lookup) -> Option<Vec<Found>> {
+    fn find_all(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Vec<Found>> {
         let name = |key: &KeyDigest| Name { tenant, key: *key };
         match &self.source {
             Source::Abstaining => return None,
@@ -150,7 +151,7 @@ impl Applied {
         finder.find_some(&self.catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
         let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
         for (at, key) in lookup.keys.iter().enumerate() {
-            found.push(self.find(held.copies(at)));
+            found.push(self.find(held.copies(at), unix_s));
             match (found.last(), &self.source) {
                 (Some(Found::Hit(_)), _) => continue,
                 _ if !lookup.prefix => continue,
@@ -164,13 +165,13 @@ impl Applied {
         Some(found)
     }
 
-    fn find(&self, slots: &[Slot]) -> Found {
+    fn find(&self, slots: &[Slot], unix_s: u32) -> Found {
         let found = match &self.source {
             Source::Primary { directory, .. } => directory.look_up(&self.catalog, slots),
             _ => look_up_on_standby(&self.catalog, slots),
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
-        let is_overdue = || self.catalog.record(slots[0]).terms().expired(self.unix_s);
+        let is_overdue = || self.catalog.record(slots[0]).terms().expired(unix_s);
         match found {
             Found::Hit(_) if is_overdue() && probe::broken(Guard::LoggedClock) => Found::Miss,
             Found::Hit(_) if is_overdue() => Found::Later,

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use crate::{
+    driver::unix_seconds,
     dumps::{Dumps, UNREAD_LIMIT},
     event::{Event, Events},
     inbox::TURN_WORK,
@@ -67,11 +68,11 @@ impl Connections {
         loop {
             // The replies to requests that came together leave together.
             let (mut next, mut replies) = (Some(reader.next().await?), Vec::new());
-            let arrived = Instant::now();
+            let (arrived, unix_s) = (Instant::now(), unix_seconds());
             while let Some(message) = next {
                 match (message, &*peer) {
                     (ToMaster::Request(id, Request::Lookup(lookup)), &Principal::Tenant(tenant)) => {
-                        let reply = self.lookups.answer(tenant, &lookup, || arrived.elapsed());
+                        let reply = self.lookups.answer(tenant, &lookup, unix_s, || arrived.elapsed());
                         frame::encode(&FromMaster::Reply(id, reply), &mut replies);
                     }
                     // Only new puts. Shedding a commit or an abort would throw away work that is nearly done.

@@ -83,6 +83,17 @@ fn an_object_past_its_time_to_live_misses_and_then_frees_its_space() {
 }
 
 #[test]
+fn a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile() {
+    let mut stage = Stage::with_nodes(1);
+    let brief = Reserve { ttl_s: 30, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &brief);
+    let lookup = Lookup { keys: vec![0.into()], prefix: false, probe: false, asked: 1 };
+    let answer = |unix_s| stage.master.lookups().answer(tenant(), &lookup, unix_s, Default::default);
+    assert!(matches!(answer(20), Reply::Found(found) if matches!(found[..], [Found::Hit(_)])));
+    assert_eq!(answer(60), Reply::Found(vec![Found::Later]));
+}
+
+#[test]
 fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole_time() {
     let mut stage = Stage::with_nodes(1);
     let put = |stage: &mut Stage, key| {
