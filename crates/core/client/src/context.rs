@@ -1,7 +1,5 @@
 //! What every kind of call has in common.
 
-use std::time::Duration;
-
 use kvkeep_protocol::{
     Address, NamespaceId, ObjectId, RequestId, Time,
     data::{DataRequest, TransferId},
@@ -9,7 +7,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, CallId, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, transfers::Transfers,
+    CallError, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, timing::Terms, transfers::Transfers,
 };
 
 /// The parts of the machine that calls share.
@@ -43,26 +41,6 @@ impl Context {
 
     pub fn stop(&mut self, id: TransferId) {
         self.transfers.stop(self.now, id, &mut self.effects);
-    }
-}
-
-/// A call's name and limits in time.
-#[derive(Clone, Copy)]
-pub(crate) struct Terms {
-    pub id: CallId,
-    pub began: Time,
-    pub deadline: Time,
-    /// Random, for choices that should differ between calls.
-    pub salt: u64,
-}
-
-impl Terms {
-    pub fn timeout(&self) -> Duration {
-        self.deadline - self.began
-    }
-
-    pub fn millis_left(&self, now: Time) -> u32 {
-        (self.deadline - now).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
     }
 }
 

@@ -15,9 +15,9 @@ use kvkeep_protocol::{
 
 use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Outcome, Status,
-    context::{Context, Step, Task, Terms, unexpected_reply},
+    context::{Context, Step, Task, unexpected_reply},
     slot::Slot,
-    timing::{Backoff, earliest},
+    timing::{Backoff, Terms, earliest},
 };
 
 /// A load is on time within this, and [`time_for`] its bytes. After that its caller would do better to compute them.

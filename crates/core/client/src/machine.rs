@@ -14,12 +14,12 @@ use kvkeep_protocol::{
 
 use crate::{
     Call, CallError, CallId, Cause, Effect, Failure, Outcome,
-    context::{Context, Step, Task, Terms},
+    context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
     remove::Remove,
     save::Save,
-    timing::earliest,
+    timing::{Terms, earliest},
     transfers::{Ended, Transfers},
 };
 

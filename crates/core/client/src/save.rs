@@ -18,8 +18,8 @@ use kvkeep_protocol::{
 
 use crate::{
     Answer, CallError, Cause, Failure, Outcome, PutOptions, Status,
-    context::{Context, Step, Task, Terms, unexpected_reply},
-    timing::{Backoff, earliest},
+    context::{Context, Step, Task, unexpected_reply},
+    timing::{Backoff, Terms, earliest},
 };
 
 /// A call holds reservations for no more than this, so that a long one does not evict far ahead of its writes.

@@ -12,7 +12,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use crate::{CallId, Effect, Failure, Job, context::Terms, nodes::Nodes};
+use crate::{CallId, Effect, Failure, Job, nodes::Nodes, timing::Terms};
 
 pub(crate) struct Transfers {
     pub nodes: Nodes,

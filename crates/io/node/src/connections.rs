@@ -22,8 +22,8 @@ use crate::{
     fork::ParentOnly,
     lane::{self, malformed},
     lane_threads::Spawner,
-    node::Shared,
-    session::{Session, SessionName, tick_schedulers},
+    session::{Schedulers, Session, SessionName},
+    shared::Shared,
 };
 
 /// Nine lanes for each of 7,000 clients.
@@ -32,32 +32,74 @@ const MAX_CONNECTIONS: usize = 65_536;
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
 
 pub(crate) struct Connections {
+    pub shared: Arc<Shared>,
+    pub schedulers: Arc<Schedulers>,
     limit: usize,
     count: AtomicUsize,
     sessions: Mutex<FxHashMap<SessionName, Arc<Session>>>,
 }
 
-impl Default for Connections {
-    fn default() -> Self {
+impl Connections {
+    pub fn new(shared: Arc<Shared>) -> Self {
         // The rest are for master links, copies, and whatever else the process does.
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let limit = MAX_CONNECTIONS.min(descriptors.saturating_sub((descriptors / 8).max(32)));
-        Self { limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
+        Self { shared, schedulers: Arc::default(), limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
     }
-}
 
-impl Connections {
     pub fn count(&self) -> usize {
         self.count.load(Relaxed)
+    }
+
+    pub async fn keep_accepting(self: Arc<Self>, listener: ParentOnly<TcpListener>, threads: Spawner) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) if self.count() >= self.limit => {
+                    self.shared.endpoint.refuse_full(socket);
+                }
+                Ok((socket, _)) => {
+                    self.count.fetch_add(1, Relaxed);
+                    // The socket leaves this thread's runtime for that of the thread that serves it.
+                    let (mut place, socket) = (Place(self.clone(), None), socket.into_std());
+                    threads.spawn(async move {
+                        match async { serve(&mut place, socket?.try_into()?).await }.await {
+                            Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                                tracing::warn!(%error, "closing a connection that sent a bad request");
+                            }
+                            Err(error) => tracing::debug!(%error, "a connection ended"),
+                            Ok(()) => {}
+                        }
+                    });
+                }
+                Err(error) => {
+                    // Most likely out of descriptors. The peer stays in the backlog, and asking at once would spin.
+                    tracing::warn!(%error, "could not accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    pub async fn keep_ticking(self: Arc<Self>) {
+        loop {
+            sleep(TRANSFER_TICK).await;
+            self.schedulers.tick();
+            let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
+            for session in self.sessions.lock().unwrap().values() {
+                if session.tick(now) >= IDLE_WHEN_CROWDED && is_crowded {
+                    session.closed.cancel();
+                }
+            }
+        }
     }
 }
 
 /// One connection's place, and its session once it has joined one. The session ends with any of its lanes.
-struct Place(Arc<Shared>, Option<Arc<Session>>);
+struct Place(Arc<Connections>, Option<Arc<Session>>);
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let connections = &self.0.connections;
+        let connections = &self.0;
         connections.count.fetch_sub(1, Relaxed);
         let Some(session) = &self.1 else { return };
         session.close();
@@ -68,57 +110,15 @@ impl Drop for Place {
     }
 }
 
-pub(crate) async fn keep_accepting(shared: Arc<Shared>, listener: ParentOnly<TcpListener>, threads: Spawner) {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) if shared.connections.count() >= shared.connections.limit => {
-                shared.endpoint.refuse_full(socket);
-            }
-            Ok((socket, _)) => {
-                shared.connections.count.fetch_add(1, Relaxed);
-                // The socket leaves this thread's runtime for that of the thread that serves it.
-                let (mut place, socket) = (Place(shared.clone(), None), socket.into_std());
-                threads.spawn(async move {
-                    match async { serve(&mut place, socket?.try_into()?).await }.await {
-                        Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                            tracing::warn!(%error, "closing a connection that sent a bad request");
-                        }
-                        Err(error) => tracing::debug!(%error, "a connection ended"),
-                        Ok(()) => {}
-                    }
-                });
-            }
-            Err(error) => {
-                // Most likely out of descriptors. The peer stays in the backlog, and asking at once would spin.
-                tracing::warn!(%error, "could not accept a connection");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-async fn serve(Place(shared, joined): &mut Place, socket: TcpStream) -> Result<(), Error> {
+async fn serve(Place(connections, joined): &mut Place, socket: TcpStream) -> Result<(), Error> {
+    let Connections { shared, schedulers, sessions, .. } = &**connections;
     let mut lane = Box::pin(shared.endpoint.accept_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {
         return Err(malformed("a lane began without joining").into());
     };
     let name = (if let Principal::Tenant(tenant) = lane.peer { Some(tenant) } else { None }, number);
-    let new = || Arc::new(Session::new(shared.clone(), name, lane.peer.clone()));
-    let session = joined.insert(shared.connections.sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
+    let new = || Arc::new(Session::new(shared.clone(), schedulers.clone(), name, lane.peer.clone()));
+    let session = joined.insert(sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
     Ok(lane::run(shared, session, &mut lane, index).await?)
-}
-
-pub(crate) async fn keep_ticking(shared: Arc<Shared>) {
-    let connections = &shared.connections;
-    loop {
-        sleep(TRANSFER_TICK).await;
-        tick_schedulers(&shared);
-        let (now, is_crowded) = (Instant::now(), connections.count() >= connections.limit - connections.limit / 16);
-        for session in connections.sessions.lock().unwrap().values() {
-            if session.tick(now) >= IDLE_WHEN_CROWDED && is_crowded {
-                session.closed.cancel();
-            }
-        }
-    }
 }

@@ -4,29 +4,18 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
-    NamespaceId, Principal,
+    Principal,
     data::{Begin, DataRequest, FromNode, Read, ToNode, TransferId},
     limits::{CHUNK_BYTES, MAX_RESERVATION},
     objects::CopyAt,
 };
-use tokio::{
-    sync::{Semaphore, mpsc},
-    time::timeout,
-};
+use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{
-    lane_threads::Spawner,
-    node::{Shared, random_id},
-    write::Writing,
-};
+use crate::{lane_threads::Spawner, shared::Shared, system::random_id, volume::CopyOrders, write::Writing};
 
 const MAX_COPIERS: usize = 8;
 /// How long a source may be silent before the next is tried.
 const SOURCE_WAIT: Duration = Duration::from_secs(2);
-
-/// Each disk's logic bounds the orders that it puts here.
-pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
-pub(crate) type CopyOrders = mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
 pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, threads: Spawner) {
     let copiers = Arc::new(Semaphore::new(MAX_COPIERS));

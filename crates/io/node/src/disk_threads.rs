@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{node::spawn, volume::Volume};
+use crate::system::spawn;
 
 /// The queue depth that one disk sees: 16 MiB of chunks.
 const MAX_THREADS: usize = 64;
@@ -20,7 +20,7 @@ pub(crate) enum Direction {
     Write,
 }
 
-type Job = Box<dyn FnOnce(&Volume) + Send>;
+type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 pub(crate) struct JobQueue {
@@ -51,6 +51,30 @@ impl Jobs {
 }
 
 impl JobQueue {
+    pub fn run(self: &Arc<Self>, direction: Direction, job: Job) {
+        let mut jobs = self.state.lock().unwrap();
+        let short_of_threads = jobs.waiting() >= jobs.idle_threads && jobs.threads < MAX_THREADS;
+        if short_of_threads && spawn("kvkeep-disk", self, Self::run_jobs).is_ok() {
+            jobs.threads += 1;
+        }
+        if jobs.threads == 0 {
+            drop(jobs);
+            return job();
+        }
+        if direction == Direction::Read { &mut jobs.reads } else { &mut jobs.writes }.push_back(job);
+        let any_idle = jobs.idle_threads > 0;
+        drop(jobs);
+        if any_idle {
+            self.arrived.notify_one();
+        }
+    }
+
+    fn run_jobs(self: &Arc<Self>) {
+        while let Some(job) = self.next() {
+            job();
+        }
+    }
+
     /// Lets the threads leave as soon as they are idle.
     pub fn close(&self) {
         self.state.lock().unwrap().closed = true;
@@ -66,35 +90,5 @@ impl JobQueue {
         jobs.idle_threads -= 1;
         jobs.threads -= usize::from(jobs.waiting() == 0);
         jobs.pop()
-    }
-}
-
-/// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
-///
-/// On a file system in RAM the I/O is a copy, which runs here and now, so that the chunk stays in one core's cache.
-pub(crate) fn run(volume: &Arc<Volume>, direction: Direction, job: impl FnOnce(&Volume) + Send + 'static) {
-    if volume.file.is_in_ram() {
-        return job(volume);
-    }
-    let mut jobs = volume.jobs.state.lock().unwrap();
-    let short_of_threads = jobs.waiting() >= jobs.idle_threads && jobs.threads < MAX_THREADS;
-    if short_of_threads && spawn("kvkeep-disk", volume, run_jobs).is_ok() {
-        jobs.threads += 1;
-    }
-    if jobs.threads == 0 {
-        drop(jobs);
-        return job(volume);
-    }
-    if direction == Direction::Read { &mut jobs.reads } else { &mut jobs.writes }.push_back(Box::new(job));
-    let any_idle = jobs.idle_threads > 0;
-    drop(jobs);
-    if any_idle {
-        volume.jobs.arrived.notify_one();
-    }
-}
-
-fn run_jobs(volume: &Arc<Volume>) {
-    while let Some(job) = volume.jobs.next() {
-        job(volume);
     }
 }

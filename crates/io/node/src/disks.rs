@@ -1,9 +1,8 @@
-//! A node's disks: opening them, finding the address to serve them at, and saying how they are.
+//! A node's disks: opening them, and finding the address to serve them at.
 
 use std::{
     mem,
     net::TcpListener,
-    path::PathBuf,
     process,
     sync::{Arc, Mutex, OnceLock, Weak, mpsc},
     thread,
@@ -11,23 +10,24 @@ use std::{
 };
 
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Role};
-use kvkeep_node::{Disk, Stopped};
+use kvkeep_node::Disk;
 use kvkeep_protocol::{
     Address, ClusterId, NamespaceId, Principal, TenantId,
     admin::Problem,
     control::{Announce, FromMaster},
     data::{Read, Refusal},
     limits::HEARTBEAT,
-    mount::Health,
 };
 
 use crate::{
     Config, DiskConfig, DiskProblem, Error,
-    copier::{CopyOrders, CopyQueue},
     file::DiskFile,
-    node::{Server, Shared, random_id},
+    node::Server,
     read::Reading,
-    volume::Volume,
+    shared::Shared,
+    status::{DiskState, DiskStatus, status},
+    system::random_id,
+    volume::{CopyOrders, CopyQueue, Volume},
 };
 
 /// Dropping it stops the node and unlocks its disks. In a forked child it does nothing, and every disk reads as failed.
@@ -64,24 +64,6 @@ impl LocalDisks {
             read,
         )
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct DiskStatus {
-    pub path: PathBuf,
-    pub namespace: NamespaceId,
-    pub state: DiskState,
-    pub objects: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskState {
-    /// Waiting for a primary to open it.
-    Mounting,
-    Open,
-    /// Its writes fail or it does not answer. It recovers unaided.
-    Failing,
-    Stopped(Stopped),
 }
 
 impl Node {
@@ -256,21 +238,4 @@ fn open_volumes(config: &Config, copies: &CopyQueue) -> Result<(Vec<Arc<Volume>>
     }
     errors.iter().for_each(|error| tracing::error!("going on without a disk: {error}"));
     Ok((volumes, errors.iter().map(|error| unusable(&config.host_label(), error)).collect()))
-}
-
-pub(crate) fn status(volume: &Volume) -> DiskStatus {
-    let status = |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace, state, objects };
-    // A lender's own thread asks this, and must outlive a bug in the node.
-    if volume.is_broken() {
-        return status(DiskState::Failing, 0);
-    }
-    volume.step(|node, now| {
-        let state = match node.stopped() {
-            Some(why) => DiskState::Stopped(why),
-            None if node.health(now) != Health::Good => DiskState::Failing,
-            None if node.is_open() => DiskState::Open,
-            None => DiskState::Mounting,
-        };
-        status(state, node.objects())
-    })
 }

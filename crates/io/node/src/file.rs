@@ -12,7 +12,7 @@ use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 
-use crate::{DiskConfig, DiskProblem, Error, fork::ParentOnly, huge_pages, node::random_id};
+use crate::{DiskConfig, DiskProblem, Error, fork::ParentOnly, huge_pages, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.

@@ -10,7 +10,7 @@ use kvkeep_protocol::{
     limits::CHUNK_BYTES,
 };
 
-use crate::{disk_threads::Direction, node::Shared, session::Session};
+use crate::{disk_threads::Direction, session::Session, shared::Shared};
 
 pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane, index: u8) -> io::Result<()> {
     tokio::select! {

@@ -1,40 +1,30 @@
 //! A running node, and the threads that it always has: master links, heartbeats, lanes, and a flusher for each disk.
 
 use std::{
-    io, mem,
+    mem,
     net::TcpListener,
     process,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
-use kvkeep_node::BUFFER_BYTES;
-use kvkeep_protocol::{NamespaceId, control::FromMaster, data::Refusal, limits::HEARTBEAT};
-use metrics::{Histogram, counter, gauge, histogram};
-use rustix::rand::{GetRandomFlags, getrandom};
+use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Rejection};
+use kvkeep_protocol::{control::FromMaster, limits::HEARTBEAT};
+use metrics::gauge;
 
 use crate::{
     Config, Error,
-    buffer::Pool,
-    connections::{self, Connections},
-    copier::{self, CopyOrders},
-    disks::{DiskState, DiskStatus, status},
+    connections::Connections,
+    copier,
     fork::ParentOnly,
     lane_threads::LaneThreads,
-    pacer::Pacer,
-    read::RamCache,
-    session::Schedulers,
-    volume::Volume,
+    shared::Shared,
+    status::{DiskState, DiskStatus, status},
+    system::spawn,
+    volume::{CopyOrders, Volume},
 };
 
-/// Chunks that one lane or write may have on their way from or to a device, until this many buffers are in use in all.
-const DEPTH: usize = 16;
-const DEEP_BUFFERS: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// After this a stop returns anyway. A thread that is stuck in the disk keeps the file locked until it comes back.
 const STOP_WAIT: Duration = Duration::from_secs(6);
@@ -45,20 +35,6 @@ pub(crate) struct Server {
     running: Option<(Arc<Shared>, MasterLinks, Thread, LaneThreads)>,
 }
 
-pub(crate) struct Shared {
-    pub endpoint: Endpoint,
-    pub volumes: Vec<Arc<Volume>>,
-    pub connections: Connections,
-    pub schedulers: Schedulers,
-    pub buffers: Arc<Pool>,
-    pub cache: RamCache,
-    pub read_seconds: Histogram,
-    pub write_seconds: Histogram,
-    pub sending: Pacer,
-    pub receiving: Pacer,
-    stopping: AtomicBool,
-}
-
 impl Server {
     pub fn start(
         config: Config,
@@ -66,33 +42,21 @@ impl Server {
         volumes: Vec<Arc<Volume>>,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
-        let shared = Arc::new(Shared {
-            endpoint: config.endpoint.clone(),
-            volumes,
-            connections: Connections::default(),
-            schedulers: Schedulers::default(),
-            buffers: Pool::new(BUFFER_BYTES),
-            cache: RamCache::new(config.cache_bytes),
-            read_seconds: histogram!("kvkeep_node_read_seconds"),
-            write_seconds: histogram!("kvkeep_node_write_seconds"),
-            sending: Pacer::new(config.bandwidth, counter!("kvkeep_node_read_bytes_total")),
-            receiving: Pacer::new(config.bandwidth, counter!("kvkeep_node_written_bytes_total")),
-            stopping: AtomicBool::new(false),
-        });
-
+        let shared = Arc::new(Shared::new(&config, volumes));
+        let connections = Arc::new(Connections::new(shared.clone()));
         let threads = LaneThreads::start()?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (ParentOnly::new(listener.try_into()?)?, threads.spawner());
-        tokio::spawn(connections::keep_accepting(shared.clone(), listener, spawner.clone()));
-        tokio::spawn(connections::keep_ticking(shared.clone()));
+        tokio::spawn(connections.clone().keep_accepting(listener, spawner.clone()));
+        tokio::spawn(connections.clone().keep_ticking());
         tokio::spawn(copier::keep_copying(shared.clone(), copy_orders, spawner.clone()));
         drop(inside);
 
         let for_links = shared.clone();
         let sink = move |links: &LinkSender, event| on_link_event(&for_links, links, event);
         let links = MasterLinks::start(config.endpoint, &config.masters, sink)?;
-        let heartbeat = spawn("kvkeep-beat", &shared, keep_beating)?;
+        let heartbeat = spawn("kvkeep-beat", &connections, keep_beating)?;
         // From here on, a failure stops what has been started.
         let running = Some((shared, links, heartbeat, threads));
         let node = Self { process: process::id(), running };
@@ -129,46 +93,6 @@ impl Drop for Server {
     }
 }
 
-impl Shared {
-    pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
-        self.volumes.iter().find(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
-    }
-
-    /// How many chunks one lane or write may have in flight on this disk.
-    pub fn depth(&self, volume: &Volume) -> usize {
-        if volume.file.is_in_ram() || self.buffers.in_use() >= DEEP_BUFFERS { 1 } else { DEPTH }
-    }
-
-    pub fn is_stopping(&self) -> bool {
-        self.stopping.load(Relaxed)
-    }
-}
-
-pub(crate) fn spawn<T: Send + Sync + 'static>(name: &str, with: &Arc<T>, run: fn(&Arc<T>)) -> io::Result<Thread> {
-    let with = with.clone();
-    Ok(thread::Builder::new().name(name.into()).stack_size(512 << 10).spawn(move || run(&with))?.thread().clone())
-}
-
-pub(crate) fn count_refusal(of: &'static str, refusal: Refusal) {
-    let reason = match refusal {
-        Refusal::Absent => "absent",
-        Refusal::Corrupt => "corrupt",
-        Refusal::NotOpen => "not_open",
-        Refusal::Fenced => "fenced",
-        Refusal::Overloaded => "overloaded",
-        Refusal::DiskFailed => "disk_failed",
-        Refusal::UnknownNamespace => "unknown_namespace",
-        Refusal::Malformed => "malformed",
-    };
-    counter!("kvkeep_node_refusals_total", "of" => of, "reason" => reason).increment(1);
-}
-
-pub(crate) fn random_id<Id: From<u128>>() -> io::Result<Id> {
-    let mut bytes = [0; 16];
-    getrandom(&mut bytes, GetRandomFlags::empty())?;
-    Ok(u128::from_le_bytes(bytes).into())
-}
-
 fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
     match event {
         LinkEvent::Up(_) => shared.volumes.iter().for_each(|volume| drop(volume.links.set(links.clone()))),
@@ -197,8 +121,8 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
     }
 }
 
-fn keep_beating(shared: &Arc<Shared>) {
-    let mut next_sweep = Instant::now();
+fn keep_beating(connections: &Arc<Connections>) {
+    let (shared, mut next_sweep) = (&connections.shared, Instant::now());
     while !shared.is_stopping() {
         let waits = shared.volumes.iter().map(|volume| volume.step(|node, now| node.tick(now) - now));
         let wait = waits.min().unwrap_or(HEARTBEAT);
@@ -206,16 +130,17 @@ fn keep_beating(shared: &Arc<Shared>) {
             next_sweep = Instant::now() + SWEEP_EVERY;
             shared.buffers.trim();
             shared.cache.trim();
-            publish_gauges(shared);
+            publish_gauges(connections);
         }
         thread::park_timeout(wait);
     }
 }
 
-fn publish_gauges(shared: &Shared) {
-    gauge!("kvkeep_node_connections").set(shared.connections.count() as f64);
+fn publish_gauges(connections: &Connections) {
+    let shared = &connections.shared;
+    gauge!("kvkeep_node_connections").set(connections.count() as f64);
     gauge!("kvkeep_node_cache_bytes").set(shared.cache.bytes() as f64);
-    gauge!("kvkeep_node_transfers").set(shared.schedulers.transfers() as f64);
+    gauge!("kvkeep_node_transfers").set(connections.schedulers.transfers() as f64);
     for DiskStatus { namespace, state, objects, .. } in shared.volumes.iter().map(|volume| status(volume)) {
         let labels = [("namespace", namespace.to_string())];
         gauge!("kvkeep_node_objects", &labels).set(objects as f64);

@@ -1,24 +1,17 @@
 //! A read's chunks. Each is verified in memory that nothing can change any more, and those very bytes are handed out.
 
-use std::{
-    ops::{Deref, Range},
-    sync::{Arc, Mutex},
-    time::Instant,
-};
+use std::{ops::Deref, sync::Arc, time::Instant};
 
-use kvkeep_node::{Cache, ChunkKey, Reader, Verified};
+use kvkeep_node::{ChunkKey, Reader, Verified};
 use kvkeep_protocol::{
     Principal, chunk_count,
     data::{Read, Refusal},
-    limits::CHUNK_BYTES,
 };
-use metrics::{Counter, counter};
-use tokio::sync::SetOnce;
 
 use crate::{
-    buffer::{Buffer, Pool},
-    disk_threads::{self, Direction},
-    node::Shared,
+    disk_threads::Direction,
+    ram_cache::{Held, Memory, Pending},
+    shared::Shared,
     volume::Volume,
 };
 
@@ -26,22 +19,6 @@ use crate::{
 /// are often chance.
 const READS_TO_KEEP: u8 = 2;
 const READS_TO_KEEP_FROM_RAM: u8 = 4;
-/// Kept chunks come from pools whose sizes are this far apart. The allocator would give each disk thread megabytes of
-/// its own for them, which one chunk keeps resident.
-const SIZE_STEP: usize = 16 << 10;
-
-/// The outcome of one disk read, for everyone who wants it.
-type Pending = Arc<SetOnce<Result<Held, Refusal>>>;
-
-struct Held {
-    memory: Memory,
-    checksum: u64,
-}
-
-enum Memory {
-    Pooled(Buffer, Range<usize>),
-    Small(Box<[u8]>),
-}
 
 /// A verified chunk, as it is stored.
 pub struct Chunk(Pending);
@@ -64,38 +41,6 @@ impl Deref for Chunk {
             Memory::Pooled(buffer, bytes) => &buffer[bytes.clone()],
             Memory::Small(bytes) => bytes,
         }
-    }
-}
-
-pub(crate) struct RamCache {
-    chunks: Mutex<Cache<Pending>>,
-    pools: Vec<Arc<Pool>>,
-    hits: Counter,
-    misses: Counter,
-}
-
-impl RamCache {
-    pub fn new(bytes: u64) -> Self {
-        let (hits, misses) = (counter!("kvkeep_node_cache_hits_total"), counter!("kvkeep_node_cache_misses_total"));
-        let pools = (SIZE_STEP..=CHUNK_BYTES).step_by(SIZE_STEP).map(Pool::new).collect();
-        Self { chunks: Mutex::new(Cache::new(bytes)), pools, hits, misses }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.chunks.lock().unwrap().bytes()
-    }
-
-    pub fn trim(&self) {
-        self.pools.iter().for_each(|pool| pool.trim());
-    }
-
-    fn copy(&self, chunk: &[u8]) -> Result<Memory, Refusal> {
-        if chunk.len() < SIZE_STEP {
-            return Ok(Memory::Small(chunk.into()));
-        }
-        let mut buffer = self.pools[chunk.len().div_ceil(SIZE_STEP) - 1].take()?;
-        buffer[..chunk.len()].copy_from_slice(chunk);
-        Ok(Memory::Pooled(buffer, 0..chunk.len()))
     }
 }
 
@@ -156,7 +101,7 @@ impl Reading {
         }
         drop(chunks);
         let (reading, outcome) = (self.clone(), pending.clone());
-        disk_threads::run(&self.volume, Direction::Read, move |_| _ = outcome.set(reading.read(index, keep)));
+        self.volume.run(Direction::Read, move |_| _ = outcome.set(reading.read(index, keep)));
         pending
     }
 

@@ -23,12 +23,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    disk_threads::Direction,
-    node::{Shared, count_refusal},
-    read::Reading,
-    write::Writing,
-};
+use crate::{disk_threads::Direction, read::Reading, shared::Shared, write::Writing};
 
 /// A peer that leaves this many short messages unread loses its session.
 const MAX_UNSENT: usize = 1 << 18;
@@ -48,26 +43,26 @@ impl Schedulers {
     pub fn transfers(&self) -> usize {
         self.by_direction.iter().map(|scheduler| scheduler.lock().unwrap().transfers()).sum()
     }
-}
 
-/// Runs one step of a scheduler, and carries out what it decides.
-fn schedule(shared: &Arc<Shared>, direction: Direction, step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time)) {
-    let mut scheduler = shared.schedulers.by_direction[direction as usize].lock().unwrap();
-    step(&mut scheduler, Time(shared.schedulers.origin.elapsed()));
-    let decisions = scheduler.take_decisions();
-    drop(scheduler);
-    for decision in decisions {
-        match decision {
-            Decision::Start(session, id, due) => session.start(id, due),
-            Decision::Refuse(session, id) => _ = session.remove(id, Some(Err(Refusal::Overloaded))),
+    /// Runs one step of a scheduler, and carries out what it decides.
+    fn step(&self, direction: Direction, step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time)) {
+        let mut scheduler = self.by_direction[direction as usize].lock().unwrap();
+        step(&mut scheduler, Time(self.origin.elapsed()));
+        let decisions = scheduler.take_decisions();
+        drop(scheduler);
+        for decision in decisions {
+            match decision {
+                Decision::Start(session, id, due) => session.start(id, due),
+                Decision::Refuse(session, id) => _ = session.remove(id, Some(Err(Refusal::Overloaded))),
+            }
         }
     }
-}
 
-pub(crate) fn tick_schedulers(shared: &Arc<Shared>) {
-    for direction in [Direction::Read, Direction::Write] {
-        let has_moved = |session: &Arc<Session>| session.moved[direction as usize].swap(false, Relaxed);
-        schedule(shared, direction, |scheduler, now| scheduler.tick(now, has_moved));
+    pub fn tick(&self) {
+        for direction in [Direction::Read, Direction::Write] {
+            let has_moved = |session: &Arc<Session>| session.moved[direction as usize].swap(false, Relaxed);
+            self.step(direction, |scheduler, now| scheduler.tick(now, has_moved));
+        }
     }
 }
 
@@ -76,6 +71,7 @@ pub(crate) type SessionName = (Option<TenantId>, u128);
 
 pub(crate) struct Session {
     shared: Arc<Shared>,
+    schedulers: Arc<Schedulers>,
     pub name: SessionName,
     peer: Principal,
     state: Mutex<State>,
@@ -111,10 +107,10 @@ enum Transfer {
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, name: SessionName, peer: Principal) -> Self {
+    pub fn new(shared: Arc<Shared>, schedulers: Arc<Schedulers>, name: SessionName, peer: Principal) -> Self {
         let (transfers, sending, unsent, lanes) = Default::default();
         let state = Mutex::new(State { transfers, sending, unsent, lanes, width: 1, last_busy: Instant::now() });
-        Self { shared, name, peer, state, closed: CancellationToken::new(), moved: Default::default() }
+        Self { shared, schedulers, name, peer, state, closed: CancellationToken::new(), moved: Default::default() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -158,7 +154,7 @@ impl Session {
         if replaced.is_some() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
         }
-        schedule(&self.shared, direction, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
+        self.schedulers.step(direction, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
         Ok(())
     }
 
@@ -202,7 +198,7 @@ impl Session {
 
     /// Lets other transfers have this one's part of the window.
     pub fn end_turn(self: &Arc<Self>, direction: Direction, id: TransferId) {
-        schedule(&self.shared, direction, |scheduler, now| scheduler.end(now, self.name.0, self, id));
+        self.schedulers.step(direction, |scheduler, now| scheduler.end(now, self.name.0, self, id));
     }
 
     fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<Direction> {
@@ -286,7 +282,7 @@ impl Session {
         let ended = (mem::take(&mut state.transfers), mem::take(&mut state.sending));
         drop((state, ended));
         for direction in [Direction::Read, Direction::Write] {
-            schedule(&self.shared, direction, |scheduler, now| scheduler.leave(now, self.name.0, self));
+            self.schedulers.step(direction, |scheduler, now| scheduler.leave(now, self.name.0, self));
         }
     }
 }
@@ -311,3 +307,17 @@ impl PartialEq for Session {
 }
 
 impl Eq for Session {}
+
+fn count_refusal(of: &'static str, refusal: Refusal) {
+    let reason = match refusal {
+        Refusal::Absent => "absent",
+        Refusal::Corrupt => "corrupt",
+        Refusal::NotOpen => "not_open",
+        Refusal::Fenced => "fenced",
+        Refusal::Overloaded => "overloaded",
+        Refusal::DiskFailed => "disk_failed",
+        Refusal::UnknownNamespace => "unknown_namespace",
+        Refusal::Malformed => "malformed",
+    };
+    metrics::counter!("kvkeep_node_refusals_total", "of" => of, "reason" => reason).increment(1);
+}

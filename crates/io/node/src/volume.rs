@@ -4,12 +4,12 @@ use std::{
     io,
     path::PathBuf,
     pin::pin,
-    sync::{Condvar, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
 };
 
 use kvkeep_net::LinkSender;
-use kvkeep_node::{Access, Effect, Node, Pin, WriteId, Writer};
+use kvkeep_node::{Access, CopyOrder, Effect, Node, Pin, WriteId, Writer};
 use kvkeep_protocol::{
     NamespaceId, Time,
     data::{Refusal, WriteReply},
@@ -17,18 +17,28 @@ use kvkeep_protocol::{
     mount::Health,
 };
 use rustc_hash::FxHashMap;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
-use crate::{copier::CopyQueue, disk_threads::JobQueue, file::DiskFile};
+use crate::{
+    disk_threads::{Direction, JobQueue},
+    file::DiskFile,
+};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
+
+/// Each disk's logic bounds the orders that it puts here.
+pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
+pub(crate) type CopyOrders = mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
 pub(crate) struct Volume {
     pub namespace: NamespaceId,
     pub path: PathBuf,
     pub file: DiskFile,
-    pub jobs: JobQueue,
+    jobs: Arc<JobQueue>,
     pub links: OnceLock<LinkSender>,
     copies: CopyQueue,
     started: Instant,
@@ -53,7 +63,7 @@ impl Volume {
             namespace: node.namespace(),
             path,
             file,
-            jobs: JobQueue::default(),
+            jobs: Arc::default(),
             links: OnceLock::new(),
             copies,
             started: Instant::now(),
@@ -61,6 +71,17 @@ impl Volume {
             changed: Condvar::new(),
             flush_wanted: Condvar::new(),
         }
+    }
+
+    /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
+    ///
+    /// On a file system in RAM the I/O is a copy, which runs here and now, so that the chunk stays in one core's cache.
+    pub fn run(self: &Arc<Self>, direction: Direction, job: impl FnOnce(&Self) + Send + 'static) {
+        if self.file.is_in_ram() {
+            return job(self);
+        }
+        let volume = self.clone();
+        self.jobs.run(direction, Box::new(move || job(&volume)));
     }
 
     fn now(&self) -> Time {

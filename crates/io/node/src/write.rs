@@ -10,12 +10,7 @@ use kvkeep_protocol::{
 };
 use tokio::sync::oneshot;
 
-use crate::{
-    buffer::Buffer,
-    disk_threads::{self, Direction},
-    node::Shared,
-    volume::Volume,
-};
+use crate::{buffer::Buffer, disk_threads::Direction, shared::Shared, volume::Volume};
 
 /// A chunk that has been taken off its lane, and not yet checked.
 pub(crate) struct Received(ChunkHeader, Buffer);
@@ -56,7 +51,7 @@ impl Writing {
     pub async fn store(&mut self, Received(header, mut buffer): Received) -> WriteReply {
         let (at, length) = self.writer().accept(&header, &mut buffer)?;
         let (access, (done, outcome)) = (self.writer().access().clone(), oneshot::channel());
-        disk_threads::run(&self.volume, Direction::Write, move |volume| {
+        self.volume.run(Direction::Write, move |volume| {
             let written = volume.pin(&access).and_then(|pin| {
                 let outcome = pin.write(&volume.file.bodies(), at, &buffer[..length]);
                 volume.log_failure(&outcome);

@@ -1,0 +1,43 @@
+//! How one disk is.
+
+use std::path::PathBuf;
+
+use kvkeep_node::Stopped;
+use kvkeep_protocol::{NamespaceId, mount::Health};
+
+use crate::volume::Volume;
+
+#[derive(Clone, Debug)]
+pub struct DiskStatus {
+    pub path: PathBuf,
+    pub namespace: NamespaceId,
+    pub state: DiskState,
+    pub objects: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskState {
+    /// Waiting for a primary to open it.
+    Mounting,
+    Open,
+    /// Its writes fail or it does not answer. It recovers unaided.
+    Failing,
+    Stopped(Stopped),
+}
+
+pub(crate) fn status(volume: &Volume) -> DiskStatus {
+    let status = |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace, state, objects };
+    // A lender's own thread asks this, and must outlive a bug in the node.
+    if volume.is_broken() {
+        return status(DiskState::Failing, 0);
+    }
+    volume.step(|node, now| {
+        let state = match node.stopped() {
+            Some(why) => DiskState::Stopped(why),
+            None if node.health(now) != Health::Good => DiskState::Failing,
+            None if node.is_open() => DiskState::Open,
+            None => DiskState::Mounting,
+        };
+        status(state, node.objects())
+    })
+}
