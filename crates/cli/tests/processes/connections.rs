@@ -8,8 +8,7 @@ use kvkeep_protocol::admin::ClusterStatus;
 
 use crate::{common::PROGRAM, support::*};
 
-fn behind_firewalls(spec: Spec) -> Result<(Rig, Vec<Firewall>)> {
-    let mut cluster = Cluster::plan(spec)?;
+fn behind_firewalls(mut cluster: Cluster) -> Result<(Rig, Vec<Firewall>)> {
     let firewalls = cluster.nodes.iter_mut().map(Firewall::install).collect::<Result<_>>()?;
     let mut rig = Rig::start(cluster)?;
     rig.client = rig.client.with_timeout(PATIENCE);
@@ -30,7 +29,12 @@ fn read_at_once(rig: &Rig, objects: &Objects, times: usize) -> Result<()> {
 #[test]
 fn a_warm_client_opens_no_connection() -> Result<()> {
     const NODES: usize = 24;
-    let (rig, firewalls) = behind_firewalls(Spec { disk_size: 32 << 20, ..spec(NODES) })?;
+    // On one host nothing gains copies when its reads are late, so the nodes don't dial each other.
+    let mut cluster = Cluster::plan(Spec { disk_size: 32 << 20, ..spec(NODES) })?;
+    for node in &mut cluster.nodes {
+        node.argv.iter_mut().filter(|word| **word == *node.name).for_each(|word| *word = "one-host".into());
+    }
+    let (rig, firewalls) = behind_firewalls(cluster)?;
     let dialled = || firewalls.iter().map(|firewall| firewall.flows().dialled).sum::<usize>();
     let series = Objects::new("small", 0, &[512]);
     (0..100).try_for_each(|call| series.numbered(8 * call..8 * call + 8).put(&rig.client))?;
@@ -46,7 +50,7 @@ fn a_warm_client_opens_no_connection() -> Result<()> {
 
 #[test]
 fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<()> {
-    let (rig, firewalls) = behind_firewalls(spec(1))?;
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
     let (firewall, objects) = (&firewalls[0], rig.put("large", 8, &[2 * MB])?);
     for is_put in [false, true] {
         read_at_once(&rig, &objects, 2)?;
@@ -64,7 +68,7 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 
 #[test]
 fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_can() -> Result<()> {
-    let (rig, firewalls) = behind_firewalls(spec(3))?;
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(3))?)?;
     let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[20 * KB]));
     let mut numbers = 0..;
     let mut save = || {

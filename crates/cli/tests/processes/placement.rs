@@ -64,8 +64,9 @@ fn copies_of_hot_objects_take_only_free_room() -> Result<()> {
     let rig = Rig::with(Spec { disk_size: 32 << 20, master_args: vec!["--hot-rate=100KB".into()], ..spec(4) })?;
     let blocks = Objects::new("block", 104, &[MIB]);
     blocks.put(&rig.client)?;
-    let read = |_, _| blocks.hits(&rig.client).map(drop);
-    beside(4, read, || {
+    // One at a time, since a node whose reads are late is given no copy. These want 48 more, and there is room for 16.
+    let read = |_, turn| blocks.numbered([turn % 16]).hits(&rig.client).map(drop);
+    beside(1, read, || {
         rig.wait_for("copies to fill the disks", |status| {
             status.totals.evicted > 0 || status.namespaces.iter().all(|disk| disk.used + 2 * MIB as u64 > disk.capacity)
         })?;
