@@ -20,7 +20,7 @@ pub struct Config {
     pub spread: usize,
     /// An object gets one more copy when, for two seconds running, each copy is read faster than this.
     pub hot_bytes_per_s: u64,
-    /// For a batch of lookups, and for loading a snapshot.
+    /// For loading a snapshot, and freezing the records for one.
     pub run_all: RunAll,
 }
 
@@ -32,7 +32,7 @@ impl Config {
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,
             retention: limits::RETENTION,
-            spread: 2,
+            spread: kvkeep_space::SPREAD,
             hot_bytes_per_s: 256 << 20,
             run_all: run_in_turn,
         }

@@ -12,4 +12,4 @@ mod tree;
 pub use free_map::{Conflict, FreeMap};
 pub use headroom::{Headroom, is_full, outgrows};
 pub use occupied::Occupied;
-pub use placement::{RUN_BYTES, Turns, starts_run};
+pub use placement::{RUN_BYTES, SPREAD, Turns, starts_run};

@@ -10,6 +10,8 @@ use rustc_hash::FxHashMap;
 
 /// A chain moves to its next node after this much. A shorter prefix loads in time from one node.
 pub const RUN_BYTES: u64 = 64 << 20;
+/// The nodes that a chain takes turns on, unless the operator says otherwise.
+pub const SPREAD: usize = 2;
 /// So that the run before can be found again in a short walk.
 const MAX_RUN_BLOCKS: u64 = 256;
 /// A write to a disk with room evicts nothing, so such a disk should fill sooner. But the newest blocks are the most

@@ -4,7 +4,7 @@
 
 use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, WriteBudget};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
-use kvkeep_space::{FreeMap, Headroom, Turns, outgrows, starts_run};
+use kvkeep_space::{FreeMap, Headroom, SPREAD, Turns, outgrows, starts_run};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +16,8 @@ pub struct Settings {
     pub evict_ahead: bool,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
+    /// The size of a block before compression, which says where a chain moves to its next disk.
+    pub block_size: u64,
     pub seed: u64,
 }
 
@@ -144,16 +146,16 @@ impl Cache {
         let mut granted = Vec::new();
         let mut declining = false;
         let parent = hits.last().map(|hit| hit.1).filter(|&parent| !self.policy.is_shared(parent));
-        let mut run = parent.and_then(|parent| Some(self.records[parent.0 as usize].as_ref()?.disk));
+        let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
+        let mut disks: Vec<_> = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk)).collect();
+        disks.dedup();
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
                 self.policy.touch_chain(now, &[(key, slot)]);
                 continue;
             }
-            let in_turn = run.is_none() || starts_run(depth as u32, bytes);
-            let disk = *run.insert(if in_turn { self.turns.iter().next() } else { run }.expect("there is a disk"));
-            self.turns.take(disk, bytes, in_turn, &mut self.rng);
+            let disk = self.place(&mut disks, depth, bytes);
             declining |= self.settings.evict_ahead
                 && depth > 0
                 && outgrows((depth as u64 + 1) * bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
@@ -173,6 +175,16 @@ impl Cache {
         for (record, hint) in granted {
             self.commit(now, record, hint);
         }
+    }
+
+    /// As a master with the default spread does. `disks` are those that the chain has run on, the latest first.
+    fn place(&mut self, disks: &mut Vec<usize>, depth: usize, bytes: u64) -> usize {
+        let kept = disks.get(if starts_run(depth as u32, self.settings.block_size) { SPREAD - 1 } else { 0 }).copied();
+        let disk = kept.or_else(|| self.turns.iter().find(|disk| !disks.contains(disk))).unwrap_or_else(|| disks[0]);
+        self.turns.take(disk, bytes, kept.is_none(), &mut self.rng);
+        disks.retain(|&other| other != disk);
+        disks.insert(0, disk);
+        disk
     }
 
     fn reserve(&mut self, disk: usize, bytes: u64) -> Option<Vec<Extent>> {

@@ -22,6 +22,8 @@ use crate::{
 
 /// Thousandths of the distinct blocks.
 const DEFAULT_SIZES: [usize; 7] = [5, 10, 20, 50, 100, 200, 500];
+/// Without a model: 512 tokens of Llama 3 8B in fp8.
+const USUAL_BLOCK_SIZE: u64 = 32 << 20;
 const PLOT_WIDTH: f64 = 40.0;
 
 /// Shares of the block references in some run of requests.
@@ -79,7 +81,9 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
 
 fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
-    let mut cache = Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, seed });
+    let block_size = args.blocks.bytes().unwrap_or(USUAL_BLOCK_SIZE);
+    let mut cache =
+        Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, block_size, seed });
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };
@@ -195,8 +199,13 @@ mod tests {
         let looping = (0..24 * PROMPTS_HELD).map(|turn| turn % (4 * PROMPTS_HELD));
         let fitting = (0..8 * PROMPTS_HELD).map(|turn| 10_000 + turn % (PROMPTS_HELD * 8 / 10));
         let requests: Vec<_> = looping.chain(fitting).map(prompt).collect();
-        let mut cache =
-            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
+        let mut cache = Cache::new(Settings {
+            evict_ahead: false,
+            max_extents: 1,
+            drive_writes_per_day: None,
+            block_size: BLOCK_BYTES,
+            seed: 1,
+        });
         cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
         let lru = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits;
         let hits = requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES));
@@ -215,8 +224,13 @@ mod tests {
             Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() }
         };
         let requests: Vec<_> = (0..40 * PROMPTS_HELD).map(prompt).collect();
-        let mut cache =
-            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
+        let mut cache = Cache::new(Settings {
+            evict_ahead: false,
+            max_extents: 1,
+            drive_writes_per_day: None,
+            block_size: BLOCK_BYTES,
+            seed: 1,
+        });
         cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
         let lru: usize = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits.iter().sum();
         let hits: usize =

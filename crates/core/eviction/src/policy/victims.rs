@@ -71,7 +71,7 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
             }
             let sample = self.policy.sample(self.queues, List::Unpinned);
             let (value, slot) = sample.into_iter().map(|(slot, entry)| (self.policy.value(entry), slot)).min()?;
-            let slot = self.policy.first_of_equals(slot, value);
+            let slot = self.policy.first_of_equals(self.queues, slot, value);
             let descendants = self.policy.table.descendants(slot, MAX_WALK);
             if self.skip_if_growing(slot, &descendants) {
                 continue;
@@ -166,13 +166,15 @@ impl Policy {
     }
 
     /// Goes back along the chain while the blocks are worth no more, and no other branch needs them. Otherwise one
-    /// save's blocks, which are all but equal, would take several samples to find.
-    fn first_of_equals(&self, slot: Slot, value: Value) -> Slot {
+    /// save's blocks, which are all but equal, would take several samples to find. It passes no more blocks than one of
+    /// a sample stands for: a small disk that gave up whole chains would lose a tenth of its hits.
+    fn first_of_equals(&self, queues: &[Queue], slot: Slot, value: Value) -> Slot {
+        let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
         let is_equal = |&earlier: &Slot| {
             let entry = self.table.get(earlier);
             entry.state() == State::Live && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
         };
-        self.branch(slot).take_while(is_equal).last().unwrap_or(slot)
+        self.branch(slot).take(blocks / MAX_SAMPLE).take_while(is_equal).last().unwrap_or(slot)
     }
 
     fn choose(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) {
