@@ -8,9 +8,10 @@
 
 use std::mem;
 
-use kvkeep_protocol::prefetch_whole;
+use kvkeep_protocol::{KeyDigest, prefetch_whole};
+use twox_hash::XxHash3_64;
 
-use crate::{RunAll, Slot, Task};
+use crate::{RunAll, Slot, Task, TenantNumber};
 
 /// 200 million records make shards of 200,000.
 const SHARDS: usize = 1024;
@@ -95,12 +96,16 @@ pub(crate) struct Index {
     shards: Vec<Shard>,
 }
 
+#[inline]
+pub(crate) fn hash(seed: u64, tenant: TenantNumber, key: KeyDigest) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed.wrapping_add(tenant.0.into()), &key.0)
+}
+
 fn word(hash: u64, slot: Slot) -> u64 {
     hash >> 32 << 32 | u64::from(slot.0)
 }
 
 /// Gathers some of a snapshot's records. Sorting each shard once is several times faster than inserting at random.
-#[derive(Default)]
 pub(crate) struct IndexPart(Vec<Vec<u64>>);
 
 impl IndexPart {

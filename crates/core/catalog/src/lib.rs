@@ -29,7 +29,6 @@ use kvkeep_protocol::{
 };
 use kvkeep_space::Occupied;
 use rustc_hash::FxHashMap;
-use twox_hash::XxHash3_64;
 
 pub use apply::{Change, Removal};
 pub use command::*;
@@ -324,7 +323,7 @@ impl Catalog {
 
     #[inline]
     fn hash(&self, tenant: TenantNumber, key: KeyDigest) -> u64 {
-        XxHash3_64::oneshot_with_seed(self.hash_seed.wrapping_add(tenant.0.into()), &key.0)
+        index::hash(self.hash_seed, tenant, key)
     }
 
     /// A namespace's records as they are now, to be read on another thread.

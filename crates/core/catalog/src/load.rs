@@ -1,4 +1,4 @@
-//! Reading a catalog back from a snapshot. One thread decodes the records, and then several derive the rest from them.
+//! Reading a catalog back from a snapshot. One thread decodes the records, and others follow it to derive the rest.
 
 use std::io::{self, BufRead};
 
@@ -10,15 +10,24 @@ use kvkeep_protocol::{
 use kvkeep_space::Occupied;
 
 use crate::{
-    Catalog, Mounted, NamespaceNumber, Record, RunAll, Slot, Task, TenantNumber,
+    Catalog, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber,
     command::{check_version, well_formed},
     image::{Additions, Header, Row},
-    index::{Index, IndexPart},
-    tasks::shares,
+    index::{Index, IndexPart, hash},
+    pages::FrozenPage,
 };
 
 /// No sound [`Row`] is longer.
 const LONGEST_ROW_BYTES: usize = size_of::<Row>() + MAX_EXTENTS * size_of::<Extent>();
+/// The namespaces are decoded in this many shares. While one is, other threads work on the share before it.
+const SHARES: u32 = 32;
+
+/// One namespace's records, with their ranks in the same order.
+struct Decoded {
+    home: NamespaceNumber,
+    pages: Vec<FrozenPage>,
+    ranks: Vec<u32>,
+}
 
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot holds {what}"))
@@ -34,15 +43,14 @@ fn read_row(input: &mut impl BufRead) -> io::Result<Row> {
 }
 
 impl Catalog {
-    /// Reads what [`Image::write`](crate::Image::write) wrote, and calls `loaded` with each record and its rank. Keys
-    /// can't be looked up until it returns.
+    /// Reads what [`Image::write`](crate::Image::write) wrote, and calls `loaded` with each record and its rank.
     ///
     /// Records that overlap or lie out of bounds are kept: the next rebuild drops them through the log.
     pub fn read(
-        input: &mut impl BufRead,
+        input: &mut (impl BufRead + Send),
         hash_seed: u64,
         run_all: RunAll,
-        mut loaded: impl FnMut(&Catalog, Slot, u32) + Send,
+        mut loaded: impl FnMut(NamespaceNumber, (Slot, &Record), u32) + Send,
     ) -> io::Result<Self> {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
@@ -55,46 +63,40 @@ impl Catalog {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;
         }
-        let ranks: Vec<_> =
-            (0..namespaces).map(|_| catalog.read_namespace(input, run_all)).collect::<io::Result<_>>()?;
+        let (mut unread, mut share, mut parts) = (namespaces, Vec::new(), Vec::new());
+        while unread > 0 || !share.is_empty() {
+            let (count, mut next, mut derived) = (unread.min(namespaces.div_ceil(SHARES)), Ok(Vec::new()), None);
+            run_all(&mut [
+                Box::new(|| next = (0..count).map(|_| catalog.read_namespace(input, run_all)).collect()),
+                Box::new(|| derived = Some(derive(hash_seed, &share))),
+                Box::new(|| {
+                    for Decoded { home, pages, ranks } in &share {
+                        let records = pages.iter().flat_map(FrozenPage::records);
+                        records.zip(ranks).for_each(|(record, &rank)| loaded(*home, record, rank));
+                    }
+                }),
+            ]);
+            let (part, ranges) = derived.expect("every task has run");
+            share.iter().zip(ranges).for_each(|(it, occupied)| catalog.namespace_mut(it.home).occupied = occupied);
+            parts.push(part);
+            (unread, share) = (unread - count, next?);
+        }
         catalog.pages.drop_spare();
         for (tenant, added) in catalog.tenants.iter_mut().zip(added.tenants) {
             (tenant.name, tenant.purged_below) = added;
             catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
         }
-        for (&(number, _), added) in ranks.iter().zip(added.namespaces) {
-            let mounted = &mut catalog.namespace_mut(number).mounted;
+        for (Namespace { mounted, .. }, added) in catalog.namespaces.iter_mut().flatten().zip(added.namespaces) {
             (mounted.path, mounted.replaced, mounted.erased_below) = added;
         }
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }
-
-        let numbers: Vec<_> = ranks.iter().map(|&(number, _)| number).collect();
-        let mut derived: Vec<_> = shares(&numbers).map(|share| (share, Default::default())).collect();
-        let stored = &catalog;
-        let mut tasks: Vec<Task> = vec![Box::new(|| {
-            for (number, ranks) in &ranks {
-                let pages = stored.pages.freeze(&stored.namespace(*number).list);
-                let records = pages.iter().flat_map(|page| page.records());
-                records.zip(ranks).for_each(|((slot, _), &rank)| loaded(stored, slot, rank));
-            }
-        })];
-        tasks.extend(derived.iter_mut().map(|(share, out)| Box::new(move || *out = stored.derive(share)) as Task));
-        run_all(&mut tasks);
-        drop(tasks);
-
-        let mut parts = Vec::new();
-        for (share, (part, ranges)) in derived {
-            parts.push(part);
-            share.iter().zip(ranges).for_each(|(&number, occupied)| catalog.namespace_mut(number).occupied = occupied);
-        }
         catalog.index = Index::of(parts, run_all);
         Ok(catalog)
     }
 
-    /// Gives its records' ranks, in the order of its pages.
-    fn read_namespace(&mut self, input: &mut impl BufRead, run_all: RunAll) -> io::Result<(NamespaceNumber, Vec<u32>)> {
+    fn read_namespace(&mut self, input: &mut impl BufRead, run_all: RunAll) -> io::Result<Decoded> {
         let mounted = Mounted::deserialize_reader(input)?;
         if !mounted.disk.geometry.is_valid() || self.namespace_number(mounted.id).is_some() {
             return Err(invalid("an impossible namespace"));
@@ -119,22 +121,22 @@ impl Catalog {
                 ranks.push(row.rank);
             }
         }
-        Ok((home, ranks))
+        Ok(Decoded { home, pages: self.pages.freeze(&self.namespace(home).list), ranks })
     }
+}
 
-    fn derive(&self, share: &[NamespaceNumber]) -> (IndexPart, Vec<Occupied>) {
-        let records = share.iter().map(|&number| self.namespace(number).usage.records).sum::<u64>();
-        let (mut part, mut ranges) = (IndexPart::expecting(records as usize), Vec::new());
-        for &number in share {
-            let mut extents = Vec::new();
-            for page in self.pages.freeze(&self.namespace(number).list) {
-                for (slot, record) in page.records() {
-                    part.add(self.hash(record.tenant, record.key), slot);
-                    extents.extend(page.extents(record));
-                }
+/// These namespaces' part of the index, and the ranges that each has occupied.
+fn derive(hash_seed: u64, share: &[Decoded]) -> (IndexPart, Vec<Occupied>) {
+    let (mut part, mut ranges) = (IndexPart::expecting(share.iter().map(|it| it.ranks.len()).sum()), Vec::new());
+    for Decoded { pages, ranks, .. } in share {
+        let mut extents = Vec::with_capacity(ranks.len());
+        for page in pages {
+            for (slot, record) in page.records() {
+                part.add(hash(hash_seed, record.tenant, record.key), slot);
+                extents.extend(page.extents(record));
             }
-            ranges.push(Occupied::of(extents.into_iter()));
         }
-        (part, ranges)
+        ranges.push(Occupied::of(extents.into_iter()));
     }
+    (part, ranges)
 }

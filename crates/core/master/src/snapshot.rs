@@ -53,8 +53,8 @@ impl LoadJob {
         let mut ranking = State::new(&self.seed).ranking;
         let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
-            Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |catalog, slot, rank| {
-                ranking.load(catalog, slot, rank);
+            Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |home, record, rank| {
+                ranking.load(home, record, rank);
             })?;
         Ok(State { catalog, ranking })
     }

@@ -6,7 +6,9 @@ mod read_log;
 use std::{collections::HashMap, mem};
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Move, Name, PolicyHint, Removal, Slot, TenantNumber};
+use kvkeep_catalog::{
+    Catalog, Cause, Change, Command, Move, Name, NamespaceNumber, PolicyHint, Record, Removal, Slot, TenantNumber,
+};
 use kvkeep_eviction::{Hint, Policy, Rank};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 
@@ -43,8 +45,8 @@ impl Ranking {
     }
 
     /// For a record of a snapshot.
-    pub fn load(&mut self, catalog: &Catalog, slot: Slot, rank: u32) {
-        self.policy.load(slot, self.queues.of(catalog, slot), catalog.record(slot).footprint(), Rank(rank));
+    pub fn load(&mut self, home: NamespaceNumber, (slot, record): (Slot, &Record), rank: u32) {
+        self.policy.load(slot, self.queues.of(home, record.tenant), record.footprint(), Rank(rank));
     }
 
     /// What a snapshot stores for this slot.
@@ -63,7 +65,8 @@ impl Ranking {
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
     fn saved(&mut self, now: Time, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
-        let (queue, record) = (self.queues.of(catalog, slot), catalog.record(slot));
+        let record = catalog.record(slot);
+        let queue = self.queues.of(catalog.namespace_of(slot), record.tenant);
         let copies = |key| catalog.copies_in(record.tenant, key);
         let is_replicated = record.terms().copies > 1;
         let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);
@@ -93,7 +96,7 @@ impl Ranking {
     fn copied(&mut self, catalog: &Catalog, slot: Slot) {
         let record = catalog.record(slot);
         let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
-        self.load(catalog, slot, original.map_or(0, |original| self.rank(original)));
+        self.load(catalog.namespace_of(slot), (slot, record), original.map_or(0, |original| self.rank(original)));
     }
 
     fn removed(&mut self, removal: &Removal) {

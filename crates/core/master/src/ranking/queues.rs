@@ -1,6 +1,6 @@
 //! The policy has one queue for each tenant on each disk, so that either can be made to give up space.
 
-use kvkeep_catalog::{Catalog, MAX_NAMESPACES, NamespaceNumber, Slot, TenantNumber};
+use kvkeep_catalog::{MAX_NAMESPACES, NamespaceNumber, TenantNumber};
 use kvkeep_eviction::Queue;
 use rustc_hash::FxHashMap;
 
@@ -18,8 +18,7 @@ pub(crate) struct Queues {
 }
 
 impl Queues {
-    pub(super) fn of(&mut self, catalog: &Catalog, slot: Slot) -> Queue {
-        let (namespace, tenant) = (catalog.namespace_of(slot), catalog.record(slot).tenant);
+    pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber) -> Queue {
         if let Some(&queue) = self.by_pair.get(&(namespace, Some(tenant))) {
             return queue;
         }
