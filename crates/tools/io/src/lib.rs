@@ -26,9 +26,9 @@ use kvkeep_units::{parse_duration, parse_size};
 
 use crate::{
     limits::Limits,
-    report::{Report, Row},
+    report::{Operation, Report, Row},
     sustained::Sustained,
-    workload::{Operation, Workload},
+    workload::Workload,
 };
 
 #[derive(Clone, Debug, clap::Args)]

@@ -1,14 +1,32 @@
 //! The results, as a table or as JSON. A GB is 10^9 bytes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_cluster::{Counters, percentile};
+use kvkeep::Answer;
+use kvkeep_cluster::{Counters, percentile, usage::Cost};
 use serde::Serialize;
 
-use crate::{
-    limits::{Limits, TCP_STREAMS},
-    workload::{Operation, Round},
-};
+use crate::limits::{Limits, TCP_STREAMS};
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Operation {
+    /// The puts that store the working set, on blocks never written before.
+    Fill,
+    Put,
+    Get,
+}
+
+#[derive(Default)]
+pub struct Round {
+    pub seconds: f64,
+    /// Of the puts and gets that succeeded.
+    pub bytes: u64,
+    pub latencies: Vec<Duration>,
+    pub cost: Cost,
+    pub failures: Vec<Answer>,
+    pub wrong_bytes: u64,
+}
 
 #[derive(Serialize)]
 pub struct Report {

@@ -9,32 +9,15 @@ use anyhow::ensure;
 use kvkeep::{Answer, Config, Status};
 use kvkeep_cluster::{Bodies, Cluster, Value, Worker, usage::Cost};
 use memmap2::{Advice, MmapMut};
-use serde::Serialize;
 
-use crate::{Args, in_parallel, report::Row, sustained::Spell};
+use crate::{
+    Args, in_parallel,
+    report::{Operation, Round, Row},
+    sustained::Spell,
+};
 
 /// Bounds a run of tiny objects.
 const MOST_OBJECTS: u64 = 200_000;
-
-#[derive(Clone, Copy, PartialEq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Operation {
-    /// The puts that store the working set, on blocks never written before.
-    Fill,
-    Put,
-    Get,
-}
-
-#[derive(Default)]
-pub struct Round {
-    pub seconds: f64,
-    /// Of the puts and gets that succeeded.
-    pub bytes: u64,
-    pub latencies: Vec<Duration>,
-    pub cost: Cost,
-    pub failures: Vec<Answer>,
-    pub wrong_bytes: u64,
-}
 
 /// One client, and its part in the current round.
 struct Lane<'a> {

@@ -27,6 +27,8 @@ use crate::{
     score::{ByNeed, Resumed, Second, Share, Totals},
 };
 
+type Key = [u8; 16];
+
 pub fn demo(args: DemoArgs) -> anyhow::Result<()> {
     run(args.into_replay())
 }

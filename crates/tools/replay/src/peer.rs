@@ -23,10 +23,10 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::{
-    Args,
+    Args, Key,
     buffers::Arena,
     fault::Fault,
-    store::{Key, Loaded, Store},
+    store::{Loaded, Store},
 };
 
 pub struct Peer {

@@ -6,9 +6,7 @@ use anyhow::Result;
 use kvkeep::{Operation, PutOptions, Status};
 use kvkeep_cluster::Worker;
 
-use crate::{Args, victim::Victim};
-
-pub type Key = [u8; 16];
+use crate::{Args, Key, victim::Victim};
 
 pub struct Loaded {
     /// Leading blocks.

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Mutex};
 use kvkeep::Client;
 use kvkeep_protocol::Address;
 
-use crate::store::Key;
+use crate::Key;
 
 pub struct Victim {
     address: Address,
