@@ -17,6 +17,9 @@ pub struct Deployment {
     /// The link between all of the nodes and the rest, each way, such as 10Gbit [default: no limit]
     #[arg(long, value_name = "SPEED", value_parser = parse_speed)]
     link: Option<u64>,
+    /// That link's speed toward the nodes, if it differs
+    #[arg(long, value_name = "SPEED", value_parser = parse_speed, requires = "link")]
+    uplink: Option<u64>,
     /// Each node's own link [default: no limit]
     #[arg(long, value_name = "SPEED", value_parser = parse_speed)]
     node_link: Option<u64>,
@@ -50,9 +53,9 @@ impl Deployment {
 
     /// `None` for loopback.
     pub fn topology(&self) -> Option<Topology> {
-        let Self { link, node_link, worker_link, .. } = *self;
+        let Self { link, uplink, node_link, worker_link, .. } = *self;
         let wanted = self.deployed || link.or(node_link).or(worker_link).is_some();
-        wanted.then_some(Topology { workers: self.machines.into(), link, node_link, worker_link })
+        wanted.then_some(Topology { workers: self.machines.into(), link, uplink, node_link, worker_link })
     }
 
     /// A cluster of default size, which has TLS if it is deployed.

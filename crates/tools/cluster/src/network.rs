@@ -39,6 +39,8 @@ pub struct Topology {
     pub workers: usize,
     /// Between all of the nodes and everything else.
     pub link: Option<u64>,
+    /// That link's speed toward the nodes, if it differs.
+    pub uplink: Option<u64>,
     pub node_link: Option<u64>,
     pub worker_link: Option<u64>,
 }
@@ -56,12 +58,13 @@ pub struct Visit {
     _of_one_thread: PhantomData<*const ()>,
 }
 
-/// Each is a machine, and the name of its device.
-type Ends = [(Machine, String); 2];
+/// A machine, and the name of its device.
+type End = (Machine, String);
 
+/// One direction of a link.
 #[derive(Clone, Debug)]
 struct Link {
-    ends: Ends,
+    sender: End,
     bits: u64,
 }
 
@@ -142,7 +145,7 @@ impl Machine {
     }
 
     /// Joins a machine, or a router with all of `addresses` behind it, to this router. The port is named after them.
-    fn attach(&self, other: &Machine, addresses: &str) -> Result<Ends> {
+    fn attach(&self, other: &Machine, addresses: &str) -> Result<[End; 2]> {
         let (port, path) = (addresses.split('/').next().unwrap_or_default(), other.path());
         let lines = format!(
             "link add name {port} {ETHERNET} type veth peer name uplink {ETHERNET} netns {path}\n\
@@ -158,12 +161,12 @@ impl Link {
     fn shape(&self) -> Result<()> {
         // A switch's buffer holds a few milliseconds. A burst under the kernel's 64 KiB packets would split them.
         let (burst, limit) = ((self.bits / 8 / 1000).max(128 << 10), (self.bits / 8 / 200).max(1 << 20));
-        self.at_each_end("add", &format!("tbf rate {}bit burst {burst} limit {limit}", self.bits))
+        self.set_queue("add", &format!("tbf rate {}bit burst {burst} limit {limit}", self.bits))
     }
 
-    fn at_each_end(&self, verb: &str, queue: &str) -> Result<()> {
-        let line = |device| format!("qdisc {verb} dev {device} root {queue}\n");
-        self.ends.iter().try_for_each(|(machine, device)| machine.configure("tc", &line(device)))
+    fn set_queue(&self, verb: &str, queue: &str) -> Result<()> {
+        let (machine, device) = &self.sender;
+        machine.configure("tc", &format!("qdisc {verb} dev {device} root {queue}\n"))
     }
 }
 
@@ -183,7 +186,7 @@ impl Network {
         let (masters, nodes, workers, shaped) = Default::default();
         let mut network = Self { masters, nodes, workers, core: core.clone(), rack: rack.clone(), topology, shaped };
         if topology.link.is_some() {
-            network.limit(core.attach(&rack, "10.3.0.0/16")?, topology.link)?;
+            network.limit(core.attach(&rack, "10.3.0.0/16")?, [topology.uplink.or(topology.link), topology.link])?;
         }
         let mut on_core = |first, count, speed| -> Result<Vec<_>> {
             (0..count).map(|number| network.add_machine(&core, first, number, speed)).collect()
@@ -203,21 +206,22 @@ impl Network {
 
     fn add_machine(&mut self, router: &Machine, first: Ipv4Addr, number: usize, speed: Option<u64>) -> Result<Machine> {
         let machine = Machine::new(Ipv4Addr::from_bits(first.to_bits() + u32::try_from(number)?))?;
-        self.limit(router.attach(&machine, &format!("{}/32", machine.ip))?, speed)?;
+        self.limit(router.attach(&machine, &format!("{}/32", machine.ip))?, [speed; 2])?;
         machine.configure("ip", &format!("address add {}/32 dev uplink\n", machine.ip))?;
         Ok(machine)
     }
 
-    fn limit(&mut self, ends: Ends, speed: Option<u64>) -> Result<()> {
-        let Some(link) = speed.map(|bits| Link { ends, bits }) else { return Ok(()) };
-        link.shape()?;
-        self.shaped.push(link);
+    fn limit(&mut self, ends: [End; 2], speeds: [Option<u64>; 2]) -> Result<()> {
+        for link in ends.into_iter().zip(speeds).filter_map(|(sender, bits)| Some(Link { sender, bits: bits? })) {
+            link.shape()?;
+            self.shaped.push(link);
+        }
         Ok(())
     }
 
     /// Lifts every link's limit meanwhile, to fill a cache quickly.
     pub fn without_limits<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.shaped.iter().try_for_each(|link| link.at_each_end("del", ""))?;
+        self.shaped.iter().try_for_each(|link| link.set_queue("del", ""))?;
         let result = work();
         self.shaped.iter().try_for_each(Link::shape).and(result)
     }
@@ -250,7 +254,7 @@ impl Network {
         &self.workers[client % self.workers.len()]
     }
 
-    /// The bytes a second that the links let pass between workers and nodes, each way, headers included.
+    /// The bytes a second that the links let pass between workers and nodes, each way, headers included. It ignores `uplink`.
     pub fn speed(&self) -> Option<u64> {
         let Topology { link, node_link, worker_link, .. } = self.topology;
         let all = |each: Option<u64>, machines: &[Machine]| each.map(|bits| bits * machines.len() as u64);
