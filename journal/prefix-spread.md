@@ -53,5 +53,5 @@ of prefix bytes that can be used with one node down:
 A branch off a shared block starts afresh. Otherwise every conversation would lie beside its system prompt.
 
 Runs cost hit rate where a disk holds only a few prefixes, since each disk evicts by itself. On the conversation trace at 2%
-capacity over 16 disks of 228 blocks, `bench policy --disks 16` fell from 15.6% to 12.1%, against LRU's 7.9%. At 5% it fell from
-23.5% to 22.5%. A disk of 8 TB holds some 400,000 blocks.
+capacity over 16 disks of 228 blocks, `bench policy --disks 16` fell from 15.6% to 14.7%, against LRU's 7.9%. At 5% it fell from
+23.5% to 23.0%. A disk of 8 TB holds some 400,000 blocks.

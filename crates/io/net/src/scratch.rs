@@ -2,31 +2,29 @@
 
 use std::{
     cell::RefCell,
-    mem,
     ops::{Deref, DerefMut},
 };
 
 use kvkeep_protocol::limits::CHUNK_BYTES;
+use memmap2::MmapMut;
 
 /// A chunk, and the records that may share its system call.
 const SCRATCH_BYTES: usize = CHUNK_BYTES + (68 << 10);
-const CACHE_LINE: usize = 64;
 const KEPT_BY_THREAD: usize = 8;
 
 thread_local! {
-    static KEPT: RefCell<Vec<Box<[u8]>>> = const { RefCell::new(Vec::new()) };
+    static KEPT: RefCell<Vec<MmapMut>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Holds whatever it held before. A thread gets the one that it last dropped, which is still in its core's cache.
-pub struct Scratch(Box<[u8]>);
+///
+/// It is a mapping of its own, since the allocator would set megabytes aside for each thread that asks for this size.
+pub struct Scratch(Option<MmapMut>);
 
 impl Scratch {
     pub fn take() -> Self {
-        Self(KEPT.with_borrow_mut(Vec::pop).unwrap_or_else(|| vec![0; SCRATCH_BYTES + CACHE_LINE].into()))
-    }
-
-    fn start(&self) -> usize {
-        self.0.as_ptr().align_offset(CACHE_LINE)
+        let new = || MmapMut::map_anon(SCRATCH_BYTES).expect("out of memory");
+        Self(Some(KEPT.with_borrow_mut(Vec::pop).unwrap_or_else(new)))
     }
 }
 
@@ -34,14 +32,13 @@ impl Deref for Scratch {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0[self.start()..]
+        self.0.as_ref().expect("taken only by drop")
     }
 }
 
 impl DerefMut for Scratch {
     fn deref_mut(&mut self) -> &mut [u8] {
-        let start = self.start();
-        &mut self.0[start..]
+        self.0.as_mut().expect("taken only by drop")
     }
 }
 
@@ -51,7 +48,7 @@ impl Drop for Scratch {
         let _ = KEPT.try_with(|kept| {
             let mut kept = kept.borrow_mut();
             if kept.len() < KEPT_BY_THREAD {
-                kept.push(mem::take(&mut self.0));
+                kept.extend(self.0.take());
             }
         });
     }

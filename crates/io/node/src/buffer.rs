@@ -6,25 +6,20 @@
 #![allow(unsafe_code)]
 
 use std::{
-    cell::Cell,
     ops::{Deref, DerefMut},
     slice,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    thread::{self, ThreadId},
 };
 
-use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::data::Refusal;
 use memmap2::{Advice, MmapMut, MmapRaw};
+use rustc_hash::FxHashMap;
 
 use crate::huge_pages::HUGE_PAGE;
-
-thread_local! {
-    /// Of [`BUFFER_BYTES`], the size that every I/O takes.
-    static KEPT: Cell<Option<Piece>> = const { Cell::new(None) };
-}
 
 /// The only way to these bytes of a mapping, which goes when its last piece does.
 struct Piece {
@@ -47,6 +42,8 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Spare {
     buffers: Vec<Piece>,
+    /// Only until the next trim, since each may hold a whole page in memory.
+    last_dropped: FxHashMap<ThreadId, Piece>,
     /// The fewest that there have been since the last trim.
     fewest: usize,
 }
@@ -63,8 +60,7 @@ impl Pool {
     }
 
     pub fn take(self: &Arc<Self>) -> Result<Buffer, Refusal> {
-        let kept = if self.buffer_bytes == BUFFER_BYTES { KEPT.take() } else { None };
-        let memory = kept.or_else(|| self.take_spare()).ok_or(Refusal::Overloaded)?;
+        let memory = self.take_spare().ok_or(Refusal::Overloaded)?;
         self.in_use.fetch_add(1, Relaxed);
         Ok(Buffer { memory: Some(memory), pool: self.clone() })
     }
@@ -75,6 +71,9 @@ impl Pool {
 
     fn take_spare(&self) -> Option<Piece> {
         let mut spare = self.spare.lock().unwrap();
+        if let Some(piece) = spare.last_dropped.remove(&thread::current().id()) {
+            return Some(piece);
+        }
         if spare.buffers.is_empty() {
             spare.buffers = cut_huge_page(self.buffer_bytes)?;
         }
@@ -93,7 +92,9 @@ impl Pool {
         let whole = by_page.filter(|pieces| pieces.len() == pieces_per_page);
         let freed: Vec<_> = whole.take(pages).map(|pieces| pieces[0].mapping.clone()).collect();
         spare.buffers.retain(|piece| !freed.iter().any(|mapping| Arc::ptr_eq(mapping, &piece.mapping)));
-        spare.fewest = spare.buffers.len();
+        let Spare { buffers, last_dropped, fewest } = &mut *spare;
+        buffers.extend(last_dropped.drain().map(|(_, piece)| piece));
+        *fewest = buffers.len();
         drop((spare, freed));
     }
 }
@@ -135,11 +136,8 @@ impl DerefMut for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         self.pool.in_use.fetch_sub(1, Relaxed);
-        if self.pool.buffer_bytes == BUFFER_BYTES {
-            _ = KEPT.try_with(|kept| self.memory = kept.replace(self.memory.take()));
-        }
-        if let Some(piece) = self.memory.take() {
-            self.pool.spare.lock().unwrap().buffers.push(piece);
-        }
+        let mut spare = self.pool.spare.lock().unwrap();
+        let earlier = self.memory.take().and_then(|piece| spare.last_dropped.insert(thread::current().id(), piece));
+        spare.buffers.extend(earlier);
     }
 }
