@@ -43,11 +43,17 @@ pub struct PutArgs {
     #[arg(long, default_value_t = 1)]
     copies: u8,
     /// How long the object may live, such as 90s or 2h
-    #[arg(long, value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_ttl)]
     ttl: Option<Duration>,
     /// Ask eviction to spare it
     #[arg(long)]
     pin: bool,
+}
+
+/// Other caches read zero as no limit, and here it would be rounded up to a second.
+fn parse_ttl(text: &str) -> Result<Duration, String> {
+    let ttl = parse_duration(text)?;
+    if ttl.is_zero() { Err("a time to live is above zero: leave it out for no limit".into()) } else { Ok(ttl) }
 }
 
 #[derive(clap::Args)]

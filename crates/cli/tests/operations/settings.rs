@@ -74,6 +74,8 @@ fn a_mistake_is_named_and_nothing_is_made() {
         ("[master]", "unknown setting \"master\""),
         ("lease = 'soon'", "--lease"),
         ("snapshot-after = '12 parsecs'", "not a size"),
+        ("log = 'warning'", "\"warning\" is not a level"),
+        ("log = 'kvkeep_net=trace,verbose'", "\"verbose\" is not a level"),
         ("join = 'perhaps'", "true or false"),
         ("lease = ['1s', '2s']", "takes one value"),
         ("lease = ", "line 1"),
@@ -86,6 +88,11 @@ fn a_mistake_is_named_and_nothing_is_made() {
     misspelt.env("KVKEEP_LISTN", "127.0.0.1:1");
     Ran::to_the_end(misspelt).fails(2, "did you mean KVKEEP_LISTEN");
     assert!(!dir.path().join("data").exists());
+}
+
+#[test]
+fn a_time_to_live_of_zero_is_refused() {
+    kvkeep(["put", "key", "no-such-file", "--ttl=0", "--masters=127.0.0.1:1"]).fails(2, "leave it out for no limit");
 }
 
 #[test]

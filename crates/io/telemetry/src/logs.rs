@@ -2,13 +2,14 @@
 
 use std::io::{self, IsTerminal};
 
+use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct LogArgs {
     /// What to log, such as `debug` or `info,kvkeep_net=trace`.
-    #[arg(long, global = true, env = "KVKEEP_LOG", value_name = "FILTER")]
+    #[arg(long, global = true, env = "KVKEEP_LOG", value_name = "FILTER", value_parser = parse_filter)]
     log: Option<Targets>,
     #[arg(long, global = true, env = "KVKEEP_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     #[arg(ignore_case = true)]
@@ -21,10 +22,21 @@ enum Format {
     Json,
 }
 
+/// `Targets` takes any other bare word, such as `warning`, for a module's name, which would silence even errors.
+fn parse_filter(text: &str) -> Result<Targets, String> {
+    match text.split(',').find(|part| !part.contains('=') && part.parse::<LevelFilter>().is_err()) {
+        Some(word) => Err(format!("{word:?} is not a level: expected off, error, warn, info, debug or trace")),
+        None => text.parse::<Targets>().map_err(|error| error.to_string()),
+    }
+}
+
 impl LogArgs {
     /// For a library's host process, which has no flags of ours. A filter that is not valid is ignored.
     pub fn from_environment() -> Self {
-        Self { log: std::env::var("KVKEEP_LOG").ok().and_then(|filter| filter.parse().ok()), log_format: Format::Text }
+        Self {
+            log: std::env::var("KVKEEP_LOG").ok().and_then(|filter| parse_filter(&filter).ok()),
+            log_format: Format::Text,
+        }
     }
 
     /// `default` is the filter when the user gave none. Only a process's first call counts.
