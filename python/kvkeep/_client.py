@@ -52,6 +52,10 @@ class Client:
             raise ConfigError("disk_size, listen and advertise describe a lent disk, so they need disk=")
         addresses = masters.split(",") if isinstance(masters, str) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
+        # Paths often come from an engine's JSON or YAML, where no shell has expanded them.
+        credentials, disk, local_cache = (
+            None if path is None else os.path.expanduser(path) for path in (credentials, disk, local_cache)
+        )
         lent = None if disk is None else (disk, _size("disk_size", disk_size), listen, advertise)
         local_size = _size("local_cache_size", local_cache_size)
         if (local_cache is None) != (local_size is None):

@@ -93,6 +93,22 @@ def test_a_bad_option(cache, options):
     assert cache.get("key", timeout=float("inf")) is None
 
 
+@pytest.mark.parametrize(("name", "given"), [("ttl", "1h"), ("timeout", "5s"), ("copies", 2.0), ("pin", "yes")])
+def test_an_option_of_the_wrong_type(cache, name, given):
+    for submit in cache.put_many, cache.queue().submit_put:
+        with pytest.raises(TypeError, match=f"{name} must be .*, not {given!r}"):
+            submit(["key"], [b"body"], **{name: given})
+    assert cache.get("key") is None
+
+
+def test_a_tilde_is_the_home_folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.chdir(tmp_path)
+    with dead_address() as address:
+        Client([address], disk="~/disk", disk_size="1MB", local_cache="~/near", local_cache_size="1MiB").close()
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["disk", "near"]
+
+
 def test_keys_and_buffers_must_pair_up(cache):
     for call, keys in (cache.put_many, "ab"), (cache.save_prefix, ""), (cache.get_many_into, "ab"):
         with pytest.raises(kvkeep.ArgumentError, match="1 buffers"):

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvkeep::{Answer, Operation, PutOptions, Sink, Source};
 use pyo3::{
+    exceptions::PyTypeError,
     prelude::*,
     types::{PyByteArray, PyBytes, PyMemoryView, PyString},
 };
@@ -32,7 +33,10 @@ pub enum Kind {
 
 /// `kvkeep._types.Request`.
 #[derive(FromPyObject)]
-pub struct Request<'py>(Kind, Bound<'py, PyAny>, Bound<'py, PyAny>, Option<f64>, i64, Option<f64>, bool);
+pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
+
+/// Converted in `prepare`, which can name the argument that has the wrong type.
+type Any<'py> = Bound<'py, PyAny>;
 
 /// The status's number, the size and the cause.
 pub type RawAnswer = (u8, u64, Option<String>);
@@ -52,6 +56,11 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let Self(kind, keys, buffers, timeout, copies, ttl, pin) = self;
+        let timeout: Option<f64> =
+            timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
+        let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
+        let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
+        let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
         if keys.is_instance_of::<PyString>() || keys.is_instance_of::<PyBytes>() {
             return Err(InvalidKeyError::new_err("this call takes a list of keys, not one key"));
         }
@@ -76,9 +85,13 @@ impl Request<'_> {
         if ttl == Some(Duration::ZERO) {
             return Err(ArgumentError::new_err("ttl must be more than zero, or None for no limit"));
         }
-        let options = PutOptions { copies: (*copies).try_into().unwrap_or(0), ttl, pin: *pin };
-        Ok((within(client, *timeout)?.with_options(options), operation))
+        let options = PutOptions { copies: copies.try_into().unwrap_or(0), ttl, pin };
+        Ok((within(client, timeout)?.with_options(options), operation))
     }
+}
+
+fn mistyped(name: &str, expected: &str, value: &Any<'_>) -> PyErr {
+    PyTypeError::new_err(format!("{name} must be {expected}, not {value:?}"))
 }
 
 pub fn key(key: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
