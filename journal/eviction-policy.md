@@ -94,7 +94,7 @@ were tried outside the tree.
 | **… and worthless last blocks doomed as they are saved** | **15.33** | **22.77** |
 
 A wall clock, separate priors for first turns, and some thirty changes of one constant gained nothing beyond noise. The
-whole trace was scored twice in this round: at 1.96 and 1.21 before branches were linked, and at the end. The choices
+whole trace was scored twice for these changes: at 1.96 and 1.21 before branches were linked, and at the end. The choices
 between were judged on the first half and on generated traffic.
 
 ## The structure
