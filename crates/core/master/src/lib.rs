@@ -34,7 +34,6 @@ use kvkeep_protocol::{
     Address, ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
 };
-use parking_lot::RwLockReadGuard;
 
 pub use config::Config;
 pub use effect::Effect;
@@ -110,7 +109,7 @@ impl Master {
     }
 
     pub fn catalog(&self) -> impl Deref<Target = Catalog> {
-        RwLockReadGuard::map(self.lookups.read(), |applied| &applied.catalog)
+        self.lookups.read()
     }
 
     /// For answering lookups on other threads than this master's.

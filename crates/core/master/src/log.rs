@@ -3,13 +3,15 @@
 use std::{io, mem};
 
 use kvkeep_catalog::{Catalog, Change, Command};
-use kvkeep_consensus::Output;
+use kvkeep_consensus::{Bytes, Output};
 use kvkeep_protocol::{Epoch, Time};
 
 use crate::{
-    Effect, LoadJob, Master, PREFETCHED_KEYS, context::Context, lookups::Source, primary::Primary, role::Role,
-    secrets::derive,
+    Effect, LoadJob, Master, PREFETCHED_KEYS, context::Context, primary::Primary, role::Role, secrets::derive,
 };
+
+/// Lookups get their turn after this much of the log: some 1,500 puts, or a few milliseconds.
+const BYTES_PER_LOCK: usize = 256 << 10;
 
 impl Master {
     /// Returns whether the log was given anything.
@@ -20,15 +22,21 @@ impl Master {
     }
 
     pub(crate) fn drain_consensus(&mut self, now: Time, watch: &mut impl FnMut(u64, &[u8])) -> io::Result<()> {
+        let (mut committed, mut committed_bytes) = (Vec::new(), 0);
         while let Some(output) = self.consensus.next_output() {
+            let may_pass = matches!(output, Output::Send { .. } | Output::Store(_) | Output::Apply { .. });
+            if !may_pass || committed_bytes >= BYTES_PER_LOCK {
+                self.apply_entries(now, mem::take(&mut committed))?;
+                committed_bytes = 0;
+            }
             match output {
                 Output::Send { to, message } => self.out.effects.push(Effect::SendToPeer { to, message }),
                 Output::Store(batch) => self.out.effects.push(Effect::Store(batch)),
                 Output::Transfer(job) => self.out.effects.push(Effect::Transfer(job)),
                 Output::Apply { index, bytes } => {
                     watch(index, &bytes);
-                    self.apply_entry(now, index, &bytes)?;
-                    self.compact();
+                    committed_bytes += bytes.len();
+                    committed.push((index, bytes));
                 }
                 Output::Elected => self.promote(now, Epoch(0)),
                 Output::Deposed => {
@@ -47,47 +55,46 @@ impl Master {
                 })),
             }
         }
-        Ok(())
+        self.apply_entries(now, committed)
     }
 
-    fn compact(&mut self) {
-        while let Some(moves) = { self.lookups.write().catalog.compact() } {
+    /// Taking the lock waits for the slowest lookup under way, whose thread may have lost its core. So it is taken once
+    /// for many entries. Once for each, a flood of lookups would keep this master from its peers until they replaced it.
+    fn apply_entries(&mut self, now: Time, entries: Vec<(u64, Bytes)>) -> io::Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let lookups = self.lookups.clone();
+        let catalog = &mut *lookups.write();
+        let applied = entries.iter().try_for_each(|(position, entry)| self.apply_entry(now, catalog, *position, entry));
+        // A lookup must never see a new mount's records through the old mount's state.
+        self.role.source().into_iter().for_each(|source| lookups.update_primary(source));
+        applied
+    }
+
+    fn apply_entry(&mut self, now: Time, catalog: &mut Catalog, position: u64, entry: &[u8]) -> io::Result<()> {
+        let (mut group, mut weight) = (mem::take(&mut self.commands), 0);
+        let mut commands = Command::read_entry(entry)?.peekable();
+        while let Some(command) = commands.next().transpose()? {
+            weight += command.weight();
+            group.push(command);
+            if weight >= PREFETCHED_KEYS || commands.peek().is_none() {
+                catalog.prefetch_for(&group, &mut self.prefetch);
+                if let Role::Primary(primary) = &self.role {
+                    primary.prefetch(&group, &self.prefetch.leaving);
+                }
+                group.drain(..).for_each(|command| self.apply(now, catalog, position, &command));
+                weight = 0;
+            }
+        }
+        self.commands = group;
+        while let Some(moves) = catalog.compact() {
             self.ranking.moved(&moves);
             if let Role::Primary(primary) = &mut self.role {
                 primary.moved(&moves);
             }
         }
-    }
-
-    fn apply_entry(&mut self, now: Time, position: u64, entry: &[u8]) -> io::Result<()> {
-        let (mut group, mut weight) = (mem::take(&mut self.commands), 0);
-        for command in Command::read_entry(entry)? {
-            let command = command?;
-            weight += command.weight();
-            group.push(command);
-            if weight >= PREFETCHED_KEYS {
-                self.apply_group(now, position, &mut group);
-                weight = 0;
-            }
-        }
-        self.apply_group(now, position, &mut group);
-        self.commands = group;
         Ok(())
-    }
-
-    fn apply_group(&mut self, now: Time, position: u64, commands: &mut Vec<Command>) {
-        self.lookups.read().catalog.prefetch_for(commands, &mut self.prefetch);
-        if let Role::Primary(primary) = &self.role {
-            primary.prefetch(commands, &self.prefetch.leaving);
-        }
-        let lookups = self.lookups.clone();
-        let applied = &mut *lookups.write();
-        commands.iter().for_each(|command| self.apply(now, &mut applied.catalog, position, command));
-        // A lookup must never see a new mount's records through the old mount's state.
-        if let (Source::Primary { .. }, Some(source)) = (&applied.source, self.role.source()) {
-            applied.source = source;
-        }
-        commands.clear();
     }
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {

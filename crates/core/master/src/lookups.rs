@@ -27,31 +27,36 @@ use crate::{finder::Finder, saving::Saving};
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
-const MAX_UNNOTED_KEYS: usize = 1 << 15;
+const MAX_UNNOTED_KEYS: usize = 1 << 13;
 
 /// A handle on a master's applied state, for the threads that serve its connections.
 #[derive(Clone)]
 pub struct Lookups(Arc<Shared>);
 
 struct Shared {
-    /// Only the master's own thread writes, for a few dozen commands at a time.
-    applied: RwLock<Applied>,
-    /// A copy for witnesses, who need not wait while the log is applied.
-    status: RwLock<RaftStatus>,
+    /// Only the master's own thread writes.
+    catalog: RwLock<Catalog>,
+    /// Has a lock of its own, so that publishing waits for no lookup, and asking only for the term waits for no log.
+    published: RwLock<Arc<Published>>,
     usage: Mutex<Usage>,
 }
 
-pub(crate) struct Applied {
-    pub catalog: Catalog,
-    pub source: Source,
+#[derive(Default)]
+struct Published {
+    source: Source,
     status: RaftStatus,
     unix_s: u32,
 }
 
 /// What a master answers from, beside its catalog.
+#[derive(Default)]
 pub(crate) enum Source {
-    Primary { directory: Arc<Directory>, saving: Saving },
+    Primary {
+        directory: Arc<Directory>,
+        saving: Saving,
+    },
     Standby(Unapplied),
+    #[default]
     Abstaining,
 }
 
@@ -78,22 +83,23 @@ pub(crate) struct Reads {
 
 impl Lookups {
     pub(crate) fn new(catalog: Catalog) -> Self {
-        let applied = Applied { catalog, source: Source::Abstaining, status: RaftStatus::default(), unix_s: 0 };
-        Self(Arc::new(Shared { applied: RwLock::new(applied), status: RwLock::default(), usage: Mutex::default() }))
+        Self(Arc::new(Shared { catalog: RwLock::new(catalog), published: RwLock::default(), usage: Mutex::default() }))
     }
 
     /// `unix_s` is the caller's wall clock, since a master that wakes from a pause may answer before its next tick.
     /// `timer` says how long the lookup has taken, for the totals.
     pub fn answer(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32, timer: impl FnOnce() -> Duration) -> Reply {
         if lookup.keys.is_empty() {
-            return Reply::View(View { status: self.0.status.read().clone(), found: None });
+            return Reply::View(View { status: self.published().status.clone(), found: None });
         } else if lookup.keys.len() > MAX_BATCH {
             return Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys"));
         }
-        let applied = self.read();
-        let found = applied.find_all(tenant, lookup, unix_s.max(applied.unix_s));
-        let status = RaftStatus { leads: matches!(applied.source, Source::Primary { .. }), ..applied.status.clone() };
-        drop(applied);
+        // In this order, so that what was published fits the catalog.
+        let (catalog, published) = (self.read(), self.published());
+        let found = published.find_all(&catalog, tenant, lookup, unix_s.max(published.unix_s));
+        drop(catalog);
+        let status =
+            RaftStatus { leads: matches!(published.source, Source::Primary { .. }), ..published.status.clone() };
         match found {
             Some(found) if status.leads => {
                 let took = timer();
@@ -107,25 +113,34 @@ impl Lookups {
         }
     }
 
-    pub(crate) fn read(&self) -> RwLockReadGuard<'_, Applied> {
-        self.0.applied.read()
+    pub(crate) fn read(&self) -> RwLockReadGuard<'_, Catalog> {
+        self.0.catalog.read()
     }
 
-    pub(crate) fn write(&self) -> RwLockWriteGuard<'_, Applied> {
-        self.0.applied.write()
+    pub(crate) fn write(&self) -> RwLockWriteGuard<'_, Catalog> {
+        self.0.catalog.write()
+    }
+
+    fn published(&self) -> Arc<Published> {
+        self.0.published.read().clone()
     }
 
     /// `primary` is given if this master is the primary.
     pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Source>, unix_s: u32) {
-        let (status, source) =
-            (consensus.raft_status(), primary.unwrap_or_else(|| Source::of_standby(consensus, &self.read().catalog)));
-        self.0.status.write().clone_from(&status);
-        let applied = &mut *self.write();
-        (applied.status, applied.source, applied.unix_s) = (status, source, unix_s);
+        let source = primary.unwrap_or_else(|| Source::of_standby(consensus, &self.read()));
+        *self.0.published.write() = Arc::new(Published { source, status: consensus.raft_status(), unix_s });
     }
 
+    /// Replaces the source until the next [`Self::publish`], if it is a primary's. The term stays the one that it led in.
+    pub(crate) fn update_primary(&self, source: Source) {
+        if let Published { source: Source::Primary { .. }, status, unix_s } = &*self.published() {
+            *self.0.published.write() = Arc::new(Published { source, status: status.clone(), unix_s: *unix_s });
+        }
+    }
+
+    /// Gives none if a lookup is adding to them.
     pub(crate) fn take_reads(&self) -> Reads {
-        std::mem::take(&mut self.0.usage.lock().reads)
+        self.0.usage.try_lock().map(|mut usage| std::mem::take(&mut usage.reads)).unwrap_or_default()
     }
 
     /// These totals, with those of the lookups.
@@ -135,23 +150,21 @@ impl Lookups {
     }
 }
 
-impl Applied {
-    fn find_all(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Vec<Found>> {
+impl Published {
+    fn find_all(&self, catalog: &Catalog, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Vec<Found>> {
         let name = |key: &KeyDigest| Name { tenant, key: *key };
         match &self.source {
             Source::Abstaining => return None,
-            Source::Standby(unapplied)
-                if lookup.keys.iter().any(|key| unapplied.may_change(&self.catalog, name(key))) =>
-            {
+            Source::Standby(unapplied) if lookup.keys.iter().any(|key| unapplied.may_change(catalog, name(key))) => {
                 return None;
             }
             _ => {}
         }
         let mut finder = Finder::default();
-        finder.find_some(&self.catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
+        finder.find_some(catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
         let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
         for (at, key) in lookup.keys.iter().enumerate() {
-            found.push(self.find(held.copies(at), unix_s));
+            found.push(self.find(catalog, held.copies(at), unix_s));
             match (found.last(), &self.source) {
                 (Some(Found::Hit(_)), _) => continue,
                 _ if !lookup.prefix => continue,
@@ -165,13 +178,13 @@ impl Applied {
         Some(found)
     }
 
-    fn find(&self, slots: &[Slot], unix_s: u32) -> Found {
+    fn find(&self, catalog: &Catalog, slots: &[Slot], unix_s: u32) -> Found {
         let found = match &self.source {
-            Source::Primary { directory, .. } => directory.look_up(&self.catalog, slots),
-            _ => look_up_on_standby(&self.catalog, slots),
+            Source::Primary { directory, .. } => directory.look_up(catalog, slots),
+            _ => look_up_on_standby(catalog, slots),
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
-        let is_overdue = || self.catalog.record(slots[0]).terms().expired(unix_s);
+        let is_overdue = || catalog.record(slots[0]).terms().expired(unix_s);
         match found {
             Found::Hit(_) if is_overdue() && probe::broken(Guard::LoggedClock) => Found::Miss,
             Found::Hit(_) if is_overdue() => Found::Later,

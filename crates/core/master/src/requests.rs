@@ -53,7 +53,7 @@ impl Master {
             self.out.reply(caller, self.lookups.answer(tenant, &lookup, self.unix_s, || Duration::ZERO));
         } else {
             if let Request::Slow(reads) = &request {
-                self.slow_disks.report(&self.lookups.read().catalog, tenant, reads);
+                self.slow_disks.report(&self.lookups.read(), tenant, reads);
             }
             let answered = !matches!(
                 request,

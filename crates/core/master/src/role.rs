@@ -28,7 +28,7 @@ impl Role {
 impl Master {
     pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Context) -> T) -> Option<T> {
         let Role::Primary(primary) = &mut self.role else { return None };
-        let (catalog, ranking) = (&self.lookups.read().catalog, &mut self.ranking);
+        let (catalog, ranking) = (&*self.lookups.read(), &mut self.ranking);
         Some(act(
             primary,
             &mut Context {
@@ -57,7 +57,7 @@ impl Master {
     pub(crate) fn resign(&mut self, now: Time) {
         self.as_primary(now, Primary::resign);
         self.role = Role::Standby;
-        self.lookups.write().source = Source::Abstaining;
+        self.lookups.update_primary(Source::Abstaining);
         self.news = true;
     }
 

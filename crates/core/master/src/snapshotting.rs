@@ -37,12 +37,12 @@ impl Master {
         if self.snapshot.take().is_some() {
             self.consensus.snapshot_failed();
         }
-        let catalog = mem::replace(&mut self.lookups.write().catalog, state.catalog);
+        let catalog = mem::replace(&mut *self.lookups.write(), state.catalog);
         State { catalog, ranking: mem::replace(&mut self.ranking, state.ranking) }
     }
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
-        let catalog = &self.lookups.read().catalog;
+        let catalog = &*self.lookups.read();
         let (image, slots) = (catalog.image_with(self.config.run_all), catalog.slot_limit() as usize);
         self.snapshot = Some(SnapshotJob { meta, image, ranks: Vec::with_capacity(slots), slots });
     }

@@ -37,7 +37,7 @@ impl Master {
 
     /// Proposing a name again does no harm, so it is kept until it shows in the catalog.
     pub(crate) fn log_tenant_names(&mut self) {
-        let catalog = &self.lookups.read().catalog;
+        let catalog = &*self.lookups.read();
         self.tenant_names.0.retain(|id, name| {
             let Some(tenant) = known(catalog, *id) else { return true };
             if tenant.name.is_none() && matches!(self.role, Role::Primary(_)) {

@@ -80,6 +80,8 @@ impl Connections {
                         metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
                         frame::encode(&FromMaster::Reply(id, Reply::Overloaded), &mut replies);
                     }
+                    // Only a hint, of which an overload brings a flood.
+                    (ToMaster::Request(_, Request::Slow(_)), _) if self.events.is_full() => {}
                     (message, _) => {
                         let (work, is_urgent) =
                             (work(&message).min(WINDOW_WORK), matches!(message, ToMaster::Node(..)));
