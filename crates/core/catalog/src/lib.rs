@@ -36,7 +36,7 @@ pub use compact::Move;
 pub use few::Few;
 pub use image::{Frozen, Image};
 pub use paged::Paged;
-pub use prefetch::{Held, Holdings, Prefetch};
+pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
 pub use tasks::{RunAll, Task, run_in_turn};
 pub use unapplied::Unapplied;

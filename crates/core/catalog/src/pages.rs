@@ -123,11 +123,6 @@ impl Pages {
         prefetch(&self.pages[slot.page()]);
     }
 
-    pub fn prefetch_removal(&self, slot: Slot) {
-        self.prefetch_page(slot);
-        prefetch_whole(&self.live[slot.page()]);
-    }
-
     #[inline]
     pub fn record(&self, slot: Slot) -> &Record {
         self.pages[slot.page()].rows.get(slot.row())
@@ -282,7 +277,7 @@ impl Pages {
 
     pub fn freeze(&self, list: &PageList) -> Vec<FrozenPage> {
         // Raising a count holds up all that follows, so its cache miss would overlap with no other.
-        list.pages.iter().for_each(|&page| self.prefetch_removal(Slot((page * PAGE_SLOTS) as u32)));
+        list.pages.iter().for_each(|&page| prefetch_whole(&self.live[page]));
         list.pages.iter().for_each(|&page| self.pages[page].rows.prefetch());
         list.pages.iter().map(|&page| self.frozen(page)).collect()
     }

@@ -3,13 +3,11 @@
 //! In a large catalog nearly every step from a key to its record misses the CPU's cache. Taken one key at a time each
 //! miss waits for the last, at some 300 ns. Taken one step at a time for many keys they overlap, at some 15 ns.
 
-use std::ops::Range;
-
-use kvkeep_protocol::{Extent, KeyDigest};
+use kvkeep_protocol::Extent;
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Catalog, Command, NamespaceNumber, Place, Slot, TenantNumber};
+use crate::{Catalog, Command, Name, NamespaceNumber, Place, Slot, TenantNumber};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -22,53 +20,35 @@ pub struct Prefetch {
     slots: Vec<Slot>,
 }
 
-/// The copies of each of a batch of keys, as [`Catalog::copies_in`] gives them.
-#[derive(Default)]
-pub struct Holdings {
+/// The copies of each of a batch of keys.
+pub struct Held {
     slots: Vec<Slot>,
     /// Key `n` has the slots from `bounds[n]` to `bounds[n + 1]`.
     bounds: Vec<usize>,
-    hashes: Vec<u64>,
 }
 
-/// The part of some [`Holdings`] that is about one request's keys.
-#[derive(Clone, Copy)]
-pub struct Held<'a> {
-    slots: &'a [Slot],
-    bounds: &'a [usize],
-}
-
-impl Holdings {
-    pub fn of(&self, keys: Range<usize>) -> Held<'_> {
-        Held { slots: &self.slots, bounds: &self.bounds[keys.start..=keys.end] }
-    }
-}
-
-impl<'a> Held<'a> {
-    /// The copies of the request's key with this number. A key that was not in the batch has none.
+impl Held {
     #[inline]
-    pub fn copies(self, key: usize) -> &'a [Slot] {
-        self.bounds.get(key + 1).map_or(&[], |&end| &self.slots[self.bounds[key]..end])
+    pub fn copies(&self, key: usize) -> &[Slot] {
+        &self.slots[self.bounds[key]..self.bounds[key + 1]]
     }
 
-    pub fn any(self) -> bool {
-        self.bounds.first() != self.bounds.last()
+    pub fn any(&self) -> bool {
+        !self.slots.is_empty()
     }
 }
 
 impl Catalog {
-    /// Replaces what `holdings` held, and leaves the records in the CPU's cache.
-    pub fn find_all(&self, keys: &[(TenantNumber, KeyDigest)], holdings: &mut Holdings) {
-        let Holdings { slots, bounds, hashes } = holdings;
-        hashes.clear();
-        hashes.extend(keys.iter().map(|&(tenant, key)| self.hash(tenant, key)));
-        self.index.prefetch(hashes);
-        slots.clear();
-        bounds.clear();
-        bounds.push(0);
-        for &hash in hashes.iter() {
-            self.index.candidates(hash).for_each(|slot| slots.push(slot));
-            bounds.push(slots.len());
+    /// [`Self::copies`] for each name. It leaves the records in the CPU's cache.
+    pub fn find_all(&self, names: impl Iterator<Item = Name>) -> Held {
+        let keys: SmallVec<[_; 64]> = names.map(|name| (self.tenant_number(name.tenant), name.key)).collect();
+        let hashes: SmallVec<[_; 64]> =
+            keys.iter().map(|&(tenant, key)| self.hash(tenant.unwrap_or(TenantNumber(0)), key)).collect();
+        self.index.prefetch(&hashes);
+        let (mut slots, mut bounds) = (Vec::with_capacity(keys.len()), vec![0; keys.len() + 1]);
+        for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
+            slots.extend(self.index.candidates(hash));
+            *end = slots.len();
         }
         slots.iter().for_each(|&slot| self.pages.prefetch_page(slot));
         slots.iter().for_each(|&slot| self.record(slot).prefetch());
@@ -78,11 +58,12 @@ impl Catalog {
             for at in checked..*end {
                 let record = self.record(slots[at]);
                 slots[kept] = slots[at];
-                kept += usize::from(record.key == key && record.tenant == tenant);
+                kept += usize::from(record.key == key && Some(record.tenant) == tenant);
             }
             (checked, *end) = (*end, kept);
         }
         slots.truncate(kept);
+        Held { slots, bounds }
     }
 
     /// For commands that are about to be applied.
@@ -103,11 +84,9 @@ impl Catalog {
         self.index.prefetch(saved);
         slots.clear();
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
-        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
-        slots.iter().for_each(|&slot| self.record(slot).prefetch());
         leaving.clear();
         leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
         let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
-        Occupied::prefetch(&ranges.collect::<SmallVec<[_; 256]>>());
+        Occupied::prefetch(ranges);
     }
 }

@@ -10,7 +10,6 @@ mod clock;
 mod config;
 mod context;
 mod effect;
-mod finder;
 mod job;
 mod log;
 mod lookups;
@@ -43,9 +42,6 @@ pub use lookups::Lookups;
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
 use crate::{context::Outbox, ranking::Ranking, role::Role, secrets::derive};
-
-/// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
-const PREFETCHED_KEYS: usize = 64;
 
 pub struct Master {
     config: Config,

@@ -6,10 +6,10 @@ use kvkeep_catalog::{Catalog, Change, Command};
 use kvkeep_consensus::{Bytes, Output};
 use kvkeep_protocol::{Epoch, Time};
 
-use crate::{
-    Effect, LoadJob, Master, PREFETCHED_KEYS, context::Context, primary::Primary, role::Role, secrets::derive,
-};
+use crate::{Effect, LoadJob, Master, context::Context, primary::Primary, role::Role, secrets::derive};
 
+/// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
+const PREFETCHED_KEYS: usize = 64;
 /// Lookups get their turn after this much of the log: some 1,500 puts, or a few milliseconds.
 const BYTES_PER_LOCK: usize = 256 << 10;
 

@@ -22,12 +22,14 @@ use kvkeep_protocol::{
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::{finder::Finder, saving::Saving};
+use crate::saving::Saving;
 
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 13;
+/// Enough that the cache misses of lone keys overlap, and few enough that prefixes stay cached.
+const CHAINS_FOUND_AT_ONCE: usize = 32;
 
 /// A handle on a master's applied state, for the threads that serve its connections.
 #[derive(Clone)]
@@ -78,7 +80,7 @@ struct Usage {
 #[derive(Default)]
 pub(crate) struct Reads {
     chains: Vec<(TenantId, usize)>,
-    keys: Vec<KeyDigest>,
+    keys: Vec<Name>,
 }
 
 impl Lookups {
@@ -160,9 +162,7 @@ impl Published {
             }
             _ => {}
         }
-        let mut finder = Finder::default();
-        finder.find_some(catalog, [(tenant, lookup.keys.iter().copied())].into_iter());
-        let (held, mut found) = (finder.held().next()?, Vec::with_capacity(lookup.keys.len()));
+        let (held, mut found) = (catalog.find_all(lookup.keys.iter().map(name)), Vec::with_capacity(lookup.keys.len()));
         for (at, key) in lookup.keys.iter().enumerate() {
             found.push(self.find(catalog, held.copies(at), unix_s));
             match (found.last(), &self.source) {
@@ -261,24 +261,45 @@ impl Reads {
     fn push(&mut self, tenant: TenantId, chain: &[KeyDigest]) {
         if self.keys.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
             self.chains.push((tenant, chain.len()));
-            self.keys.extend(chain);
+            self.keys.extend(chain.iter().map(|&key| Name { tenant, key }));
         }
     }
 
     /// Gives each chain with the copies of its keys, as far as they are still stored.
     pub fn resolve(&self, catalog: &Catalog, mut visit: impl FnMut(TenantId, &[Slot])) {
-        let mut keys = &self.keys[..];
-        let chain = |&(tenant, length): &_| (tenant, keys.split_off(..length).expect("each chain has its keys"));
-        let chains: Vec<_> = self.chains.iter().map(chain).collect();
-        let (mut rest, mut finder, mut slots) = (&chains[..], Finder::default(), Vec::new());
-        while !rest.is_empty() {
-            let count = finder.find_some(catalog, rest.iter().map(|&(tenant, keys)| (tenant, keys.iter().copied())));
-            for (&(tenant, keys), held) in rest.iter().zip(finder.held()) {
+        let (mut keys, mut slots) = (self.keys.iter().copied(), Vec::new());
+        for chains in self.chains.chunks(CHAINS_FOUND_AT_ONCE) {
+            let (held, mut end) = (catalog.find_all(keys.by_ref().take(chains.iter().map(|it| it.1).sum())), 0);
+            for &(tenant, length) in chains {
+                end += length;
                 slots.clear();
-                slots.extend((0..keys.len()).map(|at| held.copies(at)).take_while(|it| !it.is_empty()).flatten());
+                slots.extend((end - length..end).map(|at| held.copies(at)).take_while(|it| !it.is_empty()).flatten());
                 visit(tenant, &slots);
             }
-            rest = &rest[count..];
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_consensus::{MemoryFolder, open};
+    use kvkeep_protocol::Time;
+
+    use super::*;
+    use crate::{Config, Effect, Master};
+
+    #[test]
+    fn a_master_talks_to_its_peers_while_a_lookup_is_stuck() {
+        let group = kvkeep_consensus::Config::new("a:1".into(), ["a:1", "b:1", "c:1"].map(Into::into).into());
+        let restored = open(Arc::new(MemoryFolder::default())).unwrap().restored;
+        let mut master = Master::new(Config::new(group), restored, [0; 32], Time::default(), 1);
+        let lookups = master.lookups();
+        let _stuck = lookups.read();
+        let speaks = |tick: u64| {
+            let now = Time(Duration::from_millis(10 * tick));
+            master.tick(now, 1);
+            master.flush(now).unwrap().any(|effect| matches!(effect, Effect::SendToPeer { .. }))
+        };
+        assert!((0..100).any(speaks));
     }
 }

@@ -8,7 +8,7 @@
 
 use crate::{
     runs::{Run, Runs},
-    tree::{Searches, Tree},
+    tree::Tree,
 };
 
 /// Longest first, so that the last key not above a length's is the best fit, and the lowest of equals.
@@ -51,14 +51,6 @@ impl ByLength {
 
     fn lists(&self, hole: Run) -> bool {
         hole.length() >= if hole.start < self.swept { self.floor } else { self.old_floor }
-    }
-
-    /// Queues the search for adding or removing this hole, which may be empty.
-    #[inline]
-    pub fn look_ahead<'a>(&'a self, hole: Run, searches: &mut Searches<'a, u64, ()>) {
-        if self.lists(hole) {
-            searches.push(&self.listed, key(hole.length(), hole.start));
-        }
     }
 
     /// The hole may be empty.

@@ -6,14 +6,12 @@
 use kvkeep_protocol::{
     Extent,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
-    prefetch,
 };
 use smallvec::SmallVec;
 
 use crate::{
     by_length::ByLength,
     runs::{Run, Runs},
-    tree::{LOCKSTEP, Searches},
 };
 
 /// Up to this many, no hole is a sliver.
@@ -202,39 +200,9 @@ impl FreeMap {
         self.follow(0);
     }
 
-    #[inline]
-    fn prefetch(&self) {
-        prefetch(&self.bounds);
-        prefetch(&self.holes);
-        prefetch(&self.by_length);
-        prefetch(&self.hole_blocks);
-    }
-
     /// Reads ahead for these releases, so that their cache misses overlap.
-    pub fn prefetch_releases(releases: &[(&Self, Extent)]) {
-        for releases in releases.chunks(LOCKSTEP) {
-            let mut by_start = Searches::new();
-            for &(map, extent) in releases {
-                map.prefetch();
-                map.holes.look_ahead(Run::of(extent), &mut by_start);
-            }
-            by_start.run();
-            let mut by_length = Searches::new();
-            for (&(map, extent), found) in releases.iter().zip(by_start.found()) {
-                if !by_length.has_room_for(3) {
-                    by_length.run();
-                    by_length = Searches::new();
-                }
-                let freed = Run::of(extent);
-                let mut hole = Run { end: freed.end.max(freed.start), ..freed };
-                for (start, end) in found.take(2).filter(|&(start, end)| start == freed.end || end == freed.start) {
-                    map.by_length.look_ahead(Run { start, end }, &mut by_length);
-                    hole = Run { start: start.min(hole.start), end: end.max(hole.end) };
-                }
-                map.by_length.look_ahead(hole, &mut by_length);
-            }
-            by_length.run();
-        }
+    pub fn prefetch_releases<'a>(releases: impl Iterator<Item = (&'a Self, Extent)>) {
+        Runs::prefetch(releases.map(|(map, extent)| (&map.holes, extent)));
     }
 }
 

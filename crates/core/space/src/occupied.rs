@@ -3,10 +3,7 @@
 
 use kvkeep_protocol::Extent;
 
-use crate::{
-    runs::{Run, Runs},
-    tree::{LOCKSTEP, Searches},
-};
+use crate::runs::{Run, Runs};
 
 /// Every extent given to it must be whole blocks of some valid disk.
 #[derive(Clone, Debug, Default)]
@@ -27,18 +24,8 @@ impl Occupied {
     }
 
     /// Reads ahead for any call on these ranges, so that their cache misses overlap. The extents may be nonsense.
-    pub fn prefetch(ranges: &[(&Self, Extent)]) {
-        for ranges in ranges.chunks(LOCKSTEP) {
-            let (mut searches, mut last_end) = (Searches::new(), u64::MAX);
-            for &(occupied, extent) in ranges {
-                // A range that follows on from the last is nearly always in the same leaf.
-                if extent.offset != last_end {
-                    occupied.0.look_ahead(Run::of(extent), &mut searches);
-                }
-                last_end = extent.end();
-            }
-            searches.run();
-        }
+    pub fn prefetch<'a>(ranges: impl Iterator<Item = (&'a Self, Extent)>) {
+        Runs::prefetch(ranges.map(|(occupied, extent)| (&occupied.0, extent)));
     }
 
     #[inline]

@@ -4,10 +4,7 @@
 
 use std::mem;
 
-use kvkeep_protocol::prefetch;
-
 pub const WIDTH: usize = 32;
-const LINE_BYTES: usize = 64;
 
 pub trait Key: Copy + Ord {
     const MAX: Self;
@@ -40,13 +37,6 @@ impl<K: Key, V: Default> Page<K, V> {
         let fours: usize = (1..WIDTH / 4).map(|four| usize::from(self.keys[4 * four - 1] <= key)).sum();
         let rest: usize = (0..3).map(|at| usize::from(self.keys[4 * fours + at] <= key)).sum();
         (4 * fours + rest).min(len.into())
-    }
-}
-
-#[inline(always)]
-pub fn prefetch_all<T>(items: &[T; WIDTH]) {
-    if let Some(per_line) = LINE_BYTES.checked_div(size_of::<T>()) {
-        (0..WIDTH / per_line).for_each(|line| prefetch(&items[line * per_line]));
     }
 }
 

@@ -4,7 +4,7 @@
 
 use kvkeep_protocol::{Extent, limits::BLOCK_BYTES};
 
-use crate::tree::{Searches, Tree};
+use crate::tree::Tree;
 
 /// The blocks from `start` up to, but without, `end`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,10 +54,12 @@ impl Runs {
         self.0.last_up_to(block.checked_sub(1)?).map(|(start, end)| Run { start, end })
     }
 
-    /// Queues the search for a change to `range`.
-    #[inline]
-    pub fn look_ahead<'a>(&'a self, range: Run, searches: &mut Searches<'a, u32, u32>) {
-        searches.push(&self.0, range.end);
+    /// Reads ahead for a change to each of these ranges. The extents may be nonsense.
+    pub fn prefetch<'a>(ranges: impl Iterator<Item = (&'a Self, Extent)>) {
+        let mut last_end = u64::MAX;
+        // A range that follows on from the last is nearly always in the same leaf.
+        let apart = ranges.filter(|(_, extent)| std::mem::replace(&mut last_end, extent.end()) != extent.offset);
+        Tree::prefetch(apart.map(|(runs, extent)| (&runs.0, Run::of(extent).end)));
     }
 
     /// Gives the run that `range` has become part of. Changes nothing and gives `None` if any of it is in the set.

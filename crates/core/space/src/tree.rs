@@ -8,10 +8,10 @@
 
 use std::{iter, mem};
 
-use kvkeep_protocol::prefetch;
+use kvkeep_protocol::{prefetch, prefetch_whole};
 use smallvec::SmallVec;
 
-use crate::page::{Entries, Key, Page, WIDTH, prefetch_all};
+use crate::page::{Entries, Key, Page, WIDTH};
 
 /// Neighbours merge if they hold no more together. The gap to `WIDTH` keeps a merge from being undone at once.
 const MERGED_MOST: u8 = 26;
@@ -56,21 +56,35 @@ impl<K: Key, V: Copy + Default> Tree<K, V> {
     /// The last entry not above `key`.
     #[inline]
     pub fn last_up_to(&self, key: K) -> Option<(K, V)> {
-        self.leaf_up_to(key).next()
-    }
-
-    /// The entries not above `key`, nearest first, as far as one leaf holds them.
-    #[inline]
-    fn leaf_up_to(&self, key: K) -> impl Iterator<Item = (K, V)> {
         let mut node = self;
         while let Self::Inner(len, page) = node {
             node = &page.values[page.rank(*len, key).saturating_sub(1)];
         }
-        let (keys, values) = match node {
-            Self::Leaf(len, page) => (&page.keys[..page.rank(*len, key)], &page.values[..]),
-            _ => (&[][..], &[][..]),
-        };
-        keys.iter().copied().zip(values.iter().copied()).rev()
+        let Self::Leaf(len, page) = node else { return None };
+        page.rank(*len, key).checked_sub(1).map(|at| (page.keys[at], page.values[at]))
+    }
+
+    /// Loads what a search of each tree for its key will read. All go down a level at a time, so that their misses overlap.
+    pub fn prefetch<'a>(searches: impl Iterator<Item = (&'a Self, K)>)
+    where
+        Self: 'a,
+    {
+        let mut searches: SmallVec<[_; 128]> = searches.inspect(|(tree, _)| prefetch(*tree)).collect();
+        while !searches.is_empty() {
+            for (node, _) in &searches {
+                match node {
+                    Self::Empty => {}
+                    Self::Leaf(_, page) => prefetch_whole(&**page),
+                    Self::Inner(_, page) => prefetch_whole(&page.keys),
+                }
+            }
+            searches.retain(|(node, key)| {
+                let Self::Inner(len, page) = node else { return false };
+                *node = &page.values[page.rank(*len, *key).saturating_sub(1)];
+                prefetch(*node);
+                true
+            });
+        }
     }
 
     pub fn first_above(&self, key: K) -> Option<(K, V)> {
@@ -195,64 +209,6 @@ fn paged<K: Key, V: Default, N>(entries: impl Iterator<Item = (K, V)>, node: fn(
     iter::from_fn(next).collect()
 }
 
-/// The most searches that run together. Their lines must fit the second-level cache with room to spare.
-pub const LOCKSTEP: usize = 128;
-
-/// Searches that only load what the real ones will read.
-pub struct Searches<'a, K, V>(SmallVec<[(&'a Tree<K, V>, K); LOCKSTEP]>);
-
-impl<'a, K: Key, V: Copy + Default> Searches<'a, K, V> {
-    #[inline]
-    pub fn new() -> Self {
-        Self(SmallVec::new())
-    }
-
-    pub fn has_room_for(&self, more: usize) -> bool {
-        self.0.len() + more <= LOCKSTEP
-    }
-
-    /// Past [`LOCKSTEP`] searches, this allocates.
-    #[inline]
-    pub fn push(&mut self, tree: &'a Tree<K, V>, key: K) {
-        prefetch(tree);
-        self.0.push((tree, key));
-    }
-
-    /// Takes every search down a level at a time, so that their misses overlap. It does not wait for the leaves.
-    pub fn run(&mut self) {
-        loop {
-            let mut deeper = false;
-            for (node, _) in &self.0 {
-                match node {
-                    Tree::Empty => {}
-                    Tree::Leaf(_, page) => {
-                        prefetch_all(&page.keys);
-                        prefetch_all(&page.values);
-                    }
-                    Tree::Inner(_, page) => {
-                        prefetch_all(&page.keys);
-                        deeper = true;
-                    }
-                }
-            }
-            if !deeper {
-                return;
-            }
-            for (node, key) in &mut self.0 {
-                if let Tree::Inner(len, page) = node {
-                    *node = &page.values[page.rank(*len, *key).saturating_sub(1)];
-                    prefetch(*node);
-                }
-            }
-        }
-    }
-
-    /// For each search in turn, some of the entries not above its key, nearest first.
-    pub fn found(&self) -> impl Iterator<Item = impl Iterator<Item = (K, V)>> {
-        self.0.iter().map(|&(node, key)| node.leaf_up_to(key))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -303,10 +259,7 @@ mod tests {
                 assert!(tree.iter_from(key).take(2).eq(model.range(key..).take(2).map(copied)));
                 if step % 1000 == 0 {
                     deepest = deepest.max(depth(&tree));
-                    let mut searches = Searches::new();
-                    searches.push(&tree, key);
-                    searches.run();
-                    assert_eq!(searches.found().next().unwrap().next(), tree.last_up_to(key));
+                    Tree::prefetch([(&tree, key)].into_iter());
                 }
             }
             assert!(deepest >= 4 && matches!(tree, Tree::Empty), "{deepest}");

@@ -106,7 +106,7 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Ve
 
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
-    pub fn answer(mut self, cx: &mut Context, held: Held) -> Reply {
+    pub fn answer(mut self, cx: &mut Context, held: &Held) -> Reply {
         if cx.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
             return Reply::Overloaded;
         }
@@ -118,7 +118,7 @@ impl Granting<'_> {
         Reply::Reserved(answers)
     }
 
-    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: Held, answers: &mut Vec<Reserved>) {
+    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: &Held, answers: &mut Vec<Reserved>) {
         let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
         let (directory, mut readable, mut existing) = (self.namespaces.directory(), Vec::new(), 0);
         let find = |at, readable: &mut _| directory.find(cx.catalog, held.copies(first + at), readable);

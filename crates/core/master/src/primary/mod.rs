@@ -52,7 +52,6 @@ use self::{
 use crate::{
     context::{Caller, Context},
     effect::Effect,
-    finder::Finder,
     job::{Finished, Outcome},
     lookups::{self, Source},
     secrets::derive_word,
@@ -70,7 +69,6 @@ pub(crate) struct Primary {
     placement: Placement,
     declined: Declined,
     reservations: Reservations,
-    finder: Finder,
     evictions: Evictions,
     copies: Copies,
     sweeps: Sweeps,
@@ -97,7 +95,6 @@ impl Primary {
             placement: Placement::new(hash_seed),
             declined: Declined::new(hash_seed),
             reservations: Reservations::new(hash_seed),
-            finder: Finder::default(),
             evictions: Evictions::new(hash_seed),
             copies: Copies::new(now),
             sweeps: Sweeps::new(catalog),
@@ -161,9 +158,7 @@ impl Primary {
     /// It is `confirmed` if this master is known to have led since the request came.
     fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
         let Reserving { caller, tenant, ref request } = asked;
-        let keys = request.objects.iter().map(|wanted| wanted.identity.key);
-        self.finder.find_some(cx.catalog, [(tenant, keys)].into_iter());
-        let held = self.finder.held().next().expect("one request was given");
+        let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if held.any() && !confirmed {
             return self.reads.push(cx, Read::Reserve(asked));
@@ -179,7 +174,7 @@ impl Primary {
         let writer = caller.connection;
         let granting =
             Granting { writer, tenant, request, own_disk, namespaces, reservations, evictions, placement, declined };
-        let reply = granting.answer(cx, held);
+        let reply = granting.answer(cx, &held);
         cx.out.reply(caller, reply);
     }
 
@@ -217,7 +212,7 @@ impl Primary {
             _ => None,
         }));
         let map = |&(number, extent): &_| Some((self.namespaces.get(number)?.serving()?.free_map(), extent));
-        FreeMap::prefetch_releases(&leaving.iter().filter_map(map).collect::<Vec<_>>());
+        FreeMap::prefetch_releases(leaving.iter().filter_map(map));
     }
 
     pub fn moved(&mut self, moves: &[Move]) {
