@@ -44,6 +44,11 @@ def test_a_bad_buffer(cache, buffer, complaint):
         cache.get_into("key", buffer)
 
 
+def test_an_array_of_objects_is_not_stored_as_its_pointers(cache):
+    with pytest.raises(kvkeep.InvalidBufferError, match="Python objects"):
+        cache.put("key", np.array([1, 2], dtype=object))
+
+
 def test_an_array_whose_memory_is_in_another_order(cache):
     array = np.arange(24, dtype=np.uint8).reshape(2, 3, 4)
     cache.put("stored", array)

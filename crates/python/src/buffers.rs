@@ -98,11 +98,10 @@ impl Held {
             return Err(InvalidBufferError::new_err("a get needs a writable buffer, and this one is read-only"));
         }
         // Exporters are not asked for a format, since NumPy has none for some types that are plain bytes.
-        if writable
-            && let Some(dtype) = piece.getattr_opt(intern!(piece.py(), "dtype"))?
+        if let Some(dtype) = piece.getattr_opt(intern!(piece.py(), "dtype"))?
             && dtype.getattr(intern!(piece.py(), "hasobject")).is_ok_and(|has| has.is_truthy().unwrap_or(false))
         {
-            return Err(InvalidBufferError::new_err("a get would overwrite this array's pointers to Python objects"));
+            return Err(InvalidBufferError::new_err("this array holds pointers to Python objects, not their values"));
         }
         let slice = (view.0.buf.cast(), view.0.len as usize);
         self.views.push(view);
