@@ -180,8 +180,8 @@ impl Master {
         now: Time,
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
-        let reads = self.lookups.take_reads();
-        self.as_primary(now, |primary, cx| primary.used(cx, &reads));
+        let hits = self.lookups.take_hits();
+        self.as_primary(now, |primary, cx| primary.used(cx, &hits));
         self.drain_consensus(now, watch)?;
         self.advance_snapshot(snapshotting::BATCHES_PER_FLUSH);
         self.as_primary(now, |primary, cx| primary.flush(cx));

@@ -57,13 +57,13 @@ pub(crate) enum Source {
         directory: Arc<Directory>,
         saving: Saving,
     },
-    Standby(Unapplied),
+    Standby(Backlog),
     #[default]
     Abstaining,
 }
 
 /// A standby's entries that may have committed without its knowing.
-pub(crate) struct Unapplied {
+pub(crate) struct Backlog {
     entries: Vec<Bytes>,
     /// Decoded only if a lookup needs them, which is rare while there is a primary.
     decoded: OnceLock<Option<kvkeep_catalog::Unapplied>>,
@@ -73,12 +73,12 @@ pub(crate) struct Unapplied {
 #[derive(Default)]
 struct Usage {
     totals: Totals,
-    reads: Reads,
+    chains: Hits,
 }
 
 /// Chains of keys that were read, head first. One that missed at its head is empty.
 #[derive(Default)]
-pub(crate) struct Reads {
+pub(crate) struct Hits {
     chains: Vec<(TenantId, usize)>,
     keys: Vec<Name>,
 }
@@ -141,8 +141,8 @@ impl Lookups {
     }
 
     /// Gives none if a lookup is adding to them.
-    pub(crate) fn take_reads(&self) -> Reads {
-        self.0.usage.try_lock().map(|mut usage| std::mem::take(&mut usage.reads)).unwrap_or_default()
+    pub(crate) fn take_hits(&self) -> Hits {
+        self.0.usage.try_lock().map(|mut usage| std::mem::take(&mut usage.chains)).unwrap_or_default()
     }
 
     /// These totals, with those of the lookups.
@@ -208,11 +208,11 @@ impl Source {
             }
             entries.push(entry.clone());
         }
-        Self::Standby(Unapplied { entries, decoded: OnceLock::new() })
+        Self::Standby(Backlog { entries, decoded: OnceLock::new() })
     }
 }
 
-impl Unapplied {
+impl Backlog {
     fn may_change(&self, catalog: &Catalog, name: Name) -> bool {
         let decode = || {
             let mut all = kvkeep_catalog::Unapplied::default();
@@ -227,7 +227,7 @@ impl Unapplied {
 
 impl Usage {
     fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], took: Duration) {
-        let Self { totals, reads } = self;
+        let Self { totals, chains } = self;
         totals.lookup_took(took);
         let is_hit = |found: &Found| matches!(found, Found::Hit(_));
         let (asked, leading) = (u64::from(lookup.asked), found.iter().take_while(|found| is_hit(found)).count());
@@ -248,16 +248,16 @@ impl Usage {
         }
         match (lookup.probe, lookup.prefix) {
             (true, _) => {}
-            (false, true) => reads.push(tenant, &lookup.keys[..leading]),
+            (false, true) => chains.push(tenant, &lookup.keys[..leading]),
             (false, false) => {
                 let hits = lookup.keys.iter().zip(found).filter(|(_, found)| is_hit(found));
-                hits.for_each(|(key, _)| reads.push(tenant, &[*key]));
+                hits.for_each(|(key, _)| chains.push(tenant, &[*key]));
             }
         }
     }
 }
 
-impl Reads {
+impl Hits {
     fn push(&mut self, tenant: TenantId, chain: &[KeyDigest]) {
         if self.keys.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
             self.chains.push((tenant, chain.len()));

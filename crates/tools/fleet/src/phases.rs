@@ -366,21 +366,21 @@ impl<'a> Run<'a> {
             })?;
             self.report.measured("catch_up_from_nothing_s", took.as_secs_f64())?;
         }
-        let doomed = 0..self.args.nodes.div_ceil(10);
+        let killed = 0..self.args.nodes.div_ceil(10);
         let dormant = |status: &ClusterStatus| {
             Vec::from_iter(
                 status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Dormant).map(|disk| disk.id),
             )
         };
         self.chore("expiry", |fleet| {
-            fleet.kill_nodes(doomed.clone());
-            let disks = doomed.len() * fleet.shape.disks_per_node;
+            fleet.kill_nodes(killed.clone());
+            let disks = killed.len() * fleet.shape.disks_per_node;
             fleet.wait_for("the dead nodes' leases to end", |status| dormant(status).len() >= disks).map(drop)
         })?;
         self.chore("forget", |fleet| {
             dormant(&fleet.status()?).into_iter().take(4).try_for_each(|id| fleet.forget(id).map(drop))
         })?;
-        self.fleet.start_nodes(doomed)
+        self.fleet.start_nodes(killed)
     }
 
     fn cold(&mut self) -> Result<()> {

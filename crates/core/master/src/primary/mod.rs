@@ -53,7 +53,7 @@ use crate::{
     context::{Caller, Context},
     effect::Effect,
     job::{Finished, Outcome},
-    lookups::{self, Source},
+    lookups::{Hits, Source},
     secrets::derive_word,
 };
 
@@ -121,8 +121,8 @@ impl Primary {
     }
 
     /// Tells the eviction policy what lookups have hit.
-    pub fn used(&mut self, cx: &mut Context, reads: &lookups::Reads) {
-        reads.resolve(cx.catalog, |tenant, copies| cx.ranking.used(cx.now, cx.catalog, tenant, copies, false));
+    pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
+        hits.resolve(cx.catalog, |tenant, copies| cx.ranking.used(cx.now, cx.catalog, tenant, copies, false));
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
