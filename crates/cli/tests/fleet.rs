@@ -269,12 +269,19 @@ fn small_bench(flags: &str) -> Result<Value> {
 #[test]
 fn the_benchmark_gives_every_figure() -> Result<()> {
     let figures = small_bench("--restarts 4")?;
-    let positive = "records bytes_per_record steady_get_keys_per_s lone_lookup_p99_ms lone_busiest_thread_share \
-                    busy_put_keys_per_s overload_4x_share_of_best flat_out_lookup_keys_per_s killed_get_keys_per_s \
-                    all_open_ms rereport_s cold_start_s";
+    let is_over = |key: &str, least| figures[key].as_f64().is_some_and(|figure| figure > least);
+    let positive = "records bytes_per_record fill_keys_per_s lone_lookup_p99_ms lone_busiest_thread_share all_open_ms \
+                    rereport_s cold_start_s";
     for key in positive.split_whitespace() {
-        assert!(figures[key].as_f64().is_some_and(|figure| figure > 0.0), "{key} in {figures}");
+        assert!(is_over(key, 0.0), "{key} in {figures}");
     }
+    // A rate counts the calls that end within its phase of 200 ms. On a starved machine none may.
+    let were_slow = |calls| is_over(&format!("{calls}_p50_ms"), 100.0);
+    for calls in ["steady_get", "busy_put", "flat_out_lookup", "killed_get"] {
+        assert!(is_over(&format!("{calls}_keys_per_s"), 0.0) || were_slow(calls), "{calls} in {figures}");
+    }
+    let is_excused = were_slow("overload_4x_put") || !is_over("busy_put_keys_per_s", 0.0);
+    assert!(is_over("overload_4x_share_of_best", 0.0) || is_excused, "{figures}");
     Ok(())
 }
 
