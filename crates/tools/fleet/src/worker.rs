@@ -128,6 +128,7 @@ impl Worker {
                 if !answer.is_hit() {
                     saves[at / PREFIX] ^= 1 << (at % PREFIX);
                     checked.missing += 1;
+                    tracing::debug!(key = ?keys[index], ?answer, "an acknowledged key is missing");
                 }
                 let buffer = ended.buffers.get(index);
                 checked.wrong_bytes += buffer.map_or(0, |buffer| wrong_bytes(&keys[index], answer.status, buffer));
