@@ -175,7 +175,7 @@ impl Copies {
                 readable.push(slot);
             }
         }
-        drop_surplus(cx, name, &readable, required, desired);
+        drop_surplus(cx, name, &mut readable, required, desired);
         if lasting.len() >= desired || sources.is_empty() || catalog.is_dead(record) {
             return Ok(());
         }
@@ -270,10 +270,12 @@ fn draining_copy(cx: &Context, name: Name) -> Option<Slot> {
 }
 
 /// Keeps up to `desired` readable copies on different hosts, and drops the other readable ones if `required` are kept.
-fn drop_surplus(cx: &mut Context, name: Name, readable: &[Slot], required: usize, desired: usize) {
+fn drop_surplus(cx: &mut Context, name: Name, readable: &mut [Slot], required: usize, desired: usize) {
     let catalog = cx.catalog;
+    // A lent disk leaves with its worker, and must not take with it an object that a node held.
+    readable.sort_by_key(|&slot| catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some());
     let (mut kept, mut surplus) = (Vec::new(), Vec::new());
-    for &slot in readable {
+    for &slot in &*readable {
         let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
         if kept.len() < desired && !mounted.draining && !kept.contains(&&mounted.disk.host) {
             kept.push(&mounted.disk.host);

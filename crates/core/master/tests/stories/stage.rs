@@ -33,6 +33,8 @@ pub struct Stage {
     pub master: Master,
     pub folder: MemoryFolder,
     pub nodes: BTreeMap<NamespaceId, FakeNode>,
+    /// The disks that a client of [`tenant`] lends.
+    pub lent: Vec<NamespaceId>,
     /// While set, jobs pile up in `held`.
     pub hold_jobs: bool,
     pub held: Vec<Job>,
@@ -77,6 +79,7 @@ impl Stage {
             master,
             folder,
             nodes: BTreeMap::new(),
+            lent: Vec::new(),
             hold_jobs: false,
             held,
             unobeyed: Vec::new(),
@@ -148,7 +151,8 @@ impl Stage {
 
     pub fn connect(&mut self, id: NamespaceId) {
         let link = ConnectionId(self.fresh());
-        self.master.connected(link, Principal::Node);
+        self.master
+            .connected(link, if self.lent.contains(&id) { Principal::Tenant(tenant()) } else { Principal::Node });
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
         let mount = node.mount.clone();
