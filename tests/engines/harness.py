@@ -63,6 +63,11 @@ def end(process):
     process.wait()
 
 
+def _is_stopped(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+
 class Cluster(LocalCluster):
     def __init__(self, folder, nodes=2, disk_size="512MiB"):
         self.folder = Path(folder)
@@ -74,7 +79,10 @@ class Cluster(LocalCluster):
         self.start()
 
     def signal(self, address, number):
-        os.kill(self.processes[address]["pid"], number)
+        os.kill(pid := self.processes[address]["pid"], number)
+        if number == signal.SIGSTOP:
+            # Its threads run on until one of them gets a core and takes the signal.
+            wait_for(lambda: _is_stopped(pid), "a process to stop")
 
     def status(self):
         status = super().status
