@@ -93,7 +93,9 @@ def first_token(args, folder, text):
                 rows.append((times[plain], times[ours], times[ours] / times[plain]))
             without, cached, ratio = map(spread, zip(*rows, strict=True))
             loaded = (ours.loaded_tokens() - before) / args.runs
-            print(f"{name:22}{without} s, {cached} s, ratio {ratio}, {loaded:.0f} tokens loaded", flush=True)
+            total = sum(row[1] for row in rows) / sum(row[0] for row in rows)
+            print(f"{name:22}{without} s, {cached} s, ratio {ratio}, of the sums {total:.3f}", end=", ")
+            print(f"{loaded:.0f} tokens loaded", flush=True)
 
         def save(prompt):
             other.complete(prompt, max_tokens=1)

@@ -19,7 +19,6 @@ import vllm_models as models
 from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, tokens, wait_for
 from router import Router
 
-from kvkeep._local_cluster import KVKEEP
 from kvkeep.adapter.errors import INTERNAL_ERROR
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.lmcache import Connector
@@ -96,13 +95,14 @@ def count(metrics, name):
         return sum(map(float, re.findall(rf"^lmcache_kvkeep_{name}_total\S* (\S+)", reply.read().decode(), re.M)))
 
 
-def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", **env):
+def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", model=None, **env):
     connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
     connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
-    flags = [*flags, "--dtype", "bfloat16", "--skip-tokenizer-init", "--no-enable-prefix-caching", "--enable-lora"]
+    flags = [*flags, "--dtype", "bfloat16", "--no-enable-prefix-caching"]
+    flags += [] if model else ["--skip-tokenizer-init", "--enable-lora"]
     flags += ["--kv-transfer-config", json.dumps(connector)]
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
-    return Vllm(folder / "vllm.log", {}, *flags, model=models.llama(folder / "model"), env=env)
+    return Vllm(folder / "vllm.log", {}, *flags, model=model or models.llama(folder / "model"), env=env)
 
 
 def miss_then_hit(cluster, server, prompt, **fields):
@@ -149,6 +149,17 @@ def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server,
         miss_then_hit(cluster, server, prompt)
 
 
+def test_our_connector_knows_images_and_embeddings_by_their_contents(cluster, lmcache_server, tmp_path):
+    with vllm(tmp_path, lmcache_server[0], "--enable-prompt-embeds", model=models.llava(tmp_path / "model")) as server:
+        for seed in 0, 1:
+            miss_then_hit(cluster, server, None, prompt_embeds=models.embeddings(seed))
+            before = len(cluster.objects())
+            expected, loaded = models.ask_about(server, seed)
+            assert loaded == 0
+            cluster.wait_for_objects(before + 1)
+            assert models.ask_about(server, seed) == (pytest.approx(expected, abs=1e-3), 256)
+
+
 def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
     router = Router(endpoint := f"ipc://{tmp_path}/events")
     events = ("--kv-events-config", json.dumps({"enable_kv_cache_events": True, "endpoint": endpoint}))
@@ -161,15 +172,9 @@ def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
         assert [run for _, run in held.values()] == [prompt[:256], prompt[256:512]]
 
 
-def test_a_hit_behind_a_slow_link_is_recomputed(tmp_path):
-    with contextlib.ExitStack() as stack:
-        stack.callback((cluster := Cluster(tmp_path, nodes=0)).stop)
-        node = [KVKEEP, "node", "--masters", cluster.masters, "--listen", f"127.0.0.1:{free_port()}"]
-        node += ["--disk", tmp_path / "disk", "--disk-size", "256MiB", "--bandwidth", "1MB"]
-        stack.callback(stack.enter_context(subprocess.Popen(node)).kill)
-        options = {"masters": cluster.masters, "lookup_timeout": PATIENT["lookup_timeout"]}
-        port, metrics = stack.enter_context(serving(tmp_path, options))
-        server, seeds = stack.enter_context(vllm(tmp_path, port)), itertools.count()
+def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
+    cluster, seeds = slow_cluster, itertools.count()
+    with serving(tmp_path, cluster.options) as (port, metrics), vllm(tmp_path, port) as server:
 
         def declines():
             before = len(cluster.objects())

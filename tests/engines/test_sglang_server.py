@@ -124,6 +124,21 @@ def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
             server.assert_hit(prompt, expected)
 
 
+def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    seeds = itertools.count()
+    with running(Sglang(tmp_path / "log", model, slow_cluster.options)) as (server,):
+
+        def declines():
+            expected = server.fill(prompt := tokens(next(seeds), 2 * LENGTH))
+            server.flush()
+            torch.testing.assert_close(server.ask(prompt)[1], expected, atol=2e-3, rtol=0)
+            return server.count("declined_loads")
+
+        wait_for(declines, "a load to be declined")
+        assert server.count("failed_loads") > 0
+
+
 def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
     tiny_model().save_pretrained(model := tmp_path / "model")
     # A page takes 32 KiB on each rank, and a prompt 1.6 MiB.

@@ -9,7 +9,8 @@ import itertools
 import signal
 
 import pytest
-from harness import MODEL, PATIENT, Vllm, assert_same, document, wait_for
+import vllm_models as models
+from harness import MODEL, PATIENT, Vllm, assert_same, document, tokens, wait_for
 from transformers import AutoTokenizer
 
 FLAGS = ("--dtype", "float32", "--no-enable-prefix-caching")
@@ -129,6 +130,21 @@ def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
         finally:
             cluster.start()
         assert_recovers(late, prompt, expected)
+
+
+def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
+    flags, model = (*FLAGS, "--skip-tokenizer-init"), models.llama(tmp_path / "model")
+    with Vllm(tmp_path / "log", slow_cluster.options, *flags, model=model, threads=1) as server:
+
+        def declines():
+            expected = server.complete(prompt := tokens(next(SEEDS), 900))
+            server.settle()
+            assert_same(server.complete(prompt), expected)
+            return server.metric("kvkeep_declined_loads_total")
+
+        wait_for(declines, "a load to be declined")
+        # The link's rate was learnt from a load that was cut short at what recomputing costs.
+        assert server.metric("kvkeep_failed_loads_total") > 0
 
 
 def test_no_block_stays_held(server):

@@ -80,6 +80,15 @@ def test_saves_generated_tokens_under_speculation_and_chunked_prefill(site):
         assert_same(answer, site.assert_misses(server, next_turn, objects=6, cache_salt="recompute"))
 
 
+def test_embeddings_count_by_their_values(site):
+    with site.serve("--enable-prompt-embeds", "--no-enable-prefix-caching") as server:
+        expected = site.assert_misses(server, None, prompt_embeds=models.embeddings(0))
+        answer, loaded = server.ask(None, prompt_embeds=models.embeddings(0))
+        assert loaded == CACHED
+        assert_same(answer, expected)
+        assert server.ask(None, prompt_embeds=models.embeddings(1))[1] == 128
+
+
 def test_another_tenant_misses(site):
     with site.serve(tenant="other") as server:
         site.assert_misses(server)

@@ -122,12 +122,25 @@ def test_mamba_hybrid(tmp_path, options):
 
 
 def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, options):
-    model, before = models.deepseek(tmp_path / "model"), len(cluster.objects())
+    model, before = models.deepseek(tmp_path / "model"), cluster.objects()
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--tensor-parallel-size", "2")
-    with two_servers(tmp_path, options, model, *flags) as (first, second):
+    # There is room for the eight objects, of 288 KiB, but not for two of each.
+    local = options | {"local_cache": str(tmp_path / "local"), "local_cache_size": "3MiB"}
+    servers = (Vllm(tmp_path / f"{n}.log", o, *flags, model=model, threads=1) for n, o in enumerate([options, local]))
+    with together(*servers) as (first, second):
         assert_shares(first, second, 1024)
         assert second.metric("kvkeep_loaded_objects_total") == 2 * 8
-    assert len(cluster.objects()) - before == 8
+        saved = cluster.objects() - before
+        assert len(saved) == 8
+
+        # Both ranks can now get them only from the cache that they share.
+        expected = second.complete(PROMPT)
+        cluster.damage(saved)
+        wait_for(lambda: all(n["state"] == "open" for n in cluster.status()["namespaces"]), "the nodes")
+        second.post("/reset_prefix_cache")
+        answer, loaded = second.ask(PROMPT)
+        assert (loaded, second.metric("kvkeep_failed_loads_total")) == (1024, 0)
+        assert_same(answer, expected)
 
 
 def test_eagle(tmp_path, options):
@@ -151,14 +164,7 @@ def test_multi_token_prediction(tmp_path, options):
 
 
 def test_images_count_by_their_content(tmp_path, options):
-    def ask(server, image, **name):
-        before = server.loaded_tokens()
-        text = [{"type": "text", "text": " ".join(map(str, tokens(seed, 150)))} for seed in (0, 1)]
-        content = [text[0], {"type": "image_url", "image_url": {"url": models.image(image)}, **name}, text[1]]
-        body = {"model": "model", "messages": [{"role": "user", "content": content}], "max_tokens": 8}
-        reply = server.post("/v1/chat/completions", **body, temperature=0, logprobs=True, ignore_eos=True)
-        scores = [token["logprob"] for token in json.loads(reply)["choices"][0]["logprobs"]["content"]]
-        return scores, server.loaded_tokens() - before
+    ask = models.ask_about
 
     def close(a, b):
         return max(abs(x - y) for x, y in zip(a, b, strict=True)) < 1e-3

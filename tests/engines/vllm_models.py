@@ -6,7 +6,7 @@ import json
 
 import torch
 import transformers
-from harness import tiny_model
+from harness import tiny_model, tokens
 from PIL import Image
 from safetensors.torch import load, save_file
 from tokenizers import Tokenizer, models, pre_tokenizers
@@ -125,6 +125,25 @@ def image(seed):
     pixels = torch.randint(256, (112, 112, 3), dtype=torch.uint8, generator=torch.Generator().manual_seed(seed))
     Image.fromarray(pixels.numpy()).save(file := io.BytesIO(), "PNG")
     return "data:image/png;base64," + base64.b64encode(file.getvalue()).decode()
+
+
+def ask_about(server, picture, **name):
+    """The log-probabilities of `llava`'s answer to an image amid 300 words, and how many tokens it loaded."""
+    before = server.loaded_tokens()
+    text = [{"type": "text", "text": " ".join(map(str, tokens(seed, 150)))} for seed in (0, 1)]
+    content = [text[0], {"type": "image_url", "image_url": {"url": image(picture)}, **name}, text[1]]
+    body = {"model": "model", "messages": [{"role": "user", "content": content}], "max_tokens": 8}
+    reply = server.post("/v1/chat/completions", **body, temperature=0, logprobs=True, ignore_eos=True)
+    scores = [token["logprob"] for token in json.loads(reply)["choices"][0]["logprobs"]["content"]]
+    return scores, server.loaded_tokens() - before
+
+
+def embeddings(seed):
+    """A prompt of 600 for `llama`, as the API takes it. Only the 200th depends on the seed."""
+    values = torch.randn(600, 256, generator=torch.Generator().manual_seed(0))
+    values[200] += seed
+    torch.save(values, file := io.BytesIO())
+    return base64.b64encode(file.getvalue()).decode()
 
 
 def adapter(folder, seed):
