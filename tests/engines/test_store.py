@@ -103,9 +103,10 @@ def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
             master.kill()
 
 
-def test_a_trace_is_read_by_bench_policy_and_gives_no_key_away(connect, dead_options, tmp_path):
+def test_a_trace_is_read_by_bench_policy_and_gives_no_key_away(connect, dead_options, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
     for name in "one", "one", "other":
-        connect(dead_options | {"trace": str(tmp_path / name)}).record(KEYS)
+        connect(dead_options | {"trace": f"~/{name}"}).record(KEYS)
     first, second, other = (
         json.loads(line)["hash_ids"] for name in ("one", "other") for line in (tmp_path / name).read_text().splitlines()
     )

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -43,7 +44,7 @@ class Store:
         self.settings = settings
         self.timeout = settings.timeout
         self.costs = Costs(settings)
-        self._trace = Trace(settings.trace) if settings.trace else None
+        self._trace = Trace(os.path.expanduser(settings.trace)) if settings.trace else None
         self.client = settings.connect(rank)
         self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
         self._closed = threading.Event()
