@@ -45,6 +45,9 @@ pub struct Args {
     /// [default: 2GB if deployed, or else 0]
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
     pub compute_rate: Option<u64>,
+    /// A load is on time within 100 ms, plus its bytes at this many a second. Lower it only for links that are slower.
+    #[arg(long, default_value = "1GB", value_parser = parse_rate, value_name = "SIZE")]
+    pub on_time_rate: u64,
     /// Send every turn of a session to the same client. Otherwise requests go to the clients in turn
     #[arg(long)]
     pub affinity: bool,
@@ -137,6 +140,10 @@ pub struct Args {
 
 fn parse_positive(text: &str) -> Result<f64, String> {
     text.parse().ok().filter(|number| (1e-3..=1e9).contains(number)).ok_or("expected a number from 0.001 to 1e9".into())
+}
+
+fn parse_rate(text: &str) -> Result<u64, String> {
+    parse_size(text).and_then(|rate| if rate > 0 { Ok(rate) } else { Err("it must be above zero".into()) })
 }
 
 impl Args {

@@ -138,6 +138,7 @@ impl<'a> Replay<'a> {
             outcome.hit_bytes += buffer.len() as u64;
             outcome.wrong_bytes += self.bodies.wrong_bytes(Value::new(key, 0), buffer);
         }
+        outcome.time_for_hits = Duration::from_secs_f64(outcome.hit_bytes as f64 / self.args.on_time_rate as f64);
         buffers.give_back(hits);
 
         let unsaved: usize = sizes[hits..].iter().sum();

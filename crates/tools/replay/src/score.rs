@@ -19,6 +19,8 @@ pub struct Outcome {
     pub bytes: u64,
     pub hit_blocks: u64,
     pub hit_bytes: u64,
+    /// How long those bytes may take, beyond the 100 ms that every load has.
+    pub time_for_hits: Duration,
     pub wrong_bytes: u64,
     pub saved_blocks: u64,
     pub saved_bytes: u64,
@@ -37,9 +39,8 @@ impl Outcome {
         self.load_ended.saturating_sub(self.due)
     }
 
-    /// On time is within 100 ms, plus 1 ms for each MB delivered.
     pub fn on_time_bytes(&self) -> u64 {
-        let allowed = Duration::from_millis(100) + Duration::from_nanos(self.hit_bytes);
+        let allowed = Duration::from_millis(100) + self.time_for_hits;
         if self.wrong_bytes == 0 && self.load_time() <= allowed { self.hit_bytes } else { 0 }
     }
 }
@@ -224,6 +225,7 @@ mod tests {
             load_ended,
             hit_blocks: 1,
             hit_bytes: megabytes * 1_000_000,
+            time_for_hits: Duration::from_millis(megabytes),
             ..Outcome::default()
         }
     }
