@@ -1,6 +1,6 @@
 //! Where blocks lie, how many fit, and how often they cross the link.
 
-use std::sync::Barrier;
+use std::{sync::Barrier, time::Instant};
 
 use anyhow::{Result, ensure};
 use kvkeep_cluster::usage::Cost;
@@ -55,17 +55,18 @@ pub fn shared_prefix(args: &Args) -> Result<()> {
     // Made up front, as an engine's are, so that no page fault counts as a load's CPU time.
     let mut memories = vec![vec![1; args.prefix_bytes() as usize]; workers.len()];
     for pass in ["first", "again"] {
-        let (mut cpu_seconds, start) = (0.0, Cost::so_far(Some(&stage.cluster))?);
+        let (mut cpu_seconds, mut seconds, start) = (0.0, 0.0, Cost::so_far(Some(&stage.cluster))?);
         for prefix in 0..args.prefixes.into() {
             let (keys, barrier) = (stage.keys(prefix), Barrier::new(workers.len()));
             memories.iter_mut().for_each(|memory| memory.fill(0));
-            let before = Cost::so_far(Some(&stage.cluster))?;
+            let (before, began) = (Cost::so_far(Some(&stage.cluster))?, Instant::now());
             in_parallel(workers.iter().zip(&mut memories), |(worker, memory)| {
                 barrier.wait();
                 let hits = worker.client()?.load_prefix(&keys, memory.chunks_mut(args.block_size as usize))?;
                 ensure!(hits == keys.len(), "a stored block did not arrive");
                 Ok(())
             })?;
+            seconds += began.elapsed().as_secs_f64();
             let cost = Cost::so_far(Some(&stage.cluster))?.since(before);
             cpu_seconds += cost.client_cpu_seconds + cost.server_cpu_seconds;
             memories.iter().try_for_each(|memory| stage.check(&keys, memory, &vec![true; keys.len()]))?;
@@ -75,6 +76,7 @@ pub fn shared_prefix(args: &Args) -> Result<()> {
         args.print(json!({
             "pass": pass,
             "copies_over_the_link": network.map(|network| network.bytes_to_workers as f64 / bytes),
+            "gb_per_s_each": bytes / 1e9 / seconds,
             "cpu_s_per_gb": cpu_seconds / (bytes * workers.len() as f64 / 1e9),
         }))?;
     }
