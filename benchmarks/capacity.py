@@ -4,9 +4,9 @@
     benchmarks/capacity.py measure kvkeep older mooncake --older PATH > capacity.jsonl
     benchmarks/capacity.py plot capacity.jsonl docs/capacity.svg
 
-Four worker machines, which each cache a tenth of the cluster's size, reach four nodes through one 10 Gbit/s link. The
-systems run at the same time, each on a network of its own and in about 8 GB of memory. Flags after `--` go to
-`kvkeep bench replay`, in place of those of the same name here.
+Four worker machines, which each cache a tenth of the cluster's size, reach four nodes through one 10 Gbit/s link. Each
+system takes about 8 GB of memory, and needs idle cores to do its best. Flags after `--` go to `kvkeep bench replay`, in
+place of those of the same name here.
 
 A search for the capacity starts at a system's one rate, as in `kvkeep=90`. Several rates are replayed with no search.
 """
@@ -130,7 +130,7 @@ def main() -> None:
     command.add_argument("systems", nargs="+", metavar="SYSTEM[=RATE,...]", help=", ".join(SYSTEMS))
     command.add_argument("--kvkeep", default="target/release/kvkeep")
     command.add_argument("--older", default="kvkeep", help="an earlier version's program")
-    command.add_argument("--jobs", type=int, default=4, help="systems at the same time")
+    command.add_argument("--jobs", type=int, default=1, help="systems at the same time, each on its own network")
     command = commands.add_parser("plot")
     command.set_defaults(run=plot)
     command.add_argument("results", type=Path)

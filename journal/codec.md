@@ -23,6 +23,17 @@ codec's examples at b5a0ce0 gives the first three rows.
 | **Ours, AVX-512** | 1.466 | 7.1 | 7.5 | yes |
 | Ours, plain Rust | 1.466 | 0.8 | 1.4 | yes |
 
+Compression was expected to cost something on an unlimited link, and it gains instead. TLS, the kernel's copies and the
+checksums all handle 32% fewer bytes, which saves more than the codec takes. At db2ab8a on 32 Zen 3 cores, eight clients
+with `bench io --deployed`, against a build whose plans never compress (medians of three):
+
+| Bodies | Gets, GB/s | CPU s/GB | Puts, GB/s | CPU s/GB |
+|---|---|---|---|---|
+| bfloat16, without and with | 10.8, 16.6 | 2.38, 1.70 | 10.3, 12.7 | 2.50, 1.94 |
+| Random, without and with | 10.1, 10.9 | 2.34, 2.31 | 10.3, 10.2 | 2.51, 2.50 |
+
+So there is no setting, and no rule that turns it off on a fast link.
+
 ## The code for an exponent
 
 Bits for each exponent, computed from histograms of SmolLM2-135M's state in 16-token blocks. A table here is the best order

@@ -46,6 +46,21 @@ Routing matters far more than the policy. Protection alone costs up to 19 points
 wins nearly all of that back. We protect 75%. Protecting whatever is fetched from the cluster, which has been reused by
 definition, gained up to 4 points, but one scan would then flush the cache.
 
+## The CPU of a hit
+
+The aim was 0.2 s/GB. Eight workers that load one prefix together take 0.33 on Zen 5, and 0.55 on Zen 3. Decoding is 45% of that,
+the copy out of the page cache 25%, waking threads 14% and the checksum 10%. With AVX2, decoding alone takes 0.16. The copy has to
+stay, since pages can be given to another object between a check and a use.
+
+Much of the rest is waiting for memory: held to two cores, the same run takes 0.22 on Zen 5. Fewer threads save little, and
+slow a worker that loads alone, so it keeps 16. Two runs each, on a busy Zen 5:
+
+| Threads for each client | Eight workers, CPU s/GB | One worker, GB/s |
+|---|---|---|
+| **16** | 0.33 | 19 to 23 |
+| 4 | 0.29 | 11 to 13 |
+| 2 | 0.28 | 8 to 11 |
+
 ## Wrong guess
 
 Claims can't be evicted, or those who wait for them would fetch again. At first nothing bounded them, so one long prefix claimed
