@@ -45,3 +45,9 @@ disk still stop it, since only an operator knows which is the later.
 
 A new disk marks as replaced any other with the same host and path. That one is forgotten when its lease ends, unless it is heard from
 first, which protects two containers that share both. The address is no evidence: a pod's changes, and is reused.
+
+## An empty mount point passed for a new drive
+
+A disk was forgotten once a new one came up at its host and path. A node whose drive had failed to mount made its file in the
+empty mount point, at that very path, so the drive came back to no records. We first only warned of it in the docs. A disk's
+path now marks its mount point, which must match too. Test: `a_file_in_an_empty_mount_point_does_not_replace_its_drive`.

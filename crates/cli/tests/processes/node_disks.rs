@@ -1,6 +1,6 @@
 //! Whatever disk a node comes back with, just what is gone misses, and the next put heals it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kvkeep_cluster::{Cluster, PATIENCE, Process, damage};
 use kvkeep_protocol::{admin::ClusterStatus, limits::BLOCK_BYTES};
@@ -192,6 +192,38 @@ fn a_replaced_disk_is_forgotten_even_across_a_failover_and_an_absent_one_is_kept
     rig.wait_state(absent, Dormant)?;
     rig.revive()?;
     rig.all_hit(&kept)?;
+    rig.finish()
+}
+
+#[test]
+fn a_file_in_an_empty_mount_point_does_not_replace_its_drive() -> Result<()> {
+    // A link to another file system stands for the mount, which would take root.
+    let (drive, root) = (tempfile::tempdir_in("/dev/shm")?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
+    let mount_point = root.path().join("nvme0");
+    let mount = || std::os::unix::fs::symlink(&drive, &mount_point);
+    let mut cluster = Cluster::plan(Spec { disk_size: 16 << 20, ..spec(1) })?;
+    let node = &mut cluster.nodes[0];
+    let planned = std::mem::replace(&mut node.data, mount_point.join("kv.disk"));
+    node.argv.iter_mut().filter(|word| **word == planned).for_each(|word| *word = node.data.clone().into());
+    mount()?;
+    let mut rig = Rig::start(cluster)?;
+    let (disk, objects) = (rig.disk_of(0)?.id, rig.put("kept", 20, &[40 * KB])?);
+
+    rig.nodes[0].kill();
+    std::fs::remove_file(&mount_point)?;
+    std::fs::create_dir(&mount_point)?;
+    rig.nodes[0].start()?;
+    rig.wait_for("the new file", |status| status.namespaces.iter().any(|new| new.id != disk && new.state == Open))?;
+    rig.wait_state(disk, Dormant)?;
+    // Time for a forgetting that must not come.
+    std::thread::sleep(Duration::from_secs(2));
+
+    rig.nodes[0].kill();
+    std::fs::remove_dir_all(&mount_point)?;
+    mount()?;
+    rig.nodes[0].start()?;
+    rig.wait_state(disk, Open)?;
+    rig.all_hit(&objects)?;
     rig.finish()
 }
 

@@ -21,7 +21,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Config, DiskConfig, DiskProblem, Error,
-    file::DiskFile,
+    file::{DiskFile, path_with_mount_point},
     node::Server,
     read::Reading,
     shared::Shared,
@@ -209,7 +209,7 @@ fn open_volumes(config: &Config, copies: &CopyQueue) -> Result<(Vec<Arc<Volume>>
             instance: random_id()?,
             address: "".into(),
             host: config.host_label(),
-            path: std::path::absolute(&disk.path)?.to_string_lossy().into_owned(),
+            path: path_with_mount_point(&disk.path)?,
             write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
             only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
         };
