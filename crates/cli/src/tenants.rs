@@ -52,8 +52,8 @@ fn parse_tenant(name: &str) -> Result<String, kvkeep_net::Error> {
 pub fn quota(args: QuotaArgs) -> anyhow::Result<()> {
     let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
     if let Some(Limit(bytes)) = args.limit {
-        operator.request(AdminRequest::NameTenant(args.tenant.clone()))?;
         operator.request(AdminRequest::SetQuota { tenant: id, bytes })?;
+        operator.request(AdminRequest::NameTenant(args.tenant.clone()))?;
     }
     let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id);
     let (used, quota) = listed.map_or((0, None), |tenant| (tenant.used, tenant.quota));
