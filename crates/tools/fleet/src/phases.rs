@@ -39,7 +39,7 @@ const WARM_UP: Duration = Duration::from_secs(1);
 pub enum Phase {
     /// Peak traffic in prefixes, through a snapshot
     Steady,
-    /// Peak lookups and puts, one key a request, through a snapshot
+    /// Lookups and puts of one key a request, through a snapshot, at as much of the peak as is kept up with
     Lone,
     /// As many puts as are taken beside 900,000 keys looked up a second, and then 2 and 4 times as many
     Puts,
@@ -94,13 +94,9 @@ impl<'a> Run<'a> {
 
     pub fn phase(&mut self, phase: Phase) -> Result<()> {
         self.report.say(&format!("{phase:?}").to_lowercase())?;
-        let load = self.args.load;
         match phase {
             Phase::Steady => self.through_snapshot("steady_", &self.traffic(1.0)),
-            Phase::Lone => self.through_snapshot(
-                "lone_",
-                &[Stream::lone(Lookup, PEAK_GETS * load), Stream::lone(Put, PEAK_PUTS * load)],
-            ),
+            Phase::Lone => self.lone(),
             Phase::Puts => self.puts(),
             Phase::Ballast if self.args.ballast == 0 => Ok(self.report.say("  skipped: there is no ballast")?),
             Phase::Ballast => self.ballast_puts(),
@@ -258,6 +254,22 @@ impl<'a> Run<'a> {
             Ok(())
         })?;
         self.paused(name, &tally).map(|()| took)
+    }
+
+    /// The clients' system calls can fill the machine, and a queue in them would say nothing of the masters. So this
+    /// halves the rates until they are kept up with, and says what share of the peak that was.
+    fn lone(&mut self) -> Result<()> {
+        let streams = |share| [Stream::lone(Lookup, PEAK_GETS * share), Stream::lone(Put, PEAK_PUTS * share)];
+        let (mut share, trial) = (self.args.load, self.args.duration.min(2 * WARM_UP));
+        while share > self.args.load / 8.0 {
+            let tally = self.offer(&streams(share), trial, |_| Ok(()))?;
+            if tally.rate(Lookup) >= 0.95 * PEAK_GETS * share && tally.rate(Put) >= 0.95 * PEAK_PUTS * share {
+                break;
+            }
+            share /= 2.0;
+        }
+        self.report.measured("lone_share_of_peak", share)?;
+        self.through_snapshot("lone_", &streams(share))
     }
 
     fn puts(&mut self) -> Result<()> {
