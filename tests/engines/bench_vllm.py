@@ -18,7 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness import MODEL, Vllm, together
+from harness import Vllm, together
+from huggingface_hub import snapshot_download
 from transformers import AutoTokenizer
 
 from kvkeep._local_cluster import KVKEEP
@@ -33,10 +34,10 @@ STEADY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str
 class Text:
     """Prose from Python's own manual, so that the state is as compressible as a chat's."""
 
-    def __init__(self):
+    def __init__(self, model):
         from pydoc_data.topics import topics
 
-        self._tokens = AutoTokenizer.from_pretrained(MODEL)(" ".join(" ".join(topics.values()).split())).input_ids
+        self._tokens = AutoTokenizer.from_pretrained(model)(" ".join(" ".join(topics.values()).split())).input_ids
 
     def take(self, draw, count):
         """A run that begins like no other."""
@@ -79,7 +80,9 @@ def first_token(args, folder, text):
     draw = random.Random(0)
     with deployment(folder, args.link) as cluster, ExitStack() as stack:
         options = [None, None, options_of(cluster), options_of(cluster)]
-        servers = [Vllm(folder / f"{n}.log", options[n], threads=args.threads, env=STEADY) for n in range(4)]
+        servers = [
+            Vllm(folder / f"{n}.log", options[n], model=args.model, threads=args.threads, env=STEADY) for n in range(4)
+        ]
         plain, twin, ours, other = stack.enter_context(together(*servers))
 
         def compare(name, prepare=lambda prompt: None, ours=ours):
@@ -137,7 +140,10 @@ def chat_servers(args, folder, system, stack):
             {"local_cache": f"{folder}/local-{n // 2}", "local_cache_size": local_bytes} for n in range(args.servers)
         ]
         options = [options_of(cluster) | (local[n] if local_bytes else {}) for n in range(args.servers)]
-        return [Vllm(folder / f"{n}.log", options[n], *flags, threads=args.threads) for n in range(args.servers)]
+        return [
+            Vllm(folder / f"{n}.log", options[n], *flags, model=args.model, threads=args.threads)
+            for n in range(args.servers)
+        ]
     master = peer.Servers(stack, cluster["machines"], Path(cluster["dir"]), 1 << 30).address
     settings = {"metadata_server": "P2PHANDSHAKE", "master_server_address": master, "protocol": "tcp"}
     settings |= {"mode": "standalone-store", "global_segment_size": 0, "local_buffer_size": "64MB"}
@@ -149,7 +155,10 @@ def chat_servers(args, folder, system, stack):
         env |= {"MC_STORE_LOCAL_HOT_CACHE_SIZE": str(local_bytes // 2), "MC_STORE_LOCAL_HOT_BLOCK_SIZE": str(3 << 20)}
     connector = {"kv_connector": "MooncakeStoreConnector", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}
     flags += ("--kv-transfer-config", json.dumps(connector), "--worker-extension-cls", "bench_mooncake.WithoutCuda")
-    return [Vllm(folder / f"{n}.log", None, *flags, threads=args.threads, env=env) for n in range(args.servers)]
+    return [
+        Vllm(folder / f"{n}.log", None, *flags, model=args.model, threads=args.threads, env=env)
+        for n in range(args.servers)
+    ]
 
 
 def chat(args, folder, text):
@@ -186,6 +195,7 @@ def chat(args, folder, text):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmark", choices=["first-token", "chat"])
+    parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     parser.add_argument("--link", default="2Gbit", help="between the nodes and the rest")
     parser.add_argument("--threads", type=int, default=4, help="for each server")
     parser.add_argument("--tokens", type=int, default=1939, help="first-token: the prompt's length")
@@ -197,8 +207,11 @@ def main():
     parser.add_argument("--kv-tokens", type=int, default=6144, help="chat: the size of each server's own KV cache")
     parser.add_argument("--local-cache-mib", type=int, default=512, help="chat: for each pair of servers")
     args = parser.parse_args()
+    if not Path(args.model).is_dir():
+        # The servers' network reaches only the cluster.
+        args.model = snapshot_download(args.model, allow_patterns=["*.json", "*.txt", "*.safetensors"])
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        {"first-token": first_token, "chat": chat}[args.benchmark](args, Path(folder), Text())
+        {"first-token": first_token, "chat": chat}[args.benchmark](args, Path(folder), Text(args.model))
 
 
 if __name__ == "__main__":

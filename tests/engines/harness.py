@@ -17,7 +17,6 @@ from pathlib import Path
 from kvkeep._local_cluster import LocalCluster
 from kvkeep.adapter.errors import INTERNAL_ERROR
 
-MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 #: Deadlines that a loaded machine meets, for tests that count hits.
 PATIENT = {"timeout": 20, "lookup_timeout": 10}
 #: If it is set, even to nothing, vLLM runs on the GPU, with these further flags.
@@ -122,7 +121,7 @@ def connector(options, role="kv_both"):
 class Vllm:
     """An OpenAI-compatible server. It starts in the background, and has no connector without `options`."""
 
-    def __init__(self, log, options, *flags, model=MODEL, threads=2, role="kv_both", env=None):
+    def __init__(self, log, options, *flags, model, threads=2, role="kv_both", env=None):
         self._log = Path(log)
         self._url = f"http://127.0.0.1:{(port := free_port())}"
         command = [sys.executable, "-m", "vllm.entrypoints.openai.api_server", "--model", str(model)]
@@ -242,11 +241,16 @@ def assert_same(answer, expected):
     assert max(abs(got - wanted) for got, wanted in pairs) < 1e-3
 
 
-def document(seed, shelves=150):
-    """About 1,900 tokens of SmolLM2's, different from the first block on."""
-    draw = random.Random(seed)
-    stock = " ".join(f"Shelf {n} holds {draw.randrange(10, 100)} boxes." for n in range(shelves))
-    return f"{stock}\nTo repeat, shelf {shelves // 2} holds"
+def byte_tokenizer():
+    """A token for each byte."""
+    from tokenizers import Tokenizer, decoders, models, pre_tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    letters = sorted(pre_tokenizers.ByteLevel.alphabet())
+    tokenizer = Tokenizer(models.BPE({letter: number for number, letter in enumerate(letters)}, []))
+    tokenizer.pre_tokenizer, tokenizer.decoder = pre_tokenizers.ByteLevel(add_prefix_space=False), decoders.ByteLevel()
+    template = "{{ messages[0].content }}"
+    return PreTrainedTokenizerFast(tokenizer_object=tokenizer, chat_template=template, pad_token=letters[-1])
 
 
 def tokens(seed, count):

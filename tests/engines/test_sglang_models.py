@@ -6,7 +6,7 @@ import io
 import torch
 import transformers
 import vllm_models
-from harness import MODEL, tiny_model, tokens, wait_for
+from harness import byte_tokenizer, tiny_model, tokens, wait_for
 from sglang_harness import LENGTH, PAGE, Sglang, running
 
 SHAPE = {"hidden_size": 128, "intermediate_size": 128, "num_hidden_layers": 4, "num_attention_heads": 4}
@@ -144,11 +144,11 @@ def test_images_are_known_by_their_contents(options, tmp_path):
     from PIL import Image
 
     marks = ["<|vision_start|>", "<|image_pad|>", "<|video_pad|>", "<|vision_end|>"]
-    tokenizer = transformers.AutoTokenizer.from_pretrained(MODEL)
+    tokenizer = byte_tokenizer()
     tokenizer.add_tokens(marks, special_tokens=True)
     start, image, video, end = tokenizer.convert_tokens_to_ids(marks)
     rope = {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [4, 6, 6]}
-    text = SHAPE | {"vocab_size": 49216, "num_key_value_heads": 2, "rope_parameters": rope}
+    text = SHAPE | {"num_key_value_heads": 2, "rope_parameters": rope}
     text |= {"bos_token_id": 1, "eos_token_id": 2}
     vision = {"depth": 1, "hidden_size": 64, "intermediate_size": 64, "num_heads": 2, "out_hidden_size": 128}
     vision |= {"fullatt_block_indexes": [0], "initializer_range": 0.1}
@@ -166,7 +166,7 @@ def test_images_are_known_by_their_contents(options, tmp_path):
 
     def showing(colour):
         Image.new("RGB", (112, 112), colour).save(png := io.BytesIO(), "PNG")
-        text = f"{marks[0]}{marks[1]}{marks[3]}" + " box" * (4 * PAGE)
+        text = f"{marks[0]}{marks[1]}{marks[3]}" + "x" * (4 * PAGE)
         return {"text": text, "image_data": base64.b64encode(png.getvalue()).decode()}
 
     flags = ["--mm-attention-backend", "sdpa", "--skip-server-warmup"]

@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 import torch
 import transformers
-from harness import tiny_model, tokens
+from harness import byte_tokenizer, tiny_model, tokens
 from transformers import DynamicCache, MistralConfig, MistralForCausalLM
 
 from kvkeep import Client, InvalidBufferError
@@ -365,9 +365,11 @@ def test_refuses_what_it_cannot_cache(dead_options):
         cache.load(torch.tensor([PROMPT, PROMPT]))
 
 
-def test_the_example_hits_in_a_second_process(cluster):
+def test_the_example_hits_in_a_second_process(cluster, tmp_path):
+    tiny_model(vocab_size=256).save_pretrained(tmp_path)
+    byte_tokenizer().save_pretrained(tmp_path)
     example = Path(__file__).parents[2] / "examples" / "transformers_prefix.py"
-    command = [sys.executable, example, "--masters", cluster.masters]
+    command = [sys.executable, example, "--masters", cluster.masters, "--model", tmp_path]
     first, second = (subprocess.check_output(command, text=True).splitlines() for _ in range(2))
     assert first[0].startswith("loaded 0 of")
     assert not second[0].startswith("loaded 0 of")

@@ -10,8 +10,7 @@ import signal
 
 import pytest
 import vllm_models as models
-from harness import MODEL, PATIENT, Vllm, assert_same, document, tokens, wait_for
-from transformers import AutoTokenizer
+from harness import PATIENT, Vllm, assert_same, byte_tokenizer, tokens, wait_for
 
 FLAGS = ("--dtype", "float32", "--no-enable-prefix-caching")
 CHUNKS = 6
@@ -19,16 +18,19 @@ SEEDS = itertools.count()
 
 
 def prompt_of(chunks):
-    text = document(next(SEEDS))
-    return AutoTokenizer.from_pretrained(MODEL)(text).input_ids[-(chunks * 128 + 40) :]
+    return tokens(next(SEEDS), chunks * 128 + 40)
 
 
 def start(cluster, name):
-    return Vllm(cluster.folder / name, {"masters": cluster.masters, **PATIENT}, *FLAGS)
+    return Vllm(cluster.folder / name, {"masters": cluster.masters, **PATIENT}, *FLAGS, model=cluster.folder / "model")
 
 
 @pytest.fixture(scope="module")
 def server(cluster):
+    # An object has many layers and many chunks, as with a real model.
+    models.llama(cluster.folder / "model", num_hidden_layers=30)
+    # Without one, vLLM logs a traceback of its own.
+    byte_tokenizer().save_pretrained(cluster.folder / "model")
     with start(cluster, "vllm.log") as server:
         yield server
         assert "Traceback" not in server.log()
@@ -133,8 +135,10 @@ def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
 
 
 def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
-    flags, model = (*FLAGS, "--skip-tokenizer-init"), models.llama(tmp_path / "model")
-    with Vllm(tmp_path / "log", slow_cluster.options, *flags, model=model, threads=1) as server:
+    model = models.llama(tmp_path / "model")
+    with Vllm(
+        tmp_path / "log", slow_cluster.options, *FLAGS, "--skip-tokenizer-init", model=model, threads=1
+    ) as server:
 
         def declines():
             expected = server.complete(prompt := tokens(next(SEEDS), 900))
