@@ -136,3 +136,17 @@ predicted. At 3,740 blocks and no budget, killing the primary halfway cost 0.1 o
   and draws level now that it declines such a prompt's tail.
 - Two minutes of burst looked harmless until a 60 s replay on a real cluster wrote 82% of LRU's bytes under a budget
   meant for under half. The burst is now at most a quarter of the disk.
+
+## When traffic changes
+
+A loop over four times the cache teaches the model that young blocks are never read. When the next traffic fits, it hit 1, 4, 10, 57
+and 99% in successive turnovers, where LRU had 20 and then 100. It evicted the new blocks before it could see them being read.
+
+The policy now simulates LRU on a sample of 4,096 to 8,192 keys, and takes LRU's order once that is ahead by a tenth of the cache.
+It hits 0, 32 and then 100%. Uniform traffic over 1.3 times the cache went from 71% to 77%, as LRU has.
+
+The price is false alarms in tiny caches. With the fallback switched off, generated agent and many-tenant traffic gain 1.2 to 1.8
+points at 500 and 1,000 blocks, and 0.2 at 2,000. The public trace does not change.
+
+One more wrong guess: that giving up a save's equal blocks together, which spares samples, costs no hits. On one disk it does not. On
+16 disks of 228 blocks the trace fell from 14.8% to 13.0. The walk is now bounded by the disk's size.

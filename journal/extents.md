@@ -1,7 +1,7 @@
 # One extent an object, or several
 
 **Chosen:** best fit in one extent when a hole is large enough, and otherwise the fewest holes that will do, up to 64.
-[Space speed](space-speed.md) has two later exceptions, for large disks.
+[Space speed](space-speed.md) has a later exception, for the slivers of large disks.
 
 ## The problem
 

@@ -39,8 +39,20 @@ one membership.
 A standby doesn't know which namespaces the primary has opened. That is left to the node, which refuses reads between a
 fence and its open.
 
-## What this changed elsewhere
+## Then every lookup left the primary's thread
 
-A standby may apply an entry before the primary does. If the primary answered from its state at the moment a lookup
-arrived, and only then confirmed that it leads, a client could see a new value by peeking and then an older one from the
-primary. So the primary reads its catalog after the quorum check, and an `EXISTS` waits for the same check.
+The primary still confirmed each batch with a quorum, so a lookup took two round trips, waited behind puts, and was written twice.
+
+| Option | Outcome |
+|---|---|
+| Send every lookup to a majority | Not built. It doubles the work of the fleet's most common request, and standbys abstain on keys that were just saved |
+| **The keys to the primary, and only "what is your term?" to a standby, at once** | One round trip and one implementation, on the connections' threads. The client does the quorum check, once for all its concurrent lookups |
+| Several groups in one process | Not built. It is what puts need ([one master group](one-master-group.md)), and lookups do not |
+
+A master publishes what it has applied before any message about it leaves. So no standby can show a value that the primary would
+then take back.
+
+The readers share the catalog with the log under one lock. The first version took it for every 64 commands, to keep readers
+waiting as little as possible. That was the wrong side to favour. Each taking waits for the slowest reader, a longer turn finds more
+entries, and so pauses fed on themselves. On 8-core masters a flood of 2.5 million keys grew them from 60 to 850 ms in seconds, with four false
+failovers. The lock is now taken once for 256 KiB of log, and not at all to publish a term.

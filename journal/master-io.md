@@ -1,5 +1,7 @@
 # Getting requests to and from the primary's thread
 
+This is version 0.1.0. Lookups have since [left that thread](lookups-without-a-primary.md), and the shards [went with them](master-tuning.md).
+
 ## The problem
 
 Peak traffic is 460,000 one-key messages a second each way, over 6,000 connections. The thread that owns the state spent 15%

@@ -1,5 +1,7 @@
 # Making the primary fast
 
+This is version 0.1.0. [What the tuning earned](master-tuning.md) says which of it is left.
+
 ## The problem
 
 The first `bench fleet` collapsed: offered 80,000 puts and 300,000 gets a second, the primary completed no put at all. Its one

@@ -2,11 +2,10 @@
 
 ## The limit is one core
 
-Every put is granted, logged and applied by one thread, which gives the log one order and lets the simulator run it. Lookups,
-the eviction policy and seals have left that thread (`master-speed.md`). What remains is full at about three times the design
-fleet's puts if they come in prefixes, and not far above its peak if each comes alone. The figures are in `docs/figures.md`.
+Every put is granted, logged and applied by one thread, which gives the log one order and lets the simulator run it. Only
+lookups have left that thread. The figures are in `docs/figures.md`.
 
-What runs out, in order, as the fleet grows. The first three rows were measured, and the rest is arithmetic.
+The table is of version 0.1.0, which also ran the eviction policy and seals [on other threads](master-tuning.md). What runs out, in order, as the fleet grows. The first three rows were measured, and the rest is arithmetic.
 
 | Resource | At the design fleet | Runs out at about |
 |---|---|---|

@@ -3,6 +3,8 @@
 **Chosen:** choose victims ahead of need, many from one sweep, and fetch all that a batch will touch before touching it.
 The policy's share of a put at 60 million records fell from 2.0 to 3.4 µs to 0.5 to 0.9, with the same hit rates.
 
+The stock of victims and its read-ahead went with the policy's thread: see [what the tuning earned](master-tuning.md).
+
 ## The problem
 
 At 400,000 puts a second, each with an eviction, the policy may have about 1.2 µs a put. In a profile of the fleet
@@ -12,7 +14,7 @@ and one that overlaps others 9 ([master speed](master-speed.md)).
 `kvkeep bench policy --puts` was written first, in `5846a9f`. It runs the policy alone, so its costs are lower than in a
 master. All times here are from a shared machine at load averages of 14 to 140, and vary by a third between runs.
 
-| Nanoseconds at 60 million records | `5846a9f`, one run | `bb37ff2`, three runs |
+| Nanoseconds at 60 million records | `5846a9f`, one run | As of `a278004`, three runs |
 |---|---|---|
 | A put in a chain of 32, disks full | 1,994 | 665 to 766 |
 | The same, at the record limit | 2,568 | 695 to 767 |

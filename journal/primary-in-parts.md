@@ -13,7 +13,7 @@ one `Primary`, so each could touch all of its 22 fields.
 | A value that is consumed and returned, as in `Quarantined::open(self, map)` | The old design. Any free map would do as the argument |
 | **A crate whose table owns every state** | `core/namespace`. The table freezes the records itself, the job's input and output are opaque, and a ticket ties the output to the mount. Ten examples that must not compile see just what the master sees |
 
-A range is freed only by showing the table a `Gone`, which only the catalog can make, or by ending a live grant. The primary's lookups
+A range is freed only by showing the table a `Removal`, which only the catalog can make, or by ending a live grant. The primary's lookups
 read a `Directory` that only the table builds. A standby has no table: it answers from the log, and a node that is fenced and not yet
 open refuses the read.
 

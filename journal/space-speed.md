@@ -3,6 +3,8 @@
 **Chosen:** a B+ tree that a batch searches in lockstep, no slivers in the index by length, and writing in sequence
 while a disk is at least half free.
 
+Writing in sequence, the `churn` example and two of the read-aheads [were later removed](master-tuning.md).
+
 ## The problem
 
 At 400,000 puts a second the primary has 2 µs for a put and its eviction. The free map and the occupied ranges alone
