@@ -1,7 +1,8 @@
 # Many machines
 
-Everything had been tuned on loopback, where no packet is lost and a connection costs microseconds. We ran it on up to 98
-virtual machines to see what that had hidden. [The figures](../docs/figures.md#separate-machines) give the hardware.
+Everything had been tuned on loopback, where no packet is lost and a connection costs microseconds. We ran it on up to 145
+virtual machines to see what that had hidden. Their network is a tunnel in user space, with a round trip of 2 to 3 ms, and
+their processors differ by up to a factor of two. [Figures](../docs/figures.md) has the current results.
 
 ## Measuring
 
@@ -90,3 +91,55 @@ the check passes at an uncertainty of 1 ms, which is stricter than the one that 
 
 With 41 nodes and 41 clients at saturation, kvkeep moved 77% of what raw TCP did, where the other sizes gave 85 to 91%, and
 its p99 was the only one above TCP's. It is one run, and we did not find the cause.
+
+## At the target's size
+
+We ran 400 node processes, 500 lending clients and up to 86 million objects on 48 machines, at the fleet's peak rates.
+
+### Eight keys in 86 million
+
+The first run's final check missed 8 acknowledged keys. No log named a lost copy, and every node had reported its whole disk since.
+The keys belonged to three machines, up to four to a worker, which is how many hot copies the primary makes at once.
+
+Earlier, an overload had made reads late on many nodes. A hot object's extra copy avoids late nodes, so it can go to a lent
+disk. When the object cooled, the primary kept whichever copy came first in its catalog, and we had since forgotten the lent disks.
+A test reproduced this, and the copies on nodes are now kept first.
+
+The cluster was gone by then, so this is the likely cause and not a proven one. The second run lost nothing, but made no hot copy.
+The check had only counted its misses, and now logs each key and answer. Keep a cluster until its check has been read.
+
+### The primary's packets
+
+With 160 clients at peak, the primary's tunnel already took 80% of a thread, for 28,000 packets a second inward. With 960 clients and
+500 lenders, the primary fell seconds behind before any fault, and 16% of keys were on time. Killed lenders could not mount until the
+traffic stopped. We take that for the tunnel's limit, though the primary's core thread may have had a part. The published runs
+therefore have 160 clients beside the lenders, and the design's 6,000 were not tried on separate machines.
+
+Then all 500 lenders read back their keys at once, with 2.5 million in flight. Every master paused for up to a second at a time, and the
+primary changed four times. That was the product's fault: the core thread waited for the catalog's lock twice for each log entry.
+After the fix, on other machines, the same sequence gave 94% on time and no failover.
+
+### Failover beside 200 remounts
+
+| Run | Fault | New primary | Every disk open | On time, in the 30 s around it |
+|---|---|---|---|---|
+| First | Killed | 0.15 s | 5.6 s | 90% |
+| Second | Killed | 0.16 s | 4.6 s | 93.5% |
+| Second | Frozen | 0.46 s | 4.7 s | 94.8% |
+
+The election is not the cost. A third of the disks restart, and their objects are unavailable until they have reported 20 million
+copies. Those reports share the primary's tunnel with the traffic, and it ran at 85% meanwhile. Reads were also late for a few
+seconds while the killed master caught up.
+
+### Slow links
+
+These machines can fill 1 Gbit/s a node, at which a large load can't meet 1 ms for each MB. The sweep allowed 20 ms, with
+`--on-time-rate`. At its best kvkeep delivered 1.5 to 2.6 times Mooncake's bytes on time, of which compression gives 1.47.
+
+Its share fell below 95% while the links averaged only 20 to 50% full, and at one light load on 48 nodes it was behind Mooncake's,
+93.4% to 94.8%. We suspect that a prefix's two nodes fill while others idle. We did not test a wider `--spread`.
+
+### An upgrade that seemed to lose one object
+
+We listed a full cluster's keys, upgraded it, and missed one. The dumps before and after were identical, and no disk had an entry for
+that key. Another worker had still been saving, and so evicting, while we made the list. With the workers in step, nothing was missing.
