@@ -56,6 +56,16 @@ host: 80% of raw TCP is 53 to 60 GB/s, and a copy from pinned memory ran at 55.
 
 Other numbers of lanes and sizes of batch were not tried on the GPU, nor were the five mutations below.
 
+## Where to decompress
+
+The figures above are from before compression, and no GPU has run a later version.
+
+| Option | Verdict |
+|---|---|
+| Receive into pinned memory, and verify there | Not built. Compressed bytes need a second pass anyway, and a failed load would leave unverified bytes in the buffer |
+| **Verify in a core's cache, and decode into pinned memory** | Chosen. Decoding takes the place of the copy. At 4.5 to 7.5 GB/s a core, 45 GB/s needs 6 to 10 cores for it alone |
+| Leave each 8 KiB block's body at the start of its place, and decode in place on the GPU | Prototyped, and left out. A Triton kernel of 90 lines, with a prefix sum for each level, gave the right bytes for all five types in Triton's interpreter. That shows neither a race among its threads nor its speed, and a race would be a wrong answer |
+
 ## What was wrong
 
 - **Loads waited for the step beside them.** They began in `start_load_kv`, on the guess that it precedes the forward pass.
