@@ -3,7 +3,8 @@
 Why kvkeep is as it is. Start with [the main job](main-job.md): the target, the number that judges a run, and the first
 commit that met it. Each other file takes one decision, with the options, what was measured and what went wrong.
 
-Figures here are as of the commits that they name. [docs/figures.md](../docs/figures.md) has the current ones.
+Figures here are as of the commits that they name. [docs/figures.md](../docs/figures.md) has the current ones, and
+`git show 9595fdd:docs/figures.md` those of 0.1.0.
 
 | Part | File | Question |
 |---|---|---|
@@ -33,6 +34,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Fewer bytes | [Codec](codec.md) | A library's entropy coder, or our own vector code? |
 | | [Compressed copies](compressed-copies.md) | How does a compressed copy get its space? |
 | | [Local cache](local-cache.md) | How do workers share a cache, when any may freeze? |
+| | [Declining saves](declining-saves.md) | Which saves go first when the link is short? |
 | Clients | [Client](client.md) | How is a deadline kept, with no buffer touched afterwards? |
 | | [Wake-ups](wake-ups.md) | Where does a transfer's time go? |
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |

@@ -47,7 +47,8 @@ copied once verified. That ratio bounds the share at 57 to 74%. [Many machines](
 ## On a GPU
 
 At 676cbfd, on one H200 with 16 Xeon cores, all 30 CUDA tests passed at their first run, with no change to the code.
-[Figures](../docs/figures.md#engines) has the times.
+With a model of Llama 3.1 8B's shape in transformers, 32,000 tokens loaded at 22 to 25 GB/s, and the first token came in 0.24 s
+against 1.34 recomputed.
 
 Loads reach about a third of raw TCP there, and the GPU is the smaller part of that gap. Plain gets into host memory reached
 39 to 45% of raw TCP in the same three runs, which is the ratio of their CPU costs: 0.19 to 0.21 s a GB for raw TCP, and 0.47 to

@@ -1,7 +1,7 @@
 # How do bytes get between a client and 400 nodes?
 
 **Chosen:** one session to each node, of one or more long-lived connections ("lanes") that each carry many transfers, run as
-tasks on a few threads.
+tasks on a few threads. A client's threads share their tasks, and a node's each keep their own.
 
 ## The problem
 
@@ -35,8 +35,30 @@ runs on 32 idle Zen 3 cores, with TLS over veth and 8 MiB of bfloat16 an object.
 | Four times the lanes, each tied to one of 16 threads | 6.0, 1.55 | 13.4, 1.86 | 3.2, 1.75 | 9.6, 2.06 |
 
 - A yield looked free, and is not: Tokio wakes an idle thread to steal the task. On Zen 5, wake-ups were 13% of a profile, against 3%
-  at 9595fdd. Lanes now yield every 2 MiB. With no yield, a request could wait behind tens of megabytes on its lane.
-- Tying lanes to threads gains a quarter for one client's gets and loses up to a tenth with eight, where two busy lanes can share a
-  thread while another idles. Stealing stays, since it has no such bad case.
+  at 9595fdd. Lanes now yield every MiB. With no yield, a request could wait behind tens of megabytes on its lane.
 - `SO_RCVLOWAT`, which paid when [threads blocked on sockets](wake-ups.md), now gains under 5%. So do a larger
   `TCP_NOTSENT_LOWAT`, a fixed send buffer, and CUBIC in place of BBR. None was kept.
+
+## A runtime for each thread
+
+In a shared runtime one thread waits for all sockets and then wakes another, which a lone client pays for at every step. We first
+kept it, since two busy lanes that are tied to one thread leave others idle. Then one client's gets from a real disk turned out
+a third slower than at 9595fdd. Medians of three runs, in GB/s, each row at a different time on the same kind of machine:
+
+| Own runtimes | Gets, 1 client | Gets, 8 | Puts, 1 | Puts, 8 |
+|---|---|---|---|---|
+| None (eb7f70e's design) | 4.3 | 14.4 | 3.6 | 11.0 |
+| At both ends (8ea6fc9) | 5.2 | 16.6 | 3.8 | 11.8 |
+| On nodes only. Chosen | 4.2 | 15.2 | 3.5 | 11.8 |
+
+Both ends is the fastest, but a runtime takes up to four descriptors, so each client took 64 more of its engine's. The test that
+bounds a client's descriptors caught that. With nodes only, and 16 chunks of read-ahead in place of 8, gets from a real disk are
+level with 9595fdd's.
+
+It also made every one of a node's threads busy in turn, and each then held memory: a huge page for its last buffer, and 4 MiB that
+the allocator set aside for scratch space. Kept buffers now return to their pool each second, and scratch space is mapped directly.
+
+## One client's puts
+
+They are still up to a quarter slower than at 9595fdd on loopback. Of the 4 ms that 8 objects of 2 MiB take, planning their
+compression is 0.25 ms, and the wait for the nodes' credit 0.3 to 0.7. Neither was there before.

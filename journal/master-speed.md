@@ -66,7 +66,7 @@ were too high. The audit's count of objects showed it.
 
 At 60 million records one run of `5ad73dc` gave 360,000, with eviction keeping up, and runs of the final code 245,000 and
 253,000. Lookups fell by 13% between them too, so the host is part of it. How much the later fixes cost was not separated.
-`docs/figures.md` has the end result.
+`docs/figures.md` at 9595fdd has the end result.
 
 | Choice | Options | Why |
 |---|---|---|
