@@ -55,7 +55,7 @@ Both ends is the fastest, but a runtime takes up to four descriptors, so each cl
 bounds a client's descriptors caught that. With nodes only, and 16 chunks of read-ahead in place of 8, gets from a real disk are
 level with 9595fdd's.
 
-It also made every one of a node's threads busy in turn, and each then held memory: a huge page for its last buffer, and 4 MiB that
+The test of a node's memory then failed. Each idle thread held a huge page for its last buffer, and 4 MiB that
 the allocator set aside for scratch space. Kept buffers now return to their pool each second, and scratch space is mapped directly.
 
 ## One client's puts
