@@ -118,9 +118,10 @@ fn peers_that_stop_inside_a_request_hold_no_threads_and_are_dropped() {
             socket.set_nonblocking(true).map(|()| socket).unwrap()
         })
         .collect();
+    // Before the read, which starts threads of the disk's own.
+    assert!(Resources::of(node).unwrap().threads <= threads);
     assert_eq!(begin(&mut dial(&site, &acme), &read), Ok(()));
     assert!(frozen.iter().filter(|socket| is_open(socket)).count() > CROWD / 4, "served only once the crowd had gone");
-    assert!(Resources::of(node).unwrap().threads <= threads + 8);
     eventually("all to be closed", || !frozen.iter().any(is_open));
 }
 
