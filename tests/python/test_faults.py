@@ -181,15 +181,17 @@ def test_a_stalled_node_that_still_heartbeats_is_routed_round(start):
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_node_killed_mid_read(start, copies):
     cluster = start(nodes=copies)
-    proxy, cache = cluster.proxy(cluster.nodes[0]), cluster.client()
+    proxies, cache = [cluster.proxy(node) for node in cluster.nodes], cluster.client()
     [body] = fill(cache, "key", 1, 32 * MIB, copies=copies).values()
     assert cache.exists(["key0"]) == [True]
     buffer = marked(len(body))
     with cache.queue() as queue:
-        with proxy.hold("replies", after=300 * KIB) as hold:
+        with contextlib.ExitStack() as stack:
+            # The client chooses the copy.
+            holds = [stack.enter_context(proxy.hold("replies", after=300 * KIB)) for proxy in proxies]
             queue.submit_get(["key0"], [buffer], timeout=10 * PATIENCE)
-            hold.wait()
-            cluster.nodes[0].kill()
+            reached = wait_for(lambda: [at for at, hold in enumerate(holds) if hold.reached.is_set()], "a read")
+            cluster.nodes[reached[0]].kill()
         [completion] = queue.poll(PATIENCE)
     expected = HIT if copies == 2 else UNAVAILABLE
     assert completion.statuses == [expected]

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, fs, ops::Range};
 
-use kvkeep::{Cause, Status};
+use kvkeep::{Cause, Client, Status};
 use kvkeep_cluster::Spec;
 use kvkeep_protocol::objects::NoRoom;
 
@@ -43,7 +43,11 @@ fn a_purge_removes_one_tenants_objects_for_good_even_from_a_node_that_is_down() 
     let mut site = Site::open(spec(3, 2));
     let (kept, gone) = (site.client("kept"), site.client("gone"));
     let keys: Vec<_> = (0..20).map(|key| key.to_string()).collect();
-    keys.iter().for_each(|key| [&kept, &gone].into_iter().for_each(|client| save(client, key)));
+    // A busy machine may cause a failover, which leaves a commit unanswered.
+    let store = |client: &Client, key: &String| {
+        eventually("a put", || matches!(client.put(key, body(key)).unwrap().status, Status::Saved | Status::Exists));
+    };
+    keys.iter().for_each(|key| [&kept, &gone].into_iter().for_each(|client| store(client, key)));
     site.cluster.nodes[0].kill();
     site.run(&["purge", "gone"]).succeeds();
     assert_eq!(used(&site, "gone"), 0);

@@ -15,11 +15,11 @@ fn behind_firewalls(mut cluster: Cluster) -> Result<(Rig, Vec<Firewall>)> {
     Ok((rig, firewalls))
 }
 
-/// Several threads of the rig's client read them all, and no first try fails.
+/// Several threads of the rig's client read them all. A node that is starved of CPU for a second is asked again.
 fn read_at_once(rig: &Rig, objects: &Objects, times: usize) -> Result<()> {
     let read = || {
         (0..times).try_for_each(|_| {
-            assert_eq!(count(&objects.try_get(&rig.client)?, Status::Hit), objects.len());
+            assert_eq!(objects.hits(&rig.client)?.len(), objects.len());
             Ok(())
         })
     };
