@@ -1,11 +1,71 @@
 # An independent audit
 
+Do recorded histories bear the promises out? Models that wrote none of the product's features checked each version from outside.
+
+## Version 0.2.0
+
+The recorder and its checker share nothing with `kvkeep chaos`, and are not in this repository. Four Python processes of two
+tenants put, save, remove, probe and load under TLS, with deadlines of 2 ms to 2 s. Three share a local cache and one lends a disk.
+Values are bfloat16, float16 or random, of up to 12 MB. The checker caught each of three planted errors: an altered byte, a remove
+that did nothing, and a remove that it was not told of. Everything ran on one machine of 32 cores, at load averages of 10 to 300.
+
+| Promised | Checked by |
+|---|---|
+| Exact bytes, through compression and the local cache (1, 4) | Every buffer, hit or not, and again 20 reads later. The local cache's files are deleted, cut and shuffled |
+| No earlier value, whichever masters answer (1, 7) | The order of puts, removes and reads of each key, while masters are killed, frozen, wiped, rolled back, removed and added |
+| No overlap (2, 3) | A dump after each round of faults |
+| No needless loss (5, 6) | Every miss needs a cause, and all keys are read back. Nodes are also cloned, wiped, and drained and then deleted |
+| A demoted master takes a dead voter's place | A primary appears with no operator |
+| `recover` keeps the cache with a majority, and otherwise brings no value back | Both cases, under load |
+| A time to live | No miss before it ends, and no hit over a second after |
+| A purge finishes, and erases | No earlier object hits after one that met faults. After a last one, the tenant's bytes are in no disk file |
+| Deadlines | The worst overrun of a read was 0.08 s |
+| TLS and tenants | No body or key in the traffic. No credential, another authority's and another tenant's are refused |
+| The adapters | Their own tests, read against the failures that they guard. Six suites were run, and 92 tests passed |
+
+| Commit | Recorder: results, faults, violations | `kvkeep chaos`: puts and reads, faults, violations | Simulator: seeds, failed |
+|---|---|---|---|
+| 1d91521 | 1,460,309; 153; **1** | 1,634,540; 779; 0 | 100,000; **2** |
+| e7e5dc2 | 1,384,041; 189; 0 | 1,463,538; 778; 0 | 100,000 others; 0 |
+| dd78ab2 | 2,081,227; 302; 0 | 1,614,527; 785; 0 | 40,000 others; 0 |
+| e5b1cae | 1,789,393; 285; 0 | 1,031,082; 749; 0 | The first 100,000; 0 |
+
+The violation was [a hit after its time to live](bugs.md#a-primary-that-woke-served-an-expired-object). Both seeds were
+[a group that waited without need](bugs.md#that-mark-then-stopped-a-growing-group). One more alarm in the first round was the recorder's
+own: the shell that had started it hung up on two frozen workers. Reading the docs' caveats found a third fault: a new file in an
+empty mount point made the masters forget the drive that had failed to mount. All three are fixed.
+
+These caveats remain:
+
+- A purge does not erase the files of workers' local caches, though they serve nothing of it.
+- LMCache's own connector mixes up LoRA adapters, with or without kvkeep, and a plug-in can't tell that it is in use.
+- Two bad masters' disks at once can lose history unnoticed, if one is an old copy.
+- A new disk on another machine with the same host name and path counts as a replacement for one that is away.
+
+The recorder made no partition, power cut or skewed clock. `kvkeep chaos` made the first and last, and the simulator all three.
+
+### Tests that failed on a starved machine
+
+None showed a loss. The first six were reproduced, on two cores beside busy loops or with a delayed sync or frozen nodes.
+
+| Test | Cause | Now |
+|---|---|---|
+| A lender's 100,000 keys | A sync took over a second, so 3,072 puts went to the node, where they all hit | The node is down during the fill |
+| A new disk at the record limit | The lender's puts went to the nodes too | The nodes decline puts |
+| The fleet's workers, and its figures | A fill passed its count by part of a prefix. No put ended within a phase of 200 ms | Both are allowed for |
+| A warm client's connections | Late reads earned copies, and the nodes' connections to each other were counted | All nodes share a host |
+| Copies of hot objects | A node whose reads are late takes no copy, so the disks never filled | One reader, of 16 objects |
+| Two of `bench io` | They fail if a node gets no CPU for 0.9 s, as its gets are then unavailable | Unchanged: they pass beside 50 busy loops a core |
+| A purge, a firewall, a node killed in mid-read | Their set-up met a failover, a silent node, or the other copy | The set-up copes |
+
+## Version 0.1.0
+
 A model that wrote none of the code held the product to its interface, its seven promises and the pages on promises,
 limits, commands, masters and the Python client. It used a recorder and a checker of its own, which share nothing with
 `kvkeep chaos` and are not in this repository. They drive a `pip install` in a fresh environment, through `kvkeep up`
 and `cluster.json` alone. Everything ran on one machine of 32 cores, at a load average that was mostly 200 to 500.
 
-## Calls under faults
+### Calls under faults
 
 Eight threads of two tenants put, save, get, load, remove and read held locations, with objects of 1 byte to 3 MB and
 deadlines of 2 ms to 2 s, on 1, 3 and 5 masters. Meanwhile processes are killed, frozen for up to 11 s, wiped, rolled
@@ -25,7 +85,7 @@ with more detail: the node falls silent, another put replaces the key, and the g
 Promise 6 allows that, so the checker now excuses a miss that overlaps a newer put. It does mean that `MISS` says "that
 object has gone", and not always "the key was empty at some instant".
 
-## The interface
+### The interface
 
 Scenarios covered each call and mistake, 16 kinds of buffer, odd keys, 32 racing writers, 256 MiB objects, 150 forks
 under load, a lender killed twice with 100,000 keys, damaged and truncated disk files, masters that all lose history,
@@ -48,7 +108,7 @@ junk on every port, exit codes, and 44 variants of a trace and a settings file, 
   at the same address, and its keys are `UNAVAILABLE`, not `MISS`, until they are put again or it is forgotten.
 - A sole master that is rolled back within a heartbeat of its last changes loses them unnoticed.
 
-## Assumptions about other code
+### Assumptions about other code
 
 | Read | Against | Result |
 |---|---|---|
@@ -58,7 +118,7 @@ junk on every port, exit codes, and 44 variants of a trace and a settings file, 
 | The SGLang backend | SGLang 1.0.1's page hashes | As assumed. It can't see a weight update under the same version, and its page says so |
 | The LMCache and transformers adapters | Their own code, and the shape of LMCache's completions | Nothing found. No engine was run |
 
-## Tests that had been changed
+### Tests that had been changed
 
 | Change | Verdict |
 |---|---|
@@ -74,7 +134,7 @@ junk on every port, exit codes, and 44 variants of a trace and a settings file, 
 The earlier forms of the harness, the quick bounds and the three `operations` checks are not in history, so those were
 judged as they stand. The audit itself changed two of the node's tests to follow the larger index.
 
-## A repeat at acf204d
+### A repeat at acf204d
 
 A second checker, which also wrote none of the code, ran the audit once more on a fresh install. Six runs of 120 s made
 354,879 operations under 199 faults, with no violation, and the ten interface scenarios passed. Beside them,
@@ -87,7 +147,7 @@ and the cache test follow deliberate changes, a wait of 20 ms and keeping from t
 `Cluster::status` now waits 60 s for a master, so it no longer notices a short stall, which no test was meant to. One thing
 was lost: the three reads in `saved_objects_read_back_after_a_restart_and_pass_an_audit` no longer reached the cache on tmpfs. They are five now.
 
-## After the master's redesign, at 49b550c
+### After the master's redesign, at 49b550c
 
 A third model that wrote none of the code extended the recorder. It now also judges `exists` and `EXISTS`, looks again at the
 buffers of a prefix that ended short, and fails a call that overruns its deadline by a second. It caught a planted error of each
@@ -128,7 +188,7 @@ Two first alarms were the audit's own. Overruns of seconds went once the recorde
 overload scenario had no hits, as it ran its loads after 48 GB of saves on 1 GB of disks. Not checked: power cuts, TLS, a slow node or link, hot copies, write budgets,
 the engine adapters and the figures. Promises 3 and 7 show only in their consequences.
 
-## Open
+### Open
 
 `a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys` failed once in 29 runs, in a full suite at a load
 average near 450: 110 disks were told to mount again, and its audit of the records passed. The cause was not found. The
