@@ -52,3 +52,11 @@ works on the replay's own buffers, in shared memory. Mooncake's on-time share at
 At 34 requests a second, one connection gave 96.4% with admission at the first read and 96.3% at the second, so it gets the former.
 Its failover takes 10 s of the 30, so it has no capacity through one. The comparison is therefore with its capacity without a
 failover.
+
+## Sharing cores
+
+The first search ran six systems at once on 32 cores, and gave kvkeep 72 to 96 requests a second and Mooncake 32 to 38. With 16
+cores for each side they reached 93 to 106 and 40 to 43. The ratio hardly moved, but the figures were a sixth too low.
+
+Mooncake's share stays near 95% over a wide range, with a p99 near 260 ms, so its capacity is the noisier one. With one seed it
+had 93.9% at 42 requests a second, and 94.8% at 50.
