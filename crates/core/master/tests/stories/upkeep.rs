@@ -175,17 +175,6 @@ fn at_the_record_limit_each_put_evicts() {
 }
 
 #[test]
-fn puts_that_never_commit_do_not_empty_a_cache_at_its_record_limit() {
-    let mut stage = Stage::new(2, |config| config.max_records = 32);
-    (0..32).for_each(|key| _ = stage.put(key));
-    for key in 100..140 {
-        let reserve = stage.wanted(key, SMALL);
-        assert!(matches!(stage.reserve(CLIENT, &reserve), Reserved::Granted(_)));
-    }
-    assert_eq!(stage.hits(0..32), 30);
-}
-
-#[test]
 fn what_was_being_read_survives_a_promotion_and_a_flood() {
     for snapshot in [false, true] {
         let mut stage = Stage::with_nodes(1);

@@ -19,9 +19,6 @@ use crate::{
 const VICTIMS_PER_FLUSH: usize = 1024;
 /// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
 const QUOTA_HEADROOM: u64 = 32;
-/// Room is made ahead for puts under way up to one part in this many of the record limit. In an overload most time out,
-/// and would otherwise empty a small cache.
-const RESERVED_PART: u64 = 16;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
@@ -110,10 +107,9 @@ impl Evictions {
     fn keep_to_record_limit(&mut self, cx: &mut Context, reserved: usize, most: usize) {
         let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH) as usize;
-        let reserved = (reserved as u64).min(cx.config.max_records / RESERVED_PART);
         for _ in 0..most / batch {
             let staying = catalog.records() - self.victims.len() as u64;
-            if staying == 0 || staying + reserved <= cx.config.max_records {
+            if staying == 0 || staying + reserved as u64 <= cx.config.max_records {
                 break;
             }
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
