@@ -14,7 +14,7 @@ use kvkeep_cluster::{
     Cluster,
     relay::{before_masters, interpose, pump},
 };
-use kvkeep_protocol::admin::ClusterStatus;
+use kvkeep_protocol::admin::{AdminRequest, ClusterStatus};
 
 use crate::support::*;
 
@@ -43,6 +43,18 @@ fn one_master_grows_to_three_that_survive_it() -> Result<()> {
     rig.masters[0].kill();
     rig.all_hit(&old)?;
     load.end_intact(&rig)?;
+    rig.finish()
+}
+
+#[test]
+fn a_change_of_masters_waits_for_the_one_before() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let (added, mut admin) = ([rig.plan_master()?, rig.plan_master()?], rig.admin()?);
+    for index in added {
+        admin.request(AdminRequest::AddMaster(rig.masters[index].address.clone()), kvkeep_cluster::PATIENCE)?;
+    }
+    added.into_iter().try_for_each(|index| rig.masters[index].start())?;
+    rig.wait_for("three voters", |status| status.masters.iter().filter(|master| master.voter).count() == 3)?;
     rig.finish()
 }
 

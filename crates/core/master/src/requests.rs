@@ -96,6 +96,7 @@ impl Master {
         let reply = match begun {
             Ok(()) => AdminReply::Done,
             Err(Refused::NotPrimary) => AdminReply::NotPrimary,
+            Err(Refused::Busy(why)) => AdminReply::Busy(why.into()),
             Err(refusal) => AdminReply::Refused(refusal.to_string()),
         };
         self.out.answer(caller, reply);

@@ -45,6 +45,8 @@ pub enum AdminReply {
     Done,
     NotPrimary,
     Refused(String),
+    /// Nothing was done, for a reason that should soon pass.
+    Busy(String),
 }
 
 /// One master's view. Only the primary's is current.

@@ -112,6 +112,8 @@ impl Admin {
             match self.exchange(primary, &request, timeout, &mut page) {
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
                 Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
+                Ok(AdminReply::Busy(_)) if Instant::now() + RETRY_AFTER < deadline => self.pause(deadline),
+                Ok(AdminReply::Busy(why)) => return Err(AdminError::Refused(why)),
                 result => return result,
             }
         }
