@@ -200,10 +200,11 @@ fn lookups_that_are_never_read_do_not_keep_full_disks_from_taking_puts() -> Resu
     fleet.worker.fill(4000)?;
     assert!(fleet.status()?.totals.evicted > 0);
 
-    let puts = Stream { lone: true, ..Stream::flat_out(Put, 16) };
-    let traffic = fleet.worker.offer(&[Stream::lone(Lookup, 5000.0), Stream::prefixes(Lookup, 45_000.0), puts]);
+    // Lookups are always under way. A fixed rate would, on a starved machine, queue in this process ahead of the puts.
+    let lone = |kind| Stream { lone: true, ..Stream::flat_out(kind, 16) };
+    let traffic = fleet.worker.offer(&[lone(Lookup), Stream::flat_out(Lookup, 8), lone(Put)]);
     let done = |kind| traffic.so_far().of(kind).total().done();
-    fleet.wait("the disks to be rewritten twice", |_| Ok(done(Put) >= 6000 && done(Lookup) >= 6000))?;
+    fleet.wait("the disks to be rewritten twice", |_| Ok(done(Put) >= 6000 && done(Lookup) >= 60_000))?;
     assert_eq!(traffic.end()?.of(Put).total().failed, 0);
     assert_eq!(fleet.audit(true)?, Findings::default());
     Ok(())
