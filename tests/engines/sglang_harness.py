@@ -37,7 +37,8 @@ class Sglang:
         command += ["--admin-api-key", "test", "--enable-hierarchical-cache", "--hicache-io-backend", "direct"]
         command += ["--hicache-mem-layout", "page_first_direct", "--hicache-storage-prefetch-policy", "wait_complete"]
         command += ["--hicache-storage-backend", "dynamic", "--hicache-storage-backend-extra-config"]
-        command += [self.backend, *flags]
+        # A warm-up's saves could be counted late, and pass for those that `fill` waits for.
+        command += [self.backend, "--skip-server-warmup", *flags]
         environment |= {
             "GLOO_SOCKET_IFNAME": "lo",
             "SGLANG_HOST_IP": "127.0.0.1",
@@ -51,6 +52,11 @@ class Sglang:
     def wait(self):
         wait_for(lambda: "ready to roll" in self.log() or self._process.poll() is not None, "SGLang", 600)
         assert self._process.poll() is None, self.log()[-4000:]
+        wait_for(self._is_listening, "SGLang's port")
+
+    def _is_listening(self):
+        with contextlib.suppress(OSError):
+            return self.call("/metrics") is not None
 
     def close(self):
         self._process.kill()

@@ -169,7 +169,7 @@ def test_images_are_known_by_their_contents(options, tmp_path):
         text = f"{marks[0]}{marks[1]}{marks[3]}" + "x" * (4 * PAGE)
         return {"text": text, "image_data": base64.b64encode(png.getvalue()).decode()}
 
-    flags = ["--mm-attention-backend", "sdpa", "--skip-server-warmup"]
+    flags = ["--mm-attention-backend", "sdpa"]
     with running(*(Sglang(tmp_path / f"{n}.log", model, options, *flags, tokenizer=True) for n in "ab")) as (a, b):
         red = a.fill(None, pages=5, **showing("red"))
         assert not torch.allclose(b.fill(None, pages=5, **showing("blue")), red, atol=0.01)

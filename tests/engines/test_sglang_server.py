@@ -145,7 +145,7 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
     options |= {"local_cache": str(tmp_path / "local"), "local_cache_size": "4MiB"}
     router = Router(endpoint := f"ipc://{tmp_path}/events")
     flags = ["--tp-size", "2", "--kv-events-config", json.dumps({"publisher": "zmq", "endpoint": endpoint})]
-    with running(Sglang(tmp_path / "log", model, options, *flags, "--skip-server-warmup")) as (server,):
+    with running(Sglang(tmp_path / "log", model, options, *flags)) as (server,):
         server.fill(prompt := tokens(0, LENGTH))
         wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced")
         first = dict(router.holds("DISK"))
