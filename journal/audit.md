@@ -29,11 +29,16 @@ that did nothing, and a remove that it was not told of. Everything ran on one ma
 | e7e5dc2 | 1,384,041; 189; 0 | 1,463,538; 778; 0 | 100,000 others; 0 |
 | dd78ab2 | 2,081,227; 302; 0 | 1,614,527; 785; 0 | 40,000 others; 0 |
 | e5b1cae | 1,789,393; 285; 0 | 1,031,082; 749; 0 | The first 100,000; 0 |
+| 05520ab | 749,914; 118; 0, after one false alarm | 434,335; 333; 0 | The first 100,000; 0 |
 
 The violation was [a hit after its time to live](bugs.md#a-primary-that-woke-served-an-expired-object). Both seeds were
 [a group that waited without need](bugs.md#that-mark-then-stopped-a-growing-group). One more alarm in the first round was the recorder's
 own: the shell that had started it hung up on two frozen workers. Reading the docs' caveats found a third fault: a new file in an
 empty mount point made the masters forget the drive that had failed to mount. All three are fixed.
+
+The last round's alarm was 93 misses of saved keys. The recorder had killed a node that was draining, and kept it down past its lease.
+`kvkeep drain` failed and said so, and the recorder deleted the node's disks all the same, without noting their loss. With that loss
+noted, it explains all 93. That round reused the recorder unchanged, run by the code's author.
 
 These caveats remain:
 
