@@ -108,8 +108,13 @@ impl Consensus {
             return Ok(());
         }
         let has_loaded = |who: &Address| self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
-        let fit = |who: &&Address| has_loaded(who) && self.is_live(who) && to.is_none_or(|to| to == *who);
-        let Some(best) = self.members.voters.iter().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
+        let wanted = || self.members.voters.iter().filter(|who| to.is_none_or(|to| to == *who));
+        let fit = |who: &&Address| has_loaded(who) && self.is_live(who);
+        let Some(best) = wanted().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
+            // A standby that has just started says that it is ready a moment before the primary hears so.
+            if wanted().any(|who| *who != self.config.me && self.is_reachable(who)) {
+                return Err(Refused::Busy("the standby has not caught up"));
+            }
             return Err(Refused::Invalid(match to {
                 Some(to) => format!("{to} is not a standby that is reachable and has caught up"),
                 None => "no standby is reachable and has caught up".into(),

@@ -482,7 +482,7 @@ fn a_master_that_is_loading_its_snapshot_shows_as_recovering_and_is_not_handed_o
     for viewer in [primary, standby] {
         assert_eq!(world.consensus(viewer).status().masters[standby].role, Role::Recovering);
     }
-    assert!(matches!(world.consensus(primary).hand_over(Some(&address(standby))), Err(Refused::Invalid(_))));
+    assert!(matches!(world.consensus(primary).hand_over(Some(&address(standby))), Err(Refused::Busy(_))));
     world.masters[standby].loads_slowly = false;
     world.consensus(standby).snapshot_loaded();
     world.wait_until_healthy();
