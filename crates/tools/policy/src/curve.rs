@@ -191,14 +191,12 @@ mod tests {
         }
     }
 
-    /// A loop over four times the cache teaches the policy that young blocks are never read. Then all are.
-    #[test]
-    fn after_a_change_in_traffic_the_policy_trails_lru_for_one_turnover_at_most() {
-        const PROMPTS_HELD: u64 = 200;
+    const PROMPTS_HELD: u64 = 200;
+
+    /// The hits of each of these prompts of ten blocks, under the policy and under LRU.
+    fn hits_beside_lru(prompts: impl Iterator<Item = u64>) -> [Vec<usize>; 2] {
         let prompt = |number: u64| Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() };
-        let looping = (0..24 * PROMPTS_HELD).map(|turn| turn % (4 * PROMPTS_HELD));
-        let fitting = (0..8 * PROMPTS_HELD).map(|turn| 10_000 + turn % (PROMPTS_HELD * 8 / 10));
-        let requests: Vec<_> = looping.chain(fitting).map(prompt).collect();
+        let requests: Vec<_> = prompts.map(prompt).collect();
         let mut cache = Cache::new(Settings {
             evict_ahead: false,
             max_extents: 1,
@@ -207,9 +205,16 @@ mod tests {
             seed: 1,
         });
         cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
-        let lru = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits;
         let hits = requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES));
-        let (hits, change): (Vec<_>, _) = (hits.collect(), 24 * PROMPTS_HELD as usize);
+        [hits.collect(), baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits]
+    }
+
+    /// A loop over four times the cache teaches the policy that young blocks are never read. Then all are.
+    #[test]
+    fn after_a_change_in_traffic_the_policy_trails_lru_for_one_turnover_at_most() {
+        let looping = (0..24 * PROMPTS_HELD).map(|turn| turn % (4 * PROMPTS_HELD));
+        let fitting = (0..8 * PROMPTS_HELD).map(|turn| 10_000 + turn % (PROMPTS_HELD * 8 / 10));
+        let ([hits, lru], change) = (hits_beside_lru(looping.chain(fitting)), 24 * PROMPTS_HELD as usize);
         assert!(hits[..change].iter().sum::<usize>() > change / 2 && lru[..change].iter().all(|&hits| hits == 0));
         let behind = hits.iter().zip(&lru).skip(change).filter(|(ours, theirs)| ours < theirs).count();
         assert!(behind <= PROMPTS_HELD as usize, "behind on {behind} requests");
@@ -217,25 +222,10 @@ mod tests {
 
     #[test]
     fn uniform_traffic_that_nearly_fits_hits_about_as_under_lru() {
-        const PROMPTS_HELD: u64 = 200;
         let mut rng = SmallRng::seed_from_u64(1);
-        let prompt = |_| {
-            let number = rng.random_range(0..PROMPTS_HELD * 13 / 10);
-            Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() }
-        };
-        let requests: Vec<_> = (0..40 * PROMPTS_HELD).map(prompt).collect();
-        let mut cache = Cache::new(Settings {
-            evict_ahead: false,
-            max_extents: 1,
-            drive_writes_per_day: None,
-            block_size: BLOCK_BYTES,
-            seed: 1,
-        });
-        cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
-        let lru: usize = baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits.iter().sum();
-        let hits: usize =
-            requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES)).sum();
-        let [rate, lru_rate] = [hits, lru].map(|hits| hits as f64 / (10 * requests.len()) as f64);
+        let prompts = (0..40 * PROMPTS_HELD).map(|_| rng.random_range(0..PROMPTS_HELD * 13 / 10));
+        let [rate, lru_rate] =
+            hits_beside_lru(prompts).map(|hits| hits.iter().sum::<usize>() as f64 / (10 * hits.len()) as f64);
         assert!(lru_rate > 0.7 && rate > lru_rate - 0.03, "{rate} against {lru_rate}");
     }
 

@@ -192,16 +192,22 @@ fn a_demoted_master_that_returns_replaces_a_voter_that_died() {
     }
 }
 
+/// A demoted master has taken a dead voter's place. Gives those two and their partner, and the partner's disk from before.
+fn after_a_replacement(seed: u64) -> (World, [usize; 3], BTreeMap<String, Vec<u8>>) {
+    let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
+    let partner = 3 - demoted - replaced;
+    let old_disk = world.masters[partner].folder.files();
+    world.kill(replaced);
+    world.start(demoted);
+    world.wait_for_progress();
+    world.run(500);
+    (world, [demoted, replaced, partner], old_disk)
+}
+
 #[test]
 fn a_replaced_voter_cannot_bring_back_its_history() {
     for seed in 0..40 {
-        let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
-        let partner = 3 - demoted - replaced;
-        let old_disk = world.masters[partner].folder.files();
-        world.kill(replaced);
-        world.start(demoted);
-        world.wait_for_progress();
-        world.run(500);
+        let (mut world, [demoted, replaced, partner], old_disk) = after_a_replacement(seed);
         // The only master that knows of the replacement is either gone while an empty disk votes, or heard.
         let is_wiped = seed & 2 == 0;
         if is_wiped {
@@ -221,13 +227,7 @@ fn a_replaced_voter_cannot_bring_back_its_history() {
 #[test]
 fn nor_can_it_if_only_its_partner_hears_the_witness() {
     for seed in 0..40 {
-        let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
-        let partner = 3 - demoted - replaced;
-        let old_disk = world.masters[partner].folder.files();
-        world.kill(replaced);
-        world.start(demoted);
-        world.wait_for_progress();
-        world.run(500);
+        let (mut world, [demoted, replaced, partner], old_disk) = after_a_replacement(seed);
         world.cut.extend([(demoted, replaced), (replaced, demoted)]);
         world.restart_with(partner, old_disk);
         world.run(100);
