@@ -55,10 +55,13 @@ class Machine:
         return self.cluster.client(local_cache=self.folder, local_cache_size=size, **options)
 
     def fetched(self, action):
-        """How many blocks' worth of bytes the node sent meanwhile."""
+        """How many blocks' worth of bytes the node sent meanwhile.
+
+        Each connection counts in whole KiB. Clients dial in the background, and a handshake's few bytes are no fetch.
+        """
         with self.proxy.hold("replies", after=sys.maxsize) as counter:
             action()
-        return sum(counter.passed.values()) / BLOCK
+        return sum(passed // KIB * KIB for passed in list(counter.passed.values())) / BLOCK
 
     def workers(self, count):
         """Processes that load the prefix once their input is closed."""
