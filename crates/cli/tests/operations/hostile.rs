@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     control::{FromMaster, ToMaster},
     data::{Begin, ChunkHeader, DataRequest, FromNode, Read, ToNode, TransferId, Write},
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_DISK_BYTES, MAX_OBJECT_BYTES},
-    mount::{CopyId, Disk, Health, Mark, Mount, NodeMessage, NodeOrder, Reported},
+    mount::{CopyId, Disk, Health, Mark, Mount, NodeMessage, NodeOrder},
     objects::{Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
     *,
 };
@@ -115,8 +115,8 @@ impl Draw {
     }
 
     fn report(&mut self, mount: MountGeneration) -> NodeMessage {
-        let copies = self.many(|draw| Reported { offset: draw.number(), copy: draw.copy() });
-        NodeMessage::Report { mount, from: self.or(0), copies, last: self.0.random_bool(0.8) }
+        let copies = kvkeep_protocol::Generations(self.many(|draw| draw.copy().generation));
+        NodeMessage::Report { mount, from: self.or(0), copies, next: self.0.random_bool(0.2).then(|| self.number()) }
     }
 }
 

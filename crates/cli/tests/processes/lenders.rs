@@ -26,7 +26,7 @@ fn behind_a_switchboard() -> Result<(Rig, Switchboard)> {
 }
 
 fn hold_last_page(board: &Switchboard, disk: NamespaceId) {
-    board.hold(move |from, message| from == disk && matches!(message, NodeMessage::Report { last: true, .. }));
+    board.hold(move |from, message| from == disk && matches!(message, NodeMessage::Report { next: None, .. }));
 }
 
 #[test]

@@ -3,8 +3,7 @@
 use kvkeep_catalog::{CopyName, Frozen, Record};
 use kvkeep_namespace::{Rebuild, Rebuilt};
 use kvkeep_protocol::{
-    limits::REPORT_PAGE,
-    mount::{CopyId, Reported},
+    ExtentGeneration,
     probe::{self, Guard},
 };
 
@@ -17,31 +16,9 @@ pub struct Job {
     pub(crate) work: Work,
 }
 
-/// A node's report, kept in the pages that it came in, so that the master's thread copies none of it.
-#[derive(Default)]
-pub(crate) struct Report {
-    pages: Vec<Vec<Reported>>,
-    copies: usize,
-    /// Where the next page begins.
-    pub next: u64,
-}
-
-impl Report {
-    /// Returns how many copies it now holds.
-    pub fn add(&mut self, page: Vec<Reported>) -> usize {
-        self.copies += page.len();
-        self.next = page.last().map_or(self.next, |copy| copy.offset.saturating_add(1));
-        match self.pages.last_mut() {
-            // Or a node could make each copy cost a page.
-            Some(last) if page.len() < REPORT_PAGE / 2 => last.extend(page),
-            _ => self.pages.push(page),
-        }
-        self.copies
-    }
-}
-
 pub(crate) enum Work {
-    Merge(Frozen, Report),
+    /// With the copies that the node has reported.
+    Merge(Frozen, Vec<ExtentGeneration>),
     Rebuild(Rebuild),
     Scan(Frozen, Filter),
 }
@@ -62,7 +39,7 @@ pub(crate) enum Outcome {
     /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
     Merged {
         missing: Vec<CopyName>,
-        unknown: Vec<CopyId>,
+        unknown: Vec<ExtentGeneration>,
     },
     Rebuilt(Rebuilt),
     Scanned(Vec<CopyName>),
@@ -92,10 +69,8 @@ impl Filter {
     }
 }
 
-fn merge(frozen: &Frozen, Report { pages, copies, .. }: Report) -> Outcome {
-    let mut report = Vec::with_capacity(copies);
-    pages.into_iter().for_each(|page| report.extend(page.into_iter().map(|reported| reported.copy)));
-    let mut records: Vec<_> = frozen.records().map(|(_, record)| record.copy_id()).collect();
+fn merge(frozen: &Frozen, mut report: Vec<ExtentGeneration>) -> Outcome {
+    let mut records: Vec<_> = frozen.records().map(|(_, record)| record.generation).collect();
     // Copies lie in long runs of rising generations, which this sort merges.
     report.sort();
     report.dedup();
@@ -110,6 +85,6 @@ fn merge(frozen: &Frozen, Report { pages, copies, .. }: Report) -> Outcome {
     }
     unknown.extend(report);
     let records = frozen.records().map(|(_, record)| record).take_while(|_| !lacked.is_empty());
-    let missing = records.filter(|record| lacked.binary_search(&record.copy_id()).is_ok());
+    let missing = records.filter(|record| lacked.binary_search(&record.generation).is_ok());
     Outcome::Merged { missing: missing.map(|record| frozen.name_of(record)).collect(), unknown }
 }

@@ -3,16 +3,13 @@
 //! A purge or a report can list millions at once. So a node is sent one window of them, and the next only when it has
 //! answered the ping behind that one.
 
-use kvkeep_protocol::{
-    Geometry,
-    mount::{CopyId, NodeOrder},
-};
+use kvkeep_protocol::{ExtentGeneration, Generations, Geometry, mount::NodeOrder};
 
 /// The ping that ends a window.
 pub(crate) const WINDOW_PING: u64 = 0;
 
 pub(crate) struct Releases {
-    queued: Vec<CopyId>,
+    queued: Vec<ExtentGeneration>,
     sent_in_window: usize,
     /// So many go out at once. Fewer wait for the next round, unless the disk's index is too small to spare them.
     batch: usize,
@@ -24,12 +21,12 @@ impl Releases {
     }
 
     /// Returns whether that makes a batch.
-    pub fn push(&mut self, copy: CopyId) -> bool {
+    pub fn push(&mut self, copy: ExtentGeneration) -> bool {
         self.queued.push(copy);
         self.queued.len() == self.batch
     }
 
-    pub fn append(&mut self, mut copies: Vec<CopyId>) {
+    pub fn append(&mut self, mut copies: Vec<ExtentGeneration>) {
         copies.append(&mut self.queued);
         self.queued = copies;
     }
@@ -41,7 +38,7 @@ impl Releases {
     pub fn send(&mut self, window: usize, mut order: impl FnMut(NodeOrder)) {
         let count = self.queued.len().min(window - self.sent_in_window);
         if count > 0 {
-            order(NodeOrder::Release(self.queued.split_off(self.queued.len() - count)));
+            order(NodeOrder::Release(Generations(self.queued.split_off(self.queued.len() - count))));
             self.queued.shrink_to(window.max(2 * self.queued.len()));
             self.sent_in_window += count;
             if self.sent_in_window == window {

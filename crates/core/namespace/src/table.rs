@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use kvkeep_catalog::{Catalog, CopyName, Mounted, NamespaceNumber, Place, Removal};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, NamespaceId, ObjectId, Time,
+    ConnectionId, ExtentGeneration, NamespaceId, Time,
     data::GrantKey,
     limits::SILENT_AFTER,
-    mount::{CopyId, Health, NodeOrder},
+    mount::{Health, NodeOrder},
 };
 
 use crate::{
@@ -143,11 +143,11 @@ impl Namespaces {
     }
 
     /// Ends a grant, which has either become a record or never will. A later mount's free map never held it.
-    pub fn end_hold(&mut self, home: NamespaceNumber, place: &Place, object: ObjectId, recorded: bool) {
+    pub fn end_hold(&mut self, home: NamespaceNumber, place: &Place, recorded: bool) {
         let Some(serving) = self.serving(home).filter(|serving| serving.mount() == place.mount) else { return };
         serving.end_grant(place, recorded);
         if !recorded {
-            self.release(home, CopyId { generation: place.generation, object });
+            self.release(home, place.generation);
         }
     }
 
@@ -158,7 +158,7 @@ impl Namespaces {
             State::Quarantined(Some(rebuilding)) => rebuilding.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }
-        self.release(removal.namespace, removal.record.copy_id());
+        self.release(removal.namespace, removal.record.generation);
     }
 
     /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.
@@ -171,12 +171,12 @@ impl Namespaces {
     }
 
     /// The node may drop these copies, which are in no record and never will be.
-    pub fn release_all(&mut self, number: NamespaceNumber, copies: Vec<CopyId>) {
+    pub fn release_all(&mut self, number: NamespaceNumber, copies: Vec<ExtentGeneration>) {
         self.at(number).releases.append(copies);
         self.releases_due.push(number);
     }
 
-    fn release(&mut self, number: NamespaceNumber, copy: CopyId) {
+    fn release(&mut self, number: NamespaceNumber, copy: ExtentGeneration) {
         let namespace = self.at(number);
         if !matches!(namespace.state, State::Dormant) && namespace.releases.push(copy) {
             self.releases_due.push(number);

@@ -6,11 +6,7 @@ use std::{
     io,
 };
 
-use kvkeep_protocol::{
-    Extent, ExtentGeneration, NamespaceId,
-    mount::{CopyId, Reported},
-    probe,
-};
+use kvkeep_protocol::{Extent, ExtentGeneration, Generations, NamespaceId, probe};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -108,9 +104,12 @@ impl Copies {
         })
     }
 
-    pub fn report_page(&self, from: u64, most: usize) -> Vec<Reported> {
-        let reported = |entry: &Entry| Reported { offset: entry.extents[0].offset, copy: copy_id(entry) };
-        self.durable_from(from).take(most).map(reported).collect()
+    /// Up to `most` durable copies from this offset on, and where the next begins if there are more.
+    pub fn report_page(&self, from: u64, most: usize) -> (Generations, Option<u64>) {
+        let mut durable = self.durable_from(from);
+        let mut page: Vec<_> = durable.by_ref().take(most).map(|entry| entry.generation).collect();
+        page.sort_unstable();
+        (Generations(page), durable.next().map(|entry| entry.extents[0].offset))
     }
 
     /// Adds a copy that overlaps none, unless the index is full.
@@ -164,8 +163,4 @@ impl Copies {
         }
         writes
     }
-}
-
-pub(crate) fn copy_id(entry: &Entry) -> CopyId {
-    CopyId { generation: entry.generation, object: entry.identity.object }
 }

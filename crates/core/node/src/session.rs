@@ -176,7 +176,7 @@ impl Node {
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. }
                 if self.fence_epoch() != self.session.primary.map(|(_, epoch)| epoch) => {}
-            NodeOrder::Release(copies) => copies.into_iter().for_each(|copy| self.release(copy)),
+            NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),
             NodeOrder::Erase { below, purges } => self.erase(below, purges),
             NodeOrder::Copy { tenant, identity, sources, grant } => {
                 let order = CopyOrder { tenant, sources, write: Write { identity, grant } };
@@ -235,8 +235,8 @@ impl Node {
 
     fn report(&mut self, mount: MountGeneration, from: u64, page: usize) {
         if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
-            let copies = self.copies.report_page(from, page);
-            self.send(NodeMessage::Report { mount, from, last: copies.len() < page, copies });
+            let (copies, next) = self.copies.report_page(from, page);
+            self.send(NodeMessage::Report { mount, from, copies, next });
         }
     }
 

@@ -15,7 +15,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Access, Effect, Node, Pin, Reader, Verified, WriteId, Writer,
-    copies::{Held, Stage, copy_id},
+    copies::{Held, Stage},
     index::Entry,
     ranges::Ranges,
 };
@@ -234,7 +234,8 @@ impl Node {
     /// Drops a copy that failed its checksum, and tells the primary, so that the next put heals its key.
     fn found_corrupt(&mut self, access: &Access) {
         let Some(Held { entry, .. }) = self.held(access) else { return };
-        let (tenant, key, copy) = (entry.tenant, entry.identity.key, copy_id(entry));
+        let (tenant, key, copy) =
+            (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
         probe::reached("node: a corrupt copy");
         tracing::warn!(namespace = %self.namespace(), object = %copy.object, "dropped a corrupt copy");
         self.drop_copy(copy.generation, Refusal::Corrupt);
@@ -247,10 +248,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn release(&mut self, copy: CopyId) {
-        if self.copies.get(copy.generation).is_some_and(|held| copy_id(&held.entry) == copy) {
-            self.drop_copy(copy.generation, Refusal::Fenced);
-        }
+    pub(crate) fn release(&mut self, generation: ExtentGeneration) {
+        self.drop_copy(generation, Refusal::Fenced);
     }
 
     /// Ends every write that is not yet durable. Their I/O in flight still has to drain.

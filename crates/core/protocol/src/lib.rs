@@ -6,6 +6,7 @@ pub mod control;
 pub mod data;
 mod extent;
 pub mod frame;
+mod generations;
 mod ids;
 pub mod limits;
 pub mod mount;
@@ -18,6 +19,7 @@ mod time;
 
 pub use checksum::Identity;
 pub use extent::*;
+pub use generations::Generations;
 pub use ids::*;
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};

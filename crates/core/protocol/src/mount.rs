@@ -12,7 +12,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Epoch, ExtentGeneration, Geometry, Identity, InstanceId, KeyDigest, MountGeneration, ObjectId, TenantId,
+    Address, Epoch, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest, MountGeneration,
+    ObjectId, TenantId,
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
@@ -26,13 +27,14 @@ pub enum NodeMessage {
         epoch: Epoch,
         mount: MountGeneration,
     },
-    /// One page of the durable copies on the disk in offset order.
+    /// The durable copies that begin in one stretch of the disk.
     Report {
         mount: MountGeneration,
         /// As it was asked for. A page of a report that has since started over must not pass for another.
         from: u64,
-        copies: Vec<Reported>,
-        last: bool,
+        copies: Generations,
+        /// Where the next page begins, unless this is the last.
+        next: Option<u64>,
     },
     Heartbeat(Health),
     /// A read found this copy absent or corrupt. Never sent for a write that is still under way.
@@ -84,7 +86,7 @@ pub enum NodeOrder {
         oldest_grant: ExtentGeneration,
     },
     /// These copies are in no record and never will be, so their index entries may go. Best effort.
-    Release(Vec<CopyId>),
+    Release(Generations),
     /// Read this object from one of `sources` and write it here, as a client would.
     Copy {
         tenant: TenantId,
@@ -161,13 +163,6 @@ pub enum MountRefusal {
 pub struct CopyId {
     pub generation: ExtentGeneration,
     pub object: ObjectId,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Reported {
-    /// Where the copy's first extent begins.
-    pub offset: u64,
-    pub copy: CopyId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

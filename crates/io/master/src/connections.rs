@@ -125,7 +125,7 @@ impl Connections {
 fn work(message: &ToMaster) -> u32 {
     let keys = match message {
         ToMaster::Request(_, request) => request.batch_len(),
-        ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.len() / 64,
+        ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.0.len() / 256,
         ToMaster::Node(..) => 0,
         // A status lists every namespace.
         ToMaster::Admin(..) => 2 * TURN_WORK as usize,

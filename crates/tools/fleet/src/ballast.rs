@@ -4,7 +4,7 @@
 //! The masters can't tell: they grant, log, evict, snapshot and rebuild these records as they do any others.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Weak},
     thread,
 };
@@ -13,11 +13,11 @@ use anyhow::Result;
 use kvkeep_cluster::Cluster;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Extent, ExtentGeneration, Geometry, Identity, KeyDigest, NamespaceId, RequestId,
+    ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, KeyDigest, NamespaceId, RequestId,
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT},
-    mount::{self, CopyId, Health, Mount, NodeMessage, NodeOrder, Reported},
+    mount::{self, Health, Mount, NodeMessage, NodeOrder},
     objects::{Committed, Link, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use parking_lot::Mutex;
@@ -54,10 +54,7 @@ struct Host {
 struct Disk {
     id: NamespaceId,
     mount: Mount,
-    /// The generation of each copy, which with its object's id is all that a report holds.
-    copies: HashMap<ExtentGeneration, u64>,
-    /// While one is being sent. Its offsets only number the copies.
-    report: Vec<Reported>,
+    copies: BTreeSet<ExtentGeneration>,
 }
 
 impl Ballast {
@@ -146,7 +143,7 @@ impl Host {
             let block = |depth: usize| {
                 let key = KeyDigest::from(rand::random::<u128>());
                 let link = Link { parent: parent.replace(key), depth: depth as u16, is_last: depth + 1 == PREFIX };
-                let identity = Identity { key, object: u128::from(rand::random::<u64>()).into(), size };
+                let identity = Identity { key, object: rand::random::<u128>().into(), size };
                 Wanted { identity, footprint: footprint(size), link: Some(link) }
             };
             let objects: Vec<_> = (0..PREFIX).map(block).collect();
@@ -164,7 +161,7 @@ impl Host {
             Reply::Reserved(answers) => {
                 let write = |(&block, answer): (&Identity, _)| {
                     let Reserved::Granted(grants) = answer else { return None };
-                    self.disks[disk].copies.insert(grants[0].generation, u128::from_be_bytes(block.object.0) as u64);
+                    self.disks[disk].copies.insert(grants[0].generation);
                     Some(Written::new(block, &grants[0]))
                 };
                 let written: Vec<_> = blocks.iter().zip(answers).filter_map(write).collect();
@@ -191,7 +188,7 @@ impl Disk {
         let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
         let (instance, path) = (rand::random::<u128>().into(), number.to_string());
         let mount = Mount { instance, replaces: None, disk, seen: None, path, problems: Vec::new() };
-        Ok(Self { id: rand::random::<u128>().into(), mount, copies: HashMap::new(), report: Vec::new() })
+        Ok(Self { id: rand::random::<u128>().into(), mount, copies: BTreeSet::new() })
     }
 
     fn says(&self, message: NodeMessage) -> ToMaster {
@@ -205,20 +202,13 @@ impl Disk {
                 Some(NodeMessage::Fenced { epoch: mark.epoch, mount })
             }
             NodeOrder::SendReport { mount, from, page } => {
-                if from == 0 {
-                    let copy = |(&generation, &object)| CopyId { generation, object: u128::from(object).into() };
-                    self.report =
-                        (0..).zip(&self.copies).map(|(offset, it)| Reported { offset, copy: copy(it) }).collect();
-                }
-                let copies = Vec::from_iter(self.report.iter().skip(from as usize).take(page as usize).copied());
-                let last = from as usize + copies.len() >= self.report.len();
-                if last {
-                    self.report = Vec::new();
-                }
-                Some(NodeMessage::Report { mount, from, copies, last })
+                // With no bodies, a copy's generation stands in for its offset.
+                let mut rest = self.copies.range(ExtentGeneration(from)..).copied();
+                let copies = Generations(rest.by_ref().take(page as usize).collect());
+                Some(NodeMessage::Report { mount, from, copies, next: rest.next().map(|next| next.0) })
             }
             NodeOrder::Release(copies) => {
-                copies.iter().for_each(|copy| _ = self.copies.remove(&copy.generation));
+                copies.0.iter().for_each(|copy| _ = self.copies.remove(copy));
                 None
             }
             NodeOrder::Remount => Some(NodeMessage::Mount(self.mount.clone())),

@@ -197,7 +197,7 @@ impl Bench {
         let answer = match order {
             NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
             NodeOrder::SendReport { mount, .. } => {
-                NodeMessage::Report { mount, from: 0, copies: Vec::new(), last: true }
+                NodeMessage::Report { mount, from: 0, copies: Default::default(), next: None }
             }
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             _ => return,

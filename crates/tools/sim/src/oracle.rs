@@ -16,9 +16,9 @@ use std::{
 use kvkeep_catalog::{Catalog, Cause, Change, Command, Name, Removal, Slot};
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, MountGeneration, NamespaceId, ObjectId,
+    Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
-    mount::{CopyId, Reported},
+    mount::CopyId,
 };
 use rand::RngCore;
 use twox_hash::XxHash3_64;
@@ -92,7 +92,7 @@ struct DiskAccount {
     damaged: Moment,
     /// Two files have this id, so a write to one says nothing of the other.
     cloned: bool,
-    reports: BTreeMap<MountGeneration, BTreeSet<CopyId>>,
+    reports: BTreeMap<MountGeneration, BTreeSet<ExtentGeneration>>,
 }
 
 pub struct Oracle {
@@ -182,9 +182,9 @@ impl Oracle {
         self.disks.entry(namespace).or_default().cloned = true;
     }
 
-    pub fn reported(&mut self, namespace: NamespaceId, mount: MountGeneration, copies: &[Reported]) {
+    pub fn reported(&mut self, namespace: NamespaceId, mount: MountGeneration, copies: &Generations) {
         let report = self.disks.entry(namespace).or_default().reports.entry(mount).or_default();
-        report.extend(copies.iter().map(|reported| reported.copy));
+        report.extend(&copies.0);
     }
 
     pub fn size(&self, object: ObjectId) -> u64 {
@@ -249,8 +249,11 @@ impl Oracle {
             }
             (Change::Reported(_), &Command::Reported { namespace, mount }) => {
                 let disk = self.disks.entry(namespace).or_default();
-                let lacking =
-                    disk.extents.values().map(|(_, copy)| *copy).find(|copy| !disk.reports[&mount].contains(copy));
+                let lacking = disk
+                    .extents
+                    .values()
+                    .map(|(_, copy)| *copy)
+                    .find(|copy| !disk.reports[&mount].contains(&copy.generation));
                 self.require(lacking.is_none(), Promise::ReportReplaces, || {
                     format!("{lacking:?} outlived a report that lacked it")
                 });

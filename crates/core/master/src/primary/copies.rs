@@ -259,7 +259,7 @@ impl Copies {
 
     fn end(&mut self, namespaces: &mut Namespaces, evictions: &mut Evictions, name: Name, recorded: bool) {
         let copying = self.under_way.remove(&name).expect("a copy stays under way until its verdict");
-        namespaces.end_hold(copying.home, &copying.place, copying.object, recorded);
+        namespaces.end_hold(copying.home, &copying.place, recorded);
         copying.charged.into_iter().for_each(|(tenant, bytes)| evictions.refund(tenant, bytes));
     }
 }

@@ -272,6 +272,6 @@ pub(super) fn end(reservation: &Reservation, namespaces: &mut Namespaces, evicti
         evictions.refund(tenant, reservation.bytes());
     }
     for (home, place) in reservation.holds() {
-        namespaces.end_hold(home, place, reservation.save.identity.object, recorded);
+        namespaces.end_hold(home, place, recorded);
     }
 }

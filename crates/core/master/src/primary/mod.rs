@@ -243,8 +243,8 @@ impl Primary {
             {
                 self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
             }
-            (NodeMessage::Report { mount, from, copies, last }, Some(number)) if Some(mount) == current => {
-                self.openings.page(cx, link, number, (from, copies), last);
+            (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
+                self.openings.page(cx, link, number, (from, copies), next);
             }
             (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });

@@ -6,29 +6,30 @@ use std::{collections::BTreeMap, mem};
 use kvkeep_catalog::{Cause, Command, CopyName, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
 use kvkeep_protocol::{
-    ConnectionId, Time,
+    ConnectionId, ExtentGeneration, Generations, Time,
     admin::{NamespaceState, Problem},
     data::GrantKey,
     limits::LEASE,
-    mount::{CopyId, MountRefusal, NodeOrder, Reported},
+    mount::{MountRefusal, NodeOrder},
     probe,
 };
 
 use super::sweeps::Sweeps;
 use crate::{
     context::Context,
-    job::{JobId, Report, Work},
+    job::{JobId, Work},
 };
 
-/// Reports being received or merged at once: 100 MB at 100,000 copies each.
+/// Reports being received or merged at once: 50 MB at 100,000 copies each.
 const CONCURRENT_REPORTS: usize = 32;
-/// Each has one page of 512 KiB in flight, and the node's heartbeats wait behind those.
+/// Each has one page of at most 160 KiB in flight, and the node's heartbeats wait behind those.
 const REPORTS_PER_LINK: usize = 2;
 const MAX_REPORTED_COPIES: usize = 1 << 24;
 
 enum Stage {
     Queued,
-    Receiving(ConnectionId, Report),
+    /// With the offset of the page that was asked for, and the copies so far.
+    Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
     Merging(JobId),
     /// Until the drops that it needs, and then `Reported`, have committed.
     Dropping,
@@ -79,7 +80,7 @@ impl Openings {
         let (mut active, mut links) = (0, Vec::new());
         for (number, stage) in &self.stages {
             match *stage {
-                Stage::Receiving(link, _) if link_of(number) == Some(link) => links.push(link),
+                Stage::Receiving(link, ..) if link_of(number) == Some(link) => links.push(link),
                 Stage::Merging(_) => active += 1,
                 _ => {}
             }
@@ -89,7 +90,7 @@ impl Openings {
                 && active + links.len() < CONCURRENT_REPORTS
                 && links.iter().filter(|&&busy| busy == link).count() < REPORTS_PER_LINK
             {
-                *stage = Stage::Receiving(link, Report::default());
+                *stage = Stage::Receiving(link, 0, Vec::new());
                 links.push(link);
                 let &Mounted { id, mount, .. } = &cx.catalog.namespace(*number).mounted;
                 cx.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: cx.config.report_page });
@@ -102,23 +103,26 @@ impl Openings {
         cx: &mut Context,
         sender: ConnectionId,
         number: NamespaceNumber,
-        (from, page): (u64, Vec<Reported>),
-        last: bool,
+        (from, page): (u64, Generations),
+        next: Option<u64>,
     ) {
-        let Some(Stage::Receiving(link, report)) = self.stages.get_mut(&number) else { return };
+        let Some(Stage::Receiving(link, asked, report)) = self.stages.get_mut(&number) else { return };
         let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
         if *link != sender {
-            probe::reached("master: ignored an earlier instance's message");
-        } else if from != report.next {
-            probe::reached("master: ignored a page of an earlier report");
-        } else if report.add(page) > MAX_REPORTED_COPIES {
+            return probe::reached("master: ignored an earlier instance's message");
+        } else if from != *asked {
+            return probe::reached("master: ignored a page of an earlier report");
+        }
+        report.extend(page.0);
+        if report.len() > MAX_REPORTED_COPIES {
             self.abandon(number);
             cx.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
-        } else if last {
+        } else if let Some(from) = next {
+            *asked = from;
+            cx.out.order(sender, id, NodeOrder::SendReport { mount, from, page: cx.config.report_page });
+        } else {
             let job = cx.out.run(Work::Merge(cx.catalog.freeze(number), mem::take(report)));
             self.set(number, Stage::Merging(job));
-        } else {
-            cx.out.order(sender, id, NodeOrder::SendReport { mount, from: report.next, page: cx.config.report_page });
         }
     }
 
@@ -130,7 +134,7 @@ impl Openings {
         sweeps: &mut Sweeps,
         job: JobId,
         missing: &[CopyName],
-        unknown: Vec<CopyId>,
+        unknown: Vec<ExtentGeneration>,
     ) {
         let Some((&number, _)) =
             self.stages.iter().find(|(_, stage)| matches!(stage, Stage::Merging(ours) if *ours == job))

@@ -63,7 +63,10 @@ fn a_report_replaces_the_old_instances_entries_and_creates_none() {
     );
     stage.send(
         old_link,
-        ToMaster::Node(0.into(), NodeMessage::Report { mount: old_mount, from: 0, copies: Vec::new(), last: true }),
+        ToMaster::Node(
+            0.into(),
+            NodeMessage::Report { mount: old_mount, from: 0, copies: Default::default(), next: None },
+        ),
     );
     stage.master.closed(old_link);
     stage.pass_ms(25_000);
@@ -91,12 +94,12 @@ fn a_page_that_was_on_its_way_when_a_report_started_over_loses_nothing() {
     stage.node(0).reports = false;
     stage.restart_node(0.into());
     let (link, mount, epoch) = (stage.node(0).link, stage.namespace(0).generation, stage.master.status().epoch);
-    let all: Vec<_> = (0..).zip(&stage.node(0).copies).map(|(offset, &copy)| Reported { offset, copy }).collect();
+    let all: Vec<_> = stage.node(0).copies.iter().map(|copy| copy.generation).collect();
     let page = |from: usize| NodeMessage::Report {
         mount,
         from: from as u64,
-        copies: all[from..from + 2].to_vec(),
-        last: from == 2,
+        copies: Generations(all[from..from + 2].to_vec()),
+        next: (from == 0).then_some(2),
     };
     // A node that had sent its mount twice answers two fences.
     for message in [page(0), NodeMessage::Fenced { epoch, mount }, page(2), page(0), page(2)] {
@@ -265,13 +268,13 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
                 NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
                 NodeOrder::SendReport { mount, from, page } => {
                     let to = COPIES.min(from + u64::from(page));
-                    let copy = |at| CopyId { generation: ExtentGeneration(at), object: 0.into() };
-                    let copies = (from..to).map(|at| Reported { offset: at, copy: copy(at) }).collect();
-                    NodeMessage::Report { mount, from, copies, last: to == COPIES }
+                    // As far apart as they can be, so that none is encoded short.
+                    let copies = Generations((from..to).map(|at| ExtentGeneration(at | at << 63)).collect());
+                    NodeMessage::Report { mount, from, copies, next: (to < COPIES).then_some(to) }
                 }
                 NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
                 NodeOrder::Release(copies) => {
-                    released += copies.len();
+                    released += copies.0.len();
                     continue;
                 }
                 _ => continue,

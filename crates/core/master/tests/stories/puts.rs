@@ -136,8 +136,8 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
             2 => node(NodeMessage::Report {
                 mount: current,
                 from: 0,
-                copies: vec![Reported { offset: 0, copy }],
-                last: true,
+                copies: Generations(vec![copy.generation]),
+                next: None,
             }),
             3 => node(NodeMessage::Lost { mount: current, tenant: tenant(), key, copy }),
             4 => node(NodeMessage::Copied { tenant: tenant(), key, copy, durable: true }),

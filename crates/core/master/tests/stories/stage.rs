@@ -239,8 +239,8 @@ impl Stage {
             NodeOrder::SendReport { mount, .. } if node.reports => NodeMessage::Report {
                 mount,
                 from: 0,
-                copies: node.copies.iter().map(|&copy| Reported { offset: 0, copy }).collect(),
-                last: true,
+                copies: Generations(node.copies.iter().map(|copy| copy.generation).collect()),
+                next: None,
             },
             NodeOrder::Copy { tenant, identity, grant, .. } => {
                 let copy = CopyId { generation: grant.generation, object: identity.object };
@@ -252,8 +252,8 @@ impl Stage {
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
             NodeOrder::Alive { mark, .. } => return node.mount.seen = Some(mark),
             NodeOrder::Release(released) => {
-                let released: BTreeSet<_> = released.iter().map(|copy| (copy.generation, copy.object)).collect();
-                return node.copies.retain(|copy| !released.contains(&(copy.generation, copy.object)));
+                let released: BTreeSet<_> = released.0.into_iter().collect();
+                return node.copies.retain(|copy| !released.contains(&copy.generation));
             }
             NodeOrder::Refused(refusal) => return node.refusal = Some(refusal),
             _ => return,

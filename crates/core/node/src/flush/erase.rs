@@ -8,10 +8,7 @@ use std::collections::BTreeMap;
 
 use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::NodeMessage, probe};
 
-use crate::{
-    Access, Node,
-    copies::{Stage, copy_id},
-};
+use crate::{Access, Node, copies::Stage};
 
 /// What one flush takes on, which the writes that share it wait for.
 const BYTES_PER_STEP: u64 = 64 << 20;
@@ -75,7 +72,7 @@ impl Node {
             match self.copies.next_from(at) {
                 Some((extent, entry)) if extent.offset <= at => {
                     match walk.purges.get(&entry.tenant).is_some_and(|&below| entry.generation < below) {
-                        true => self.release(copy_id(entry)),
+                        true => self.release(entry.generation),
                         false => at = extent.end(),
                     }
                 }

@@ -1,6 +1,7 @@
 //! An acknowledged write survives any crash, and a failing disk says so.
 
 use kvkeep_protocol::{
+    Generations,
     data::{Refusal, Write},
     limits::CHUNK_BYTES,
     mount::{Health, NodeOrder},
@@ -44,7 +45,7 @@ fn a_failed_sync_fails_every_write_begun_and_writes_resume_unaided() {
     assert_eq!(rig.node.health(rig.now), Health::Good);
     assert!(rig.write_chunk(&mut writer, &midway, 1).is_err());
     let later = rig.put(300, 100);
-    assert_eq!(rig.report(), [copy_id(&saved), copy_id(&later)]);
+    assert_eq!(rig.report(), [saved.grant.generation, later.grant.generation]);
 }
 
 #[test]
@@ -76,7 +77,7 @@ fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
         rig.get(&good).unwrap();
         fail_to_read(&mut rig, &bad);
     }
-    assert_eq!(rig.report(), [copy_id(&good)]);
+    assert_eq!(rig.report(), [good.grant.generation]);
 }
 
 proptest! {
@@ -95,7 +96,7 @@ proptest! {
                 rig.write(&write).unwrap();
                 saved.push(write);
                 if action == 0 {
-                    rig.order(NodeOrder::Release(vec![copy_id(&saved.remove(0))]));
+                    rig.order(NodeOrder::Release(Generations(vec![saved.remove(0).grant.generation])));
                 }
                 continue;
             }
@@ -113,7 +114,7 @@ proptest! {
         }
         let report = rig.report();
         for write in &saved {
-            prop_assert!(report.contains(&copy_id(write)));
+            prop_assert!(report.contains(&write.grant.generation));
             prop_assert_eq!(rig.get(write), Ok(()));
         }
         for write in &every {

@@ -2,6 +2,7 @@
 
 use kvkeep_node::Disk;
 use kvkeep_protocol::{
+    Generations,
     data::{Read, Refusal, Write},
     mount::{NodeMessage, NodeOrder},
     probe::{Guard, set_broken},
@@ -28,7 +29,7 @@ fn a_copy_in_64_scattered_extents_survives_a_restart() {
     let write = rig.grant_in(&blocks, 64 * 3 * 4096 - 100);
     rig.write(&write).unwrap();
     rig.restart();
-    assert_eq!((rig.get(&write), rig.report()), (Ok(()), vec![copy_id(&write)]));
+    assert_eq!((rig.get(&write), rig.report()), (Ok(()), vec![write.grant.generation]));
 }
 
 #[test]
@@ -99,7 +100,7 @@ fn each_fence_alone_stops_its_stale_grant() {
 fn a_range_remembers_its_generation_after_a_release_or_an_abort() {
     let mut rig = Rig::open(1 << 20);
     let (late, released, aborted) = (rig.grant(1, 100), rig.put(0, 9000), rig.grant(8, 100));
-    rig.order(NodeOrder::Release(vec![copy_id(&released)]));
+    rig.order(NodeOrder::Release(Generations(vec![released.grant.generation])));
     let writer = rig.begin(&aborted).unwrap();
     rig.node.abort_write(writer);
     for oldest_grant in [late.grant.generation, ExtentGeneration(aborted.grant.generation.0 + 1)] {

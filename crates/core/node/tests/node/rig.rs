@@ -145,17 +145,15 @@ impl Rig {
         self.collect();
     }
 
-    pub fn report(&mut self) -> Vec<CopyId> {
+    pub fn report(&mut self) -> Vec<ExtentGeneration> {
         self.sent();
         let (mut report, mut from) = (Vec::new(), 0);
         loop {
             self.order(NodeOrder::SendReport { mount: self.mount, from, page: 1000 });
-            let [NodeMessage::Report { copies, last, .. }] = &self.sent()[..] else { panic!("expected one page") };
-            report.extend(copies.iter().map(|reported| reported.copy));
-            if *last {
-                return report;
-            }
-            from = copies[copies.len() - 1].offset + 1;
+            let [NodeMessage::Report { copies, next, .. }] = &self.sent()[..] else { panic!("expected one page") };
+            report.extend(&copies.0);
+            let Some(next) = *next else { return report };
+            from = next;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use kvkeep_node::Stopped;
 use kvkeep_protocol::{
+    Generations,
     control::FromMaster,
     data::Refusal,
     mount::{Health, Mark, Mount, MountRefusal, NodeMessage, NodeOrder},
@@ -60,7 +61,7 @@ fn a_deposed_primary_changes_nothing_even_after_a_crash() {
     rig.epoch.0 -= 1;
     rig.announce();
     rig.fence();
-    rig.order(NodeOrder::Release(vec![copy_id(&write)]));
+    rig.order(NodeOrder::Release(Generations(vec![write.grant.generation])));
     assert_eq!(rig.get(&write), Ok(()));
 
     rig.disk.crash(|| false);
@@ -78,7 +79,11 @@ fn only_the_connection_last_mounted_on_is_obeyed() {
     let mut rig = Rig::open(1 << 20);
     let (write, old) = (rig.put(0, 100), rig.connection());
     rig.take_over();
-    rig.node.on_master(rig.now, old, FromMaster::Node(NAMESPACE, NodeOrder::Release(vec![copy_id(&write)])));
+    rig.node.on_master(
+        rig.now,
+        old,
+        FromMaster::Node(NAMESPACE, NodeOrder::Release(Generations(vec![write.grant.generation]))),
+    );
     assert_eq!(rig.get(&write), Ok(()));
 }
 
@@ -153,6 +158,6 @@ fn an_index_full_of_unreleased_copies_asks_to_report_again() {
     assert_eq!(refused, Some((rig.node.geometry().max_extents / 15 * 16, Refusal::Fenced)));
     assert_ne!(only_mount(&mut rig).instance, config().instance);
     let unknown = rig.report();
-    rig.order(NodeOrder::Release(unknown));
+    rig.order(NodeOrder::Release(Generations(unknown)));
     rig.put(900, 1);
 }
