@@ -114,7 +114,8 @@ fn a_node_refuses_a_stolen_or_altered_grant() {
     let (owner, rival) = (RawTenant::new(&site, "acme"), RawTenant::new(&site, "rival"));
     let (identity, owners) = (rival.identity("own", 1), owner.identity("next", 2));
     let (grant, stolen) = (rival.reserve(identity, PATIENCE), owner.reserve(owners, PATIENCE));
-    let aimed = Grant { extents: vec![Extent { offset: stored.offset, length: stored.length }], ..grant.clone() };
+    let aimed =
+        Grant { extents: vec![Extent { offset: stored.offset, length: stored.length }].into(), ..grant.clone() };
     for (identity, grant) in [
         (identity, aimed.clone()),
         (identity, Grant { seal: [0; 16], ..aimed }),

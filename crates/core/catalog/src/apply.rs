@@ -1,13 +1,13 @@
 //! The state machine. It checks each command again, and trusts nothing that the primary checked.
 
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId,
+    Epoch, Extent, ExtentGeneration, Few, Identity, InstanceId, MountGeneration, NamespaceId, ObjectId, TenantId,
     mount::{Disk, Mark},
     probe::{self, Guard},
 };
 
 use crate::{
-    Catalog, Cause, Command, CopyName, Few, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, PolicyHint,
+    Catalog, Cause, Command, CopyName, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, PolicyHint,
     Record, Save, Slot, Tenant, TenantNumber, Usage, command::well_formed, history::RECOVERY,
 };
 

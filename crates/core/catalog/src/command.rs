@@ -5,13 +5,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId,
-    is_footprint,
+    Epoch, Extent, ExtentGeneration, Few, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId,
+    TenantId, few, is_footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
     mount::{CopyId, Disk},
 };
-
-use crate::Few;
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set.
@@ -125,7 +123,7 @@ pub struct Save {
     pub identity: Identity,
     /// The hidden or expired object that this one may replace.
     pub replaces: Option<ObjectId>,
-    #[borsh(serialize_with = "crate::few::write", deserialize_with = "crate::few::read")]
+    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub places: Few<Place>,
     pub hint: PolicyHint,
     pub terms: Terms,
@@ -160,7 +158,7 @@ pub struct Place {
     pub namespace: NamespaceId,
     pub mount: MountGeneration,
     pub generation: ExtentGeneration,
-    #[borsh(serialize_with = "crate::few::write", deserialize_with = "crate::few::read")]
+    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub extents: Few<Extent>,
 }
 

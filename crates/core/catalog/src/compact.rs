@@ -3,7 +3,9 @@
 //! Evictions leave every page sparse and none empty, so records have to move. A move changes only a record's [`Slot`],
 //! which no other master shares, so it is not logged.
 
-use crate::{Catalog, Few, Slot};
+use kvkeep_protocol::Few;
+
+use crate::{Catalog, Slot};
 
 /// A record has changed slots within its namespace.
 #[derive(Clone, Copy, Debug, PartialEq)]

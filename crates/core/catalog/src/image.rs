@@ -10,10 +10,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Extent, ExtentGeneration, Identity, MountGeneration, TenantId, admin::StoredExtent};
+use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, MountGeneration, TenantId, admin::StoredExtent, few};
 
 use crate::{
-    Catalog, CopyName, FORMAT_VERSION, Few, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
+    Catalog, CopyName, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
     history::History, pages::FrozenPage, run_in_turn, tasks::shares,
 };
 
@@ -80,7 +80,7 @@ pub(crate) struct Row {
     pub generation: ExtentGeneration,
     pub terms: Terms,
     pub rank: u32,
-    #[borsh(serialize_with = "crate::few::write", deserialize_with = "crate::few::read")]
+    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub extents: Few<Extent>,
 }
 

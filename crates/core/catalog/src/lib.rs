@@ -6,7 +6,6 @@
 mod apply;
 mod command;
 mod compact;
-mod few;
 mod history;
 mod image;
 mod index;
@@ -33,7 +32,6 @@ use rustc_hash::FxHashMap;
 pub use apply::{Change, Removal};
 pub use command::*;
 pub use compact::Move;
-pub use few::Few;
 pub use image::{Frozen, Image};
 pub use paged::Paged;
 pub use prefetch::{Held, Prefetch};

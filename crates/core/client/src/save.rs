@@ -205,7 +205,7 @@ impl Save {
                     self.abort(cx, index);
                     self.settle(index, Status::Declined);
                 }
-                Reserved::Granted(grants) => self.write(cx, index, grants),
+                Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
                 Reserved::Declined => self.settle(index, Status::Declined),

@@ -18,6 +18,7 @@ mod policy;
 mod shadow;
 mod table;
 
+use kvkeep_catalog::Catalog;
 use kvkeep_protocol::KeyDigest;
 
 pub use budget::WriteBudget;
@@ -56,4 +57,19 @@ pub struct Hint {
     pub rank: Rank,
     /// A copy of the block before it, if that is stored by now.
     pub parent: Option<Slot>,
+}
+
+/// A copy that a client has asked for. By the time that the policy hears of it, its slot may be vacant or another's.
+#[derive(Clone, Copy, Debug)]
+pub struct Used {
+    pub key: KeyDigest,
+    pub slot: Slot,
+    pub size: u32,
+}
+
+impl Used {
+    pub fn of(catalog: &Catalog, slot: Slot) -> Self {
+        let record = catalog.record(slot);
+        Self { key: record.key, slot, size: record.size() as u32 }
+    }
 }

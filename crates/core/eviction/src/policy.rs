@@ -6,11 +6,12 @@ mod victims;
 
 use kvkeep_protocol::{KeyDigest, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use victims::Value;
+use rustc_hash::FxHashMap;
 pub use victims::{End, Victims};
+use victims::{Shortlist, Value};
 
 use crate::{
-    Hint, Queue, Rank, Save, Slot,
+    Hint, Queue, Rank, Save, Slot, Used,
     age::MAX_AGE,
     ghosts::{Ghost, Ghosts},
     history::{History, growth},
@@ -47,9 +48,9 @@ pub struct Policy {
     rng: SmallRng,
     tick: u32,
     refitted: u32,
-    /// A running mean of the blocks that one choice of a victim takes with it.
-    victims_per_choice: f32,
-    /// A running mean of the level of those choices, last blocks apart. It stays zero until this master evicts.
+    /// By the first of the queues that each was drawn from.
+    shortlists: FxHashMap<Queue, Shortlist>,
+    /// A running mean of the level of the chosen victims, last blocks apart. It stays zero until this master evicts.
     victim_level: u32,
 }
 
@@ -64,7 +65,7 @@ impl Policy {
             rng: SmallRng::seed_from_u64(seed),
             tick: 0,
             refitted: 0,
-            victims_per_choice: 1.0,
+            shortlists: FxHashMap::default(),
             victim_level: 0,
         }
     }
@@ -183,12 +184,12 @@ impl Policy {
 
     /// Notes a read of consecutive blocks of one chain, head first, with each key's copies side by side. A chain that
     /// missed at its head is empty. Unknown slots are skipped.
-    pub fn touch_chain(&mut self, now: Time, chain: &[(KeyDigest, Slot)]) {
+    pub fn touch_chain(&mut self, now: Time, chain: &[Used]) {
         self.advance(now);
-        let mut blocks = chain.chunk_by(|a, b| a.0 == b.0);
-        let mut parents: &[(KeyDigest, Slot)] = &[];
+        let mut blocks = chain.chunk_by(|a, b| a.key == b.key);
+        let mut parents: &[Used] = &[];
         while let Some(copies) = blocks.next() {
-            for (nth, &(key, slot)) in copies.iter().enumerate() {
+            for (nth, &Used { key, slot, .. }) in copies.iter().enumerate() {
                 let Some(entry) = self.table.stored(slot) else { continue };
                 let history = entry.history();
                 if nth == 0 {
@@ -201,7 +202,7 @@ impl Policy {
                     self.table.set_state(slot, State::Live);
                 }
                 // Snapshots hold no links, and a block that is saved again has lost its own.
-                if let Some(&(_, parent)) = parents.get(nth).filter(|_| entry.is_unlinked())
+                if let Some(&Used { slot: parent, .. }) = parents.get(nth).filter(|_| entry.is_unlinked())
                     && self.table.get(parent).child().is_none()
                 {
                     self.adopt(parent, slot);
@@ -209,6 +210,11 @@ impl Policy {
             }
             parents = copies;
         }
+    }
+
+    /// Reads ahead for [`Self::touch_chain`], so that the cache misses overlap.
+    pub fn prefetch(&self, copies: &[Used]) {
+        copies.iter().for_each(|copy| self.table.prefetch(copy.slot));
     }
 
     /// Whether a block is read so often that further reads are not counted, and only keep it recent.
@@ -308,7 +314,7 @@ impl Policy {
         self.tick = self.tick.wrapping_add(1);
         // A large cache yields plenty of evidence, so it looks less often.
         let records = self.table.records();
-        let period: u32 = 1 << (records >> 17).clamp(1, 8).ilog2();
+        let period: u32 = 1 << (records >> 17).clamp(1, 64).ilog2();
         if self.tick.is_multiple_of(period) {
             self.take_census(period.into());
         }

@@ -5,7 +5,7 @@
 mod links;
 
 use kvkeep_catalog::Paged;
-use kvkeep_protocol::Geometry;
+use kvkeep_protocol::{Geometry, prefetch_whole};
 pub use links::Descendant;
 use links::{FORKED, Fork};
 
@@ -61,11 +61,11 @@ impl Entry {
         Size::unpack(self.state_size_position >> POSITION_BITS)
     }
 
-    fn queue(self) -> usize {
+    pub fn queue(self) -> usize {
         (self.queue_and_history >> History::BITS) as usize
     }
 
-    fn list(self) -> Option<List> {
+    pub fn list(self) -> Option<List> {
         match self.state() {
             State::Live => Some(if self.history().pinned { List::Pinned } else { List::Unpinned }),
             State::Expendable => Some(List::Expendable),
@@ -125,6 +125,10 @@ impl Table {
     /// A vacant entry for any slot that is not stored.
     pub fn get(&self, slot: Slot) -> Entry {
         *self.entries.get(slot.0 as usize).unwrap_or(&Entry::VACANT)
+    }
+
+    pub fn prefetch(&self, slot: Slot) {
+        self.entries.get(slot.0 as usize).into_iter().for_each(prefetch_whole);
     }
 
     pub fn stored(&self, slot: Slot) -> Option<Entry> {

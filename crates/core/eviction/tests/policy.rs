@@ -13,6 +13,10 @@ fn key(block: u32) -> KeyDigest {
     KeyDigest::of(TenantId::default(), &block.to_le_bytes())
 }
 
+fn used(block: u32, slot: Slot) -> kvkeep_eviction::Used {
+    kvkeep_eviction::Used { key: key(block), slot, size: BYTES as u32 }
+}
+
 /// As a primary does, with room for 50 pinned blocks.
 fn pop(policy: &mut Policy, now: Time, queues: &[Queue]) -> Option<Slot> {
     policy.limit_pins(now, queues, 56 * BYTES);
@@ -44,13 +48,13 @@ impl Cache {
     }
 
     fn request(&mut self, chain: Range<u32>, pinned: bool) {
-        let hits: Vec<_> = chain.clone().map_while(|block| Some((key(block), *self.stored.get(&block)?))).collect();
+        let hits: Vec<_> = chain.clone().map_while(|block| Some(used(block, *self.stored.get(&block)?))).collect();
         [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.touch_chain(self.now, &hits));
         let missing = chain.start + hits.len() as u32..chain.end;
         let keys: Vec<_> = missing.clone().map(key).collect();
         let save = Save {
             keys: &keys,
-            parent: hits.last().map(|hit| hit.1),
+            parent: hits.last().map(|hit| hit.slot),
             depth: hits.len() as u32,
             ends_chain: true,
             pinned,
@@ -151,7 +155,7 @@ fn one_tenants_scan_spares_many_small_tenants() {
             &Hint { key: key(slot), rank: Rank(0), parent: None },
         );
     }
-    (0..100).for_each(|slot| policy.touch_chain(now, &[(key(slot), Slot(slot))]));
+    (0..100).for_each(|slot| policy.touch_chain(now, &[used(slot, Slot(slot))]));
     assert!((0..700).all(|_| pop(&mut policy, now, &queues).unwrap() >= Slot(100)));
     assert_eq!(iter::from_fn(|| pop(&mut policy, now, &queues)).count(), 300);
 }
@@ -173,7 +177,7 @@ fn a_head_stays_while_only_its_tail_is_read() {
     let mut cache = Cache::new(20);
     cache.request(0..4, false);
     for block in 100..300 {
-        cache.policy.touch_chain(cache.now, &[(key(3), cache.stored[&3])]);
+        cache.policy.touch_chain(cache.now, &[used(3, cache.stored[&3])]);
         cache.scan(block..block + 1);
     }
     assert_eq!(cache.held(0..4), 4);
@@ -316,7 +320,7 @@ proptest! {
                     policy.insert(now, slot, queue, u64::from(bits), &Hint { key: key(first), rank: Rank(bits), parent: Some(other) });
                     model.insert(slot, (queue, false));
                 }
-                3 => policy.touch_chain(now, &[(key(0), slot), (key(bits & 1), other), (key(2), slot)]),
+                3 => policy.touch_chain(now, &[used(0, slot), used(bits & 1, other), used(2, slot)]),
                 4 if bits & 1 == 0 => policy.adopt(slot, other),
                 4 => policy.hand_over(slot, other),
                 5 => drop(pop(&mut policy, &mut model, queue)),

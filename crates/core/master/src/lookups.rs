@@ -12,6 +12,7 @@ use std::{
 
 use kvkeep_catalog::{Catalog, Command, Name, Slot};
 use kvkeep_consensus::{Bytes, Consensus};
+use kvkeep_eviction::Used;
 use kvkeep_namespace::{Directory, look_up_on_standby};
 use kvkeep_protocol::{
     KeyDigest, TenantId,
@@ -28,8 +29,6 @@ use crate::saving::Saving;
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 13;
-/// Enough that the cache misses of lone keys overlap, and few enough that prefixes stay cached.
-const CHAINS_FOUND_AT_ONCE: usize = 32;
 
 /// A handle on a master's applied state, for the threads that serve its connections.
 #[derive(Clone)]
@@ -76,11 +75,12 @@ struct Usage {
     chains: Hits,
 }
 
-/// Chains of keys that were read, head first. One that missed at its head is empty.
+/// Chains that were read, head first. One that missed at its head is empty.
 #[derive(Default)]
 pub(crate) struct Hits {
+    /// With how many of the copies are theirs.
     chains: Vec<(TenantId, usize)>,
-    keys: Vec<Name>,
+    pub copies: Vec<Used>,
 }
 
 impl Lookups {
@@ -98,14 +98,15 @@ impl Lookups {
         }
         // In this order, so that what was published fits the catalog.
         let (catalog, published) = (self.read(), self.published());
-        let found = published.find_all(&catalog, tenant, lookup, unix_s.max(published.unix_s));
+        let mut used = Vec::new();
+        let found = published.find_all(&catalog, tenant, lookup, unix_s.max(published.unix_s), &mut used);
         drop(catalog);
         let status =
             RaftStatus { leads: matches!(published.source, Source::Primary { .. }), ..published.status.clone() };
         match found {
             Some(found) if status.leads => {
                 let took = timer();
-                self.0.usage.lock().count(tenant, lookup, &found, took);
+                self.0.usage.lock().count(tenant, lookup, &found, &used, took);
                 match status.is_majority(|master| master == status.master) || probe::broken(Guard::ReadBarrier) {
                     true => Reply::Found(found),
                     false => Reply::View(View { status, found: Some(found) }),
@@ -153,7 +154,15 @@ impl Lookups {
 }
 
 impl Published {
-    fn find_all(&self, catalog: &Catalog, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Vec<Found>> {
+    /// Adds the copies of each hit to `used`, unless the lookup is a probe.
+    fn find_all(
+        &self,
+        catalog: &Catalog,
+        tenant: TenantId,
+        lookup: &Lookup,
+        unix_s: u32,
+        used: &mut Vec<Used>,
+    ) -> Option<Vec<Found>> {
         let name = |key: &KeyDigest| Name { tenant, key: *key };
         match &self.source {
             Source::Abstaining => return None,
@@ -166,7 +175,10 @@ impl Published {
         for (at, key) in lookup.keys.iter().enumerate() {
             found.push(self.find(catalog, held.copies(at), unix_s));
             match (found.last(), &self.source) {
-                (Some(Found::Hit(_)), _) => continue,
+                (Some(Found::Hit(_)), _) => {
+                    used.extend(held.copies(at).iter().filter(|_| !lookup.probe).map(|&slot| Used::of(catalog, slot)));
+                    continue;
+                }
                 _ if !lookup.prefix => continue,
                 (Some(Found::Miss), Source::Primary { saving, .. }) if !lookup.probe && saving.has(name(key)) => {
                     found.push(Found::EXPECTED[1].clone());
@@ -226,7 +238,7 @@ impl Backlog {
 }
 
 impl Usage {
-    fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], took: Duration) {
+    fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], used: &[Used], took: Duration) {
         let Self { totals, chains } = self;
         totals.lookup_took(took);
         let is_hit = |found: &Found| matches!(found, Found::Hit(_));
@@ -248,35 +260,23 @@ impl Usage {
         }
         match (lookup.probe, lookup.prefix) {
             (true, _) => {}
-            (false, true) => chains.push(tenant, &lookup.keys[..leading]),
-            (false, false) => {
-                let hits = lookup.keys.iter().zip(found).filter(|(_, found)| is_hit(found));
-                hits.for_each(|(key, _)| chains.push(tenant, &[*key]));
-            }
+            (false, true) => chains.push(tenant, used),
+            (false, false) => used.chunk_by(|a, b| a.key == b.key).for_each(|copies| chains.push(tenant, copies)),
         }
     }
 }
 
 impl Hits {
-    fn push(&mut self, tenant: TenantId, chain: &[KeyDigest]) {
-        if self.keys.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
+    fn push(&mut self, tenant: TenantId, chain: &[Used]) {
+        if self.copies.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
             self.chains.push((tenant, chain.len()));
-            self.keys.extend(chain.iter().map(|&key| Name { tenant, key }));
+            self.copies.extend(chain);
         }
     }
 
-    /// Gives each chain with the copies of its keys, as far as they are still stored.
-    pub fn resolve(&self, catalog: &Catalog, mut visit: impl FnMut(TenantId, &[Slot])) {
-        let (mut keys, mut slots) = (self.keys.iter().copied(), Vec::new());
-        for chains in self.chains.chunks(CHAINS_FOUND_AT_ONCE) {
-            let (held, mut end) = (catalog.find_all(keys.by_ref().take(chains.iter().map(|it| it.1).sum())), 0);
-            for &(tenant, length) in chains {
-                end += length;
-                slots.clear();
-                slots.extend((end - length..end).map(|at| held.copies(at)).take_while(|it| !it.is_empty()).flatten());
-                visit(tenant, &slots);
-            }
-        }
+    pub fn chains(&self) -> impl Iterator<Item = (TenantId, &[Used])> {
+        let mut rest = &self.copies[..];
+        self.chains.iter().filter_map(move |&(tenant, length)| Some((tenant, rest.split_off(..length)?)))
     }
 }
 

@@ -6,7 +6,7 @@
 //! ```
 //! # use kvkeep_namespace::*;
 //! # fn road(namespaces: &mut Namespaces, catalog: &kvkeep_catalog::Catalog, number: kvkeep_catalog::NamespaceNumber) {
-//! # let key = kvkeep_protocol::data::GrantKey([0; 32]);
+//! # let key = kvkeep_protocol::data::GrantKey([0; 16]);
 //! let rebuild = namespaces.begin_rebuild(catalog, number, key).unwrap();
 //! namespaces.finish_rebuild(rebuild.run());
 //! let place = namespaces.serving(number).unwrap().allocate(catalog.namespace(number), 4096);
@@ -63,7 +63,7 @@
 //! ```
 //! Freeing the range of a record that the log has not removed:
 //! ```compile_fail,E0639
-//! # fn wrong(removal: kvkeep_catalog::Removal, extents: kvkeep_catalog::Few<kvkeep_protocol::Extent>) {
+//! # fn wrong(removal: kvkeep_catalog::Removal, extents: kvkeep_protocol::Few<kvkeep_protocol::Extent>) {
 //! let forged = kvkeep_catalog::Removal { extents, ..removal };
 //! # }
 //! ```

@@ -11,9 +11,10 @@
 //! Either end may end a transfer early, and the other ignores whatever more it hears of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use siphasher::sip128::SipHasher24;
 
 use crate::{
-    Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId, footprint,
+    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, TenantId, few, footprint,
     limits::MAX_OBJECT_BYTES,
 };
 
@@ -111,7 +112,8 @@ pub struct Grant {
     /// Holds the epoch that it was granted in.
     pub generation: ExtentGeneration,
     /// Their lengths add up to the footprint that was asked for.
-    pub extents: Vec<Extent>,
+    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
+    pub extents: Few<Extent>,
     /// From [`GrantKey::seal`], so that a client can neither forge nor alter a grant.
     pub seal: [u8; 16],
     /// Higher for an object that is likelier to be read again. A hint, which the seal does not cover.
@@ -130,7 +132,7 @@ impl Grant {
 
 /// A secret that the primary shares with one node in its fence.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct GrantKey(pub [u8; 32]);
+pub struct GrantKey(pub [u8; 16]);
 
 impl std::fmt::Debug for GrantKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -139,14 +141,12 @@ impl std::fmt::Debug for GrantKey {
 }
 
 impl GrantKey {
-    /// Covers everything in the grant but its address, its priority and the seal itself.
+    /// SipHash-2-4 of everything in the grant but its address, its priority and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
         let mut message = smallvec::SmallVec::<[u8; 128]>::new();
-        let sealed = (tenant, identity, grant.namespace, grant.mount, grant.generation, &grant.extents);
+        let sealed = (tenant, identity, grant.namespace, grant.mount, grant.generation, &grant.extents[..]);
         sealed.serialize(&mut message).expect("writing to memory cannot fail");
-        let mut seal = [0; 16];
-        seal.copy_from_slice(&blake3::keyed_hash(&self.0, &message).as_bytes()[..16]);
-        seal
+        SipHasher24::new_with_key(&self.0).hash(&message).as_bytes()
     }
 
     pub fn accepts(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> bool {

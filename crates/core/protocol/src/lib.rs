@@ -5,6 +5,7 @@ mod checksum;
 pub mod control;
 pub mod data;
 mod extent;
+pub mod few;
 pub mod frame;
 mod generations;
 mod ids;
@@ -19,6 +20,7 @@ mod time;
 
 pub use checksum::Identity;
 pub use extent::*;
+pub use few::Few;
 pub use generations::Generations;
 pub use ids::*;
 pub use peer::Principal;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant};
+use crate::{Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant, few};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -202,7 +202,7 @@ pub struct Link {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reserved {
     /// One grant for each copy.
-    Granted(Vec<Grant>),
+    Granted(#[borsh(serialize_with = "few::write", deserialize_with = "few::read")] Few<Grant>),
     Exists,
     /// Another put of this key is under way.
     Busy,

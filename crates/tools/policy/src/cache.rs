@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block is in the index exactly while the policy knows its slot and a free map lacks its extents.
 
-use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, WriteBudget};
+use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used, WriteBudget};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
 use kvkeep_space::{FreeMap, Headroom, SPREAD, Turns, outgrows, starts_run};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -123,7 +123,10 @@ impl Cache {
             }));
         }
         self.requests += 1;
-        let hits: Vec<_> = chain.iter().map_while(|block| Some((digest(*block), *self.index.get(block)?))).collect();
+        let hits: Vec<_> = chain
+            .iter()
+            .map_while(|&block| Some(Used { key: digest(block), slot: *self.index.get(&block)?, size: 0 }))
+            .collect();
         self.policy.touch_chain(now, &hits);
         self.save(now, chain, &hits, bytes);
         self.trim();
@@ -138,21 +141,22 @@ impl Cache {
     }
 
     /// Reserves every block, then commits every block, as a client's batch does.
-    fn save(&mut self, now: Time, chain: &[u64], hits: &[(KeyDigest, Slot)], bytes: u64) {
+    fn save(&mut self, now: Time, chain: &[u64], hits: &[Used], bytes: u64) {
         let keys: Vec<_> = chain[hits.len()..].iter().map(|&block| digest(block)).collect();
         let depth = hits.len() as u32;
-        let save = Save { keys: &keys, parent: hits.last().map(|hit| hit.1), depth, ends_chain: true, pinned: false };
+        let save =
+            Save { keys: &keys, parent: hits.last().map(|hit| hit.slot), depth, ends_chain: true, pinned: false };
         let ranks = self.policy.assess(&save);
         let mut granted = Vec::new();
         let mut declining = false;
-        let parent = hits.last().map(|hit| hit.1).filter(|&parent| !self.policy.is_shared(parent));
+        let parent = hits.last().map(|hit| hit.slot).filter(|&parent| !self.policy.is_shared(parent));
         let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
         let mut disks: Vec<_> = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk)).collect();
         disks.dedup();
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
-                self.policy.touch_chain(now, &[(key, slot)]);
+                self.policy.touch_chain(now, &[Used { key, slot, size: 0 }]);
                 continue;
             }
             let disk = self.place(&mut disks, depth, bytes);

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot};
+use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used};
 use kvkeep_protocol::{Extent, KeyDigest, Time, footprint, limits::MAX_EXTENTS};
 use kvkeep_space::FreeMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -66,7 +66,11 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
 
     let insert = time("assess and insert a block", chains.len(), CHAIN, |index| save(&mut policy, rng, chains[index]));
     let touch = time("touch a block", CHAINS_TIMED, CHAIN, |_| {
-        let chain = chains[rng.random_range(0..chains.len())].iter().map(|&slot| (KeyDigest(rng.random()), slot));
+        let chain = chains[rng.random_range(0..chains.len())].iter().map(|&slot| Used {
+            key: KeyDigest(rng.random()),
+            slot,
+            size: 0,
+        });
         policy.touch_chain(now, &chain.collect::<Vec<_>>());
     });
     let replace = time("evict a block and save another", CHAINS_TIMED, CHAIN, |_| {

@@ -57,7 +57,7 @@ pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
         address: node(*number),
         mount: MountGeneration(1),
         generation: ExtentGeneration::new(Epoch(epoch), 1),
-        extents: Vec::new(),
+        extents: Default::default(),
         seal: [0; 16],
         priority: 0,
     };

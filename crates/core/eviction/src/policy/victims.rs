@@ -1,4 +1,4 @@
-//! Choosing what to evict: the least valuable block of a random sample.
+//! Choosing what to evict: the least valuable blocks of a random sample.
 //!
 //! Invariant: a block is chosen together with every branch that follows it, on whichever disks that lies. Those blocks
 //! are *expendable*: they go tail first, and before any other block, unless they are read meanwhile.
@@ -13,9 +13,11 @@ use crate::{
     table::{Descendant, Entry, List, State},
 };
 
-/// One choice takes the rest of a chain with it, so where chains are long it can afford a larger sample.
-const LOOKS_PER_VICTIM: f32 = 16.0;
-const MAX_SAMPLE: usize = 128;
+/// Each look is two cache misses. One sample gives several victims, which then come from the worst few percent.
+const SAMPLE: usize = 128;
+const VICTIMS_PER_SAMPLE: usize = 16;
+/// A small cache turns over too fast for an old sample to hold, so it takes fewer.
+const BLOCKS_PER_VICTIM: usize = 512;
 /// In the bits of a float, a sixteenth of a doubling. Blocks of one save differ by less, being a few ticks apart.
 const CLEARLY_MORE: u32 = 1 << 19;
 /// How often a choice may be overturned by a more valuable descendant.
@@ -35,6 +37,14 @@ impl Value {
     pub fn new(level: u32, age: u32) -> Self {
         Self { level, recency: !age }
     }
+}
+
+/// What is left of a sample.
+#[derive(Default)]
+pub(super) struct Shortlist {
+    /// With the tick of each one's last use. The least valuable is last.
+    blocks: Vec<(Slot, u32)>,
+    victims_left: usize,
 }
 
 /// Where the links of a chain stop.
@@ -69,8 +79,8 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
                 table.set_state(slot, State::Victim);
                 return Some(slot);
             }
-            let sample = self.policy.sample(self.queues, List::Unpinned);
-            let (value, slot) = sample.into_iter().map(|(slot, entry)| (self.policy.value(entry), slot)).min()?;
+            let slot = self.policy.next_candidate(self.queues)?;
+            let value = self.policy.value(self.policy.table.get(slot));
             let slot = self.policy.first_of_equals(self.queues, slot, value);
             let descendants = self.policy.table.descendants(slot, MAX_WALK);
             if self.skip_if_growing(slot, &descendants) {
@@ -79,7 +89,7 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
             attempts += 1;
             let gained = self.policy.inherit_from_descendants(slot, value, &descendants);
             if gained.is_none_or(|level| level != PINNED && attempts >= ATTEMPTS) {
-                self.policy.choose(slot, value, &descendants);
+                self.policy.choose(self.queues, slot, value, &descendants);
             }
         }
     }
@@ -165,6 +175,31 @@ impl Policy {
         }
     }
 
+    /// The least valuable block of the last sample that has not been used since, or else of a new one.
+    fn next_candidate(&mut self, queues: &[Queue]) -> Option<Slot> {
+        let shortlist = self.shortlists.entry(*queues.first()?).or_default();
+        while let Some((slot, used)) = shortlist.blocks.pop().filter(|_| shortlist.victims_left > 0) {
+            let entry = self.table.get(slot);
+            if (entry.used, entry.list()) == (used, Some(List::Unpinned))
+                && queues.contains(&Queue(entry.queue() as u32))
+            {
+                return Some(slot);
+            }
+        }
+        let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
+        let victims_left = (blocks / BLOCKS_PER_VICTIM).clamp(1, VICTIMS_PER_SAMPLE);
+        let sample = self.sample(queues, List::Unpinned).into_iter();
+        let mut sample: Vec<_> = sample.map(|(slot, entry)| (self.value(entry), slot, entry.used)).collect();
+        if sample.len() > victims_left {
+            sample.select_nth_unstable(victims_left);
+            sample.truncate(victims_left);
+        }
+        sample.sort_unstable();
+        let blocks = sample.iter().skip(1).rev().map(|&(_, slot, used)| (slot, used)).collect();
+        self.shortlists.insert(queues[0], Shortlist { blocks, victims_left });
+        sample.first().map(|&(_, slot, _)| slot)
+    }
+
     /// Goes back along the chain while the blocks are worth no more, and no other branch needs them. Otherwise one
     /// save's blocks, which are all but equal, would take several samples to find. It passes no more blocks than one of
     /// a sample stands for: a small disk that gave up whole chains would lose a tenth of its hits.
@@ -174,13 +209,14 @@ impl Policy {
             let entry = self.table.get(earlier);
             entry.state() == State::Live && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
         };
-        self.branch(slot).take(blocks / MAX_SAMPLE).take_while(is_equal).last().unwrap_or(slot)
+        self.branch(slot).take(blocks / SAMPLE).take_while(is_equal).last().unwrap_or(slot)
     }
 
-    fn choose(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) {
+    fn choose(&mut self, queues: &[Queue], slot: Slot, value: Value, descendants: &[Descendant]) {
         self.table.set_state(slot, State::Expendable);
         descendants.iter().for_each(|descendant| self.table.set_state(descendant.slot, State::Expendable));
-        self.victims_per_choice += ((descendants.len() + 1) as f32 - self.victims_per_choice) / 64.0;
+        let left = &mut self.shortlists.entry(queues[0]).or_default().victims_left;
+        *left = left.saturating_sub(descendants.len() + 1);
         if !self.table.get(slot).history().last && !self.shadow.is_winning() {
             self.victim_level = self.victim_level - self.victim_level / 64 + value.level / 64;
         }
@@ -211,7 +247,7 @@ impl Policy {
     fn sample(&mut self, queues: &[Queue], list: List) -> Vec<(Slot, Entry)> {
         let lists = queues.iter().map(|&queue| self.table.list(queue, list));
         let total: usize = lists.clone().map(<[Slot]>::len).sum();
-        let count = ((self.victims_per_choice * LOOKS_PER_VICTIM) as usize).min(MAX_SAMPLE).min(total);
+        let count = SAMPLE.min(total);
         // One from each equal part, so that the positions ascend.
         let part_start = |part: usize| (part * total / count) as u32;
         let mut positions =

@@ -5,11 +5,11 @@ mod declined;
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Few, Held, MAX_TENANTS, Name, NamespaceNumber, Place, PolicyHint, Save, Terms};
-use kvkeep_eviction::{Hint, Rank};
+use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, Place, PolicyHint, Save, Terms};
+use kvkeep_eviction::{Hint, Rank, Used};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    ConnectionId, Identity, ObjectId, TenantId, Time,
+    ConnectionId, Few, Identity, KeyDigest, ObjectId, TenantId, Time,
     data::Grant,
     is_footprint,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
@@ -59,6 +59,9 @@ struct Block<'a> {
     rank: Rank,
     /// From 0 for the saves likeliest to be read, to 1.
     standing: f64,
+    /// Whether this request has just been granted the block before it.
+    follows_grant: bool,
+    next: Option<KeyDigest>,
 }
 
 /// What is wrong with a request, if anything.
@@ -128,7 +131,8 @@ impl Granting<'_> {
             existing += 1;
             answers.push(Reserved::Exists);
         }
-        cx.ranking.used(cx.now, cx.catalog, tenant, &readable, self.request.pin);
+        let used = Vec::from_iter(readable.iter().map(|&slot| Used::of(cx.catalog, slot)));
+        cx.ranking.used(cx.now, tenant, &used, self.request.pin);
         let Some(head) = blocks.get(existing) else { return };
 
         let mut chain = Chain::before(cx, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
@@ -139,7 +143,9 @@ impl Granting<'_> {
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.policy.standing(ranks[at]));
             let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
-            let block = Block { wanted, replaces, rank: ranks[at], standing };
+            let next = blocks.get(at + 1).map(|next| next.identity.key);
+            let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));
+            let block = Block { wanted, replaces, rank: ranks[at], standing, follows_grant, next };
             let answer = match directory.find(cx.catalog, held.copies(first + at), &mut readable) {
                 Ok(()) => Reserved::Exists,
                 Err(Found::Later) => Reserved::Later,
@@ -187,7 +193,7 @@ impl Granting<'_> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
-        if let Some(parent) = parent(block.wanted) {
+        if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(parent, name.key, deadline);
         }
         let charged = match self.evictions.quota_room(cx, name.tenant, bytes * u64::from(request.copies)) {
@@ -217,7 +223,7 @@ impl Granting<'_> {
             return Err(Reserved::Declined);
         }
 
-        let (mut places, mut grants) = (Few::new(), Vec::with_capacity(homes.len()));
+        let (mut places, mut grants) = (Few::new(), Few::new());
         for (copy, &home) in homes.iter().enumerate() {
             self.placement.release_claim(name, copy);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
@@ -241,6 +247,7 @@ impl Granting<'_> {
             connection: self.writer,
             charged,
             deadline,
+            next: block.next,
             proposed: false,
         });
         Ok(Reserved::Granted(grants))
@@ -261,7 +268,7 @@ pub(super) fn allocate(
     let place = serving.allocate(logged, bytes).expect("it has room");
     let (&Place { namespace, mount, generation, .. }, address) = (&place, logged.mounted.disk.address.clone());
     let mut grant =
-        Grant { namespace, address, mount, generation, extents: place.extents.to_vec(), seal: [0; 16], priority };
+        Grant { namespace, address, mount, generation, extents: place.extents.clone(), seal: [0; 16], priority };
     grant.seal = serving.key().seal(tenant, identity, &grant);
     (place, grant)
 }

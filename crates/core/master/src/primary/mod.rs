@@ -122,7 +122,8 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
-        hits.resolve(cx.catalog, |tenant, copies| cx.ranking.used(cx.now, cx.catalog, tenant, copies, false));
+        cx.ranking.policy.prefetch(&hits.copies);
+        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(cx.now, tenant, chain, false));
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
@@ -431,8 +432,8 @@ impl Primary {
             self.copies.check(name);
         }
         reservation.homes.iter().for_each(|&home| self.placement.reachability.committed(cx.now, home));
-        if let Some(key) = reservation.save.hint.parent.filter(|_| accepted) {
-            self.evictions.growing.stored(cx.catalog, Name { key, ..name });
+        if accepted {
+            self.evictions.growing.stored(cx.catalog, &reservation);
         }
         grants::end(&reservation, &mut self.namespaces, &mut self.evictions, accepted);
     }

@@ -9,9 +9,9 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Few, Name, NamespaceNumber, Place, Save, TenantNumber};
+use kvkeep_catalog::{Name, NamespaceNumber, Place, Save, TenantNumber};
 use kvkeep_protocol::{
-    ConnectionId, ObjectId, TenantId, Time,
+    ConnectionId, Few, KeyDigest, ObjectId, TenantId, Time,
     objects::{Committed, Reply, Written},
     prefetch_whole, probe,
 };
@@ -31,6 +31,8 @@ pub(super) struct Reservation {
     /// The tenant whose quota it counts against.
     pub charged: Option<TenantNumber>,
     pub deadline: Time,
+    /// The block after it in its request, unless that commits along with it.
+    pub next: Option<KeyDigest>,
     pub proposed: bool,
 }
 
@@ -93,13 +95,14 @@ impl Reservations {
     pub fn commit(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
         self.prefetch(objects.iter().map(|written| Name { tenant, key: written.key }));
         let mut in_log = false;
-        for written in &objects {
+        for (at, written) in objects.iter().enumerate() {
             let name = Name { tenant, key: written.key };
             let Some(reservation) = self.by_name.get_mut(&name).filter(|held| held.is_for(written)) else {
                 probe::reached("master: a commit had no reservation");
                 continue;
             };
             in_log = true;
+            reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
             if !mem::replace(&mut reservation.proposed, true) {
                 reservation.save.append_to(cx.out.open_entry());
             }

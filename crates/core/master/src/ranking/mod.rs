@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Move, Name, NamespaceNumber, PolicyHint, Record, Removal, Slot, TenantNumber,
 };
-use kvkeep_eviction::{Hint, Policy, Rank};
+use kvkeep_eviction::{Hint, Policy, Rank, Used};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 
 pub(crate) use self::queues::Scope;
@@ -117,16 +117,14 @@ impl Ranking {
 
     /// A client has used these copies of a chain's leading blocks, head first. A lone key is a chain of one, and a chain
     /// that missed at its head has none.
-    pub fn used(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, copies: &[Slot], pin: bool) {
-        let chain = self.touch(now, catalog, copies, pin);
-        self.read_log.consider(now, &self.policy, tenant, &chain, pin);
-        let popular = chain.chunk_by(|a, b| a.0 == b.0).map(|copies| copies[0]);
-        let popular = popular.take_while(|&(_, slot)| self.policy.is_popular(slot));
-        let size = |slot: Slot| catalog.record(slot).size();
+    pub fn used(&mut self, now: Time, tenant: TenantId, chain: &[Used], pin: bool) {
+        self.touch(now, chain, pin);
+        self.read_log.consider(now, &self.policy, tenant, chain, pin);
+        let popular = &chain[..chain.iter().take_while(|copy| self.policy.is_popular(copy.slot)).count()];
+        let popular = popular.chunk_by(|a, b| a.key == b.key).map(|copies| (copies[0].key, u64::from(copies[0].size)));
         // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
-        let run = popular.clone().map(|(_, slot)| size(slot)).sum::<u64>().min(kvkeep_space::RUN_BYTES);
-        let demand: Vec<_> = popular.map(|(key, slot)| (key, run.max(size(slot)))).collect();
-        demand.into_iter().for_each(|(key, bytes)| self.add_demand(Name { tenant, key }, bytes));
+        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(kvkeep_space::RUN_BYTES);
+        popular.for_each(|(key, size)| self.add_demand(Name { tenant, key }, run.max(size)));
     }
 
     pub fn add_demand(&mut self, name: Name, bytes: u64) {
@@ -138,15 +136,13 @@ impl Ranking {
 
     /// On a standby, for a [`Command::Used`].
     pub fn told(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
-        let copies: Vec<_> = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key })).collect();
-        self.touch(now, catalog, &copies, pin);
+        let copies = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
+        self.touch(now, &Vec::from_iter(copies.map(|slot| Used::of(catalog, slot))), pin);
     }
 
-    fn touch(&mut self, now: Time, catalog: &Catalog, copies: &[Slot], pin: bool) -> Vec<(KeyDigest, Slot)> {
-        let chain: Vec<_> = copies.iter().map(|&slot| (catalog.record(slot).key, slot)).collect();
-        self.policy.touch_chain(now, &chain);
-        chain.iter().filter(|_| pin).for_each(|&(_, slot)| self.policy.pin(slot));
-        chain
+    fn touch(&mut self, now: Time, chain: &[Used], pin: bool) {
+        self.policy.touch_chain(now, chain);
+        chain.iter().filter(|_| pin).for_each(|copy| self.policy.pin(copy.slot));
     }
 
     /// The uses that should go into the log, for the standbys.

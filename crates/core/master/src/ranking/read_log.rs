@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use kvkeep_catalog::Command;
-use kvkeep_eviction::{Policy, Slot};
-use kvkeep_protocol::{KeyDigest, TenantId, Time};
+use kvkeep_eviction::{Policy, Slot, Used};
+use kvkeep_protocol::{TenantId, Time};
 use rustc_hash::FxHashSet;
 
 const ROUND: Duration = Duration::from_millis(50);
@@ -24,7 +24,7 @@ pub(super) struct ReadLog {
 }
 
 impl ReadLog {
-    pub fn consider(&mut self, now: Time, policy: &Policy, tenant: TenantId, read: &[(KeyDigest, Slot)], pin: bool) {
+    pub fn consider(&mut self, now: Time, policy: &Policy, tenant: TenantId, read: &[Used], pin: bool) {
         if now >= self.next_round {
             (self.keys_this_round, self.next_round) = (0, now + ROUND);
         }
@@ -32,9 +32,9 @@ impl ReadLog {
             self.popular.clear();
             self.next_period = now + POPULAR_PERIOD;
         }
-        let is_news = |&&(_, slot): &&(_, Slot)| !policy.is_popular(slot) || self.popular.insert(slot);
+        let is_news = |&&Used { slot, .. }: &&Used| !policy.is_popular(slot) || self.popular.insert(slot);
         if pin && !read.is_empty() || self.keys_this_round < KEYS_PER_ROUND && read.iter().filter(is_news).count() > 0 {
-            let chain: Vec<_> = read.chunk_by(|a, b| a.0 == b.0).map(|copies| copies[0].0).collect();
+            let chain: Vec<_> = read.chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key).collect();
             self.keys_this_round += chain.len();
             self.unlogged.push(Command::Used { tenant, chain, pin });
         }

@@ -25,7 +25,7 @@ fn client_of(chain: u64) -> ConnectionId {
     [CLIENT, OTHER_CLIENT][chain as usize % 2]
 }
 
-type Granted = (Identity, Vec<Grant>);
+type Granted = (Identity, kvkeep_protocol::Few<Grant>);
 
 enum Asked {
     Reserve(u64, Reserve),

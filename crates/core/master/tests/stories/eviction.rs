@@ -14,7 +14,7 @@ struct Saving {
     /// A request for each block alone.
     blocks: Vec<Reserve>,
     waiting: Vec<usize>,
-    writing: Vec<(usize, Vec<Grant>)>,
+    writing: Vec<(usize, kvkeep_protocol::Few<Grant>)>,
 }
 
 impl Saving {

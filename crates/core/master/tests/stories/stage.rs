@@ -318,7 +318,7 @@ impl Stage {
     }
 
     #[track_caller]
-    pub fn save(&mut self, connection: ConnectionId, reserve: &Reserve) -> Vec<Grant> {
+    pub fn save(&mut self, connection: ConnectionId, reserve: &Reserve) -> Few<Grant> {
         let granted = (0..10).find_map(|_| match self.reserve(connection, reserve) {
             Reserved::Granted(grants) => Some(grants),
             Reserved::Later => None,

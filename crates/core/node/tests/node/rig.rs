@@ -107,7 +107,7 @@ impl Rig {
     }
 
     fn key(&self) -> GrantKey {
-        GrantKey([(self.epoch.0 * 16) as u8 + self.mount.0 as u8; 32])
+        GrantKey([(self.epoch.0 * 16) as u8 + self.mount.0 as u8; 16])
     }
 
     pub fn fence(&mut self) {

@@ -21,7 +21,7 @@ use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const CHUNK: u64 = CHUNK_BYTES as u64;
-const KEY: GrantKey = GrantKey([3; 32]);
+const KEY: GrantKey = GrantKey([3; 16]);
 
 pub fn endpoint(role: Role) -> Endpoint {
     Endpoint::new(&Security::default(), role).unwrap()

@@ -10,6 +10,8 @@ use kvkeep_catalog::{Catalog, Name};
 use kvkeep_eviction::End;
 use kvkeep_protocol::{KeyDigest, Time};
 
+use crate::primary::reservations::Reservation;
+
 /// As many as there may be reservations.
 const MAX_ENTRIES: usize = 1 << 18;
 /// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
@@ -19,7 +21,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 type Awaited = HashMap<KeyDigest, (KeyDigest, Time), FixedState>;
 
 pub(in crate::primary) struct Growing {
-    /// An abort leaves its entry here, since the client usually starts that block over.
+    /// Only of stored blocks, and of those that a request follows on from. An abort leaves its entry here, since the client usually starts that block over.
     successors: Awaited,
     parents: Awaited,
     /// The last block stored, which is usually the next one's parent.
@@ -43,14 +45,17 @@ impl Growing {
         self.successors.get(&parent).map(|&(successor, _)| successor)
     }
 
-    /// The block after `parent` has been stored.
-    pub fn stored(&mut self, catalog: &Catalog, parent: Name) {
-        if let Some((successor, deadline)) = self.successors.remove(&parent.key)
-            && self.parents.len() < MAX_ENTRIES
-            && self.newest.replace(successor) != Some(parent.key)
-            && catalog.holder(parent).is_none()
-        {
-            self.parents.insert(successor, (parent.key, deadline));
+    /// A chain's blocks mostly commit together, and then leave no entry here.
+    pub fn stored(&mut self, catalog: &Catalog, block: &Reservation) {
+        let (name, previous) = (block.name(), self.newest.replace(block.name().key));
+        let is_awaited = |&key: &KeyDigest| catalog.holder(Name { key, ..name }).is_none();
+        if let Some(next) = block.next.filter(is_awaited) {
+            self.expect(name.key, next, block.deadline);
+        }
+        let Some(parent) = block.save.hint.parent else { return };
+        self.successors.remove(&parent);
+        if previous != Some(parent) && self.parents.len() < MAX_ENTRIES && is_awaited(&parent) {
+            self.parents.insert(name.key, (parent, block.deadline));
         }
     }
 

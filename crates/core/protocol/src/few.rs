@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub type Few<T> = smallvec::SmallVec<[T; 1]>;
 
-pub(crate) fn write<T: BorshSerialize>(items: &Few<T>, out: &mut impl Write) -> io::Result<()> {
+pub fn write<T: BorshSerialize>(items: &Few<T>, out: &mut impl Write) -> io::Result<()> {
     items.as_slice().serialize(out)
 }
 
 #[inline]
-pub(crate) fn read<T: BorshDeserialize>(input: &mut impl Read) -> io::Result<Few<T>> {
+pub fn read<T: BorshDeserialize>(input: &mut impl Read) -> io::Result<Few<T>> {
     let mut items = Few::new();
     for _ in 0..u32::deserialize_reader(input)? {
         items.push(T::deserialize_reader(input)?);
