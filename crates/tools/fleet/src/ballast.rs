@@ -4,9 +4,10 @@
 //! The masters can't tell: they grant, log, evict, snapshot and rebuild these records as they do any others.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, VecDeque},
     sync::{Arc, Weak},
     thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -18,7 +19,7 @@ use kvkeep_protocol::{
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT},
     mount::{self, Health, Mount, NodeMessage, NodeOrder},
-    objects::{Committed, Link, Reply, Request, Reserve, Reserved, Wanted, Written},
+    objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, View, Wanted, Written},
 };
 use parking_lot::Mutex;
 
@@ -26,11 +27,15 @@ use crate::ledger::PREFIX;
 
 pub const TENANT: &str = "ballast";
 const RECORDS_PER_DISK: u64 = 150_000;
-const DISKS_PER_HOST: usize = 20;
+const HOSTS: usize = 20;
 /// Over all hosts.
 const PREFIXES_IN_FLIGHT: usize = 256;
 /// A prefix's blocks are half of this size, this size, or half as large again.
 const MEAN_BYTES: u64 = 4 << 20;
+/// A host looks up this many of its latest keys, which is far more than a CPU's cache holds the records of.
+const RECENT_KEYS: usize = 1 << 17;
+/// A host offers no more lone puts while it has this many under way.
+const LONE_IN_FLIGHT: usize = 4096;
 
 pub struct Ballast {
     hosts: Vec<(Arc<Mutex<Host>>, MasterLinks)>,
@@ -47,6 +52,9 @@ struct Host {
     saves: HashMap<RequestId, (usize, Vec<Identity>)>,
     begun: u64,
     saved: u64,
+    /// The latest keys saved, for lookups.
+    recent: VecDeque<KeyDigest>,
+    hits: u64,
     /// Prefixes are kept under way, this many at a time, until `saved` reaches the second.
     wanted: (usize, u64),
 }
@@ -62,9 +70,8 @@ impl Ballast {
     pub fn mount(cluster: &Cluster, records: u64) -> Result<Self> {
         let count = records.div_ceil(RECORDS_PER_DISK) as usize;
         let each = records.div_ceil(count.max(1) as u64);
-        let disks = Vec::from_iter(0..count);
-        let start = |numbers: &[usize]| {
-            let disks = numbers.iter().map(|&number| Disk::new(number, each)).collect::<Result<_>>()?;
+        let start = |host: usize| {
+            let disks = (host..count).step_by(HOSTS).map(|number| Disk::new(number, each)).collect::<Result<_>>()?;
             let host = Arc::new(Mutex::new(Host { disks, ..Host::default() }));
             let (endpoint, hearer) = (Endpoint::new(&cluster.security(), Role::Tenant(TENANT.into()))?, host.clone());
             let hear = move |links: &LinkSender, event| hearer.lock().hear(links, event);
@@ -73,7 +80,7 @@ impl Ballast {
             thread::spawn(move || beat(&beater, &sender));
             Ok((host, links))
         };
-        Ok(Self { hosts: disks.chunks(DISKS_PER_HOST).map(start).collect::<Result<_>>()?, disks: count })
+        Ok(Self { hosts: (0..count.min(HOSTS)).map(start).collect::<Result<_>>()?, disks: count })
     }
 
     /// Starts to save this many more records, as fast as they are taken, in place of any that were asked for before.
@@ -84,6 +91,28 @@ impl Ballast {
             host.wanted = (PREFIXES_IN_FLIGHT.div_ceil(self.hosts.len()), host.saved.saturating_add(share));
             host.save_more(links.sender());
         }
+    }
+
+    /// Offers puts and lookups of one key a request, at these rates a second, until the result is dropped.
+    pub fn offer_lone(&self, rates: [f64; 2]) -> Arc<()> {
+        let (running, began, hosts) = (Arc::new(()), Instant::now(), self.hosts.len() as f64);
+        for (host, links) in &self.hosts {
+            let (host, links, running) = (host.clone(), links.sender().clone(), Arc::downgrade(&running));
+            thread::spawn(move || {
+                let mut offered = [0; 2];
+                while running.strong_count() > 0 {
+                    let due = rates.map(|rate| (began.elapsed().as_secs_f64() * rate / hosts) as u64);
+                    host.lock().offer_lone(&links, due[0] - offered[0], due[1] - offered[1]);
+                    offered = due;
+                    thread::sleep(Duration::from_micros(100));
+                }
+            });
+        }
+        running
+    }
+
+    pub fn hits(&self) -> u64 {
+        self.hosts.iter().map(|(host, _)| host.lock().hits).sum()
     }
 
     pub fn saved(&self) -> u64 {
@@ -125,6 +154,12 @@ impl Host {
                 let answer = self.disks.iter_mut().find(|disk| disk.id == id).and_then(|disk| disk.obey(order));
                 answer.into_iter().for_each(|answer| self.send(links, ToMaster::Node(id, answer)));
             }
+            LinkEvent::Message(
+                _,
+                FromMaster::Reply(_, Reply::Found(found) | Reply::View(View { found: Some(found), .. })),
+            ) => {
+                self.hits += u64::from(matches!(found[..], [Found::Hit(_)]));
+            }
             LinkEvent::Message(_, FromMaster::Reply(request, reply)) => self.answered(links, request, reply),
             _ => {}
         }
@@ -137,21 +172,34 @@ impl Host {
 
     fn save_more(&mut self, links: &LinkSender) {
         while self.saves.len() < self.wanted.0 && self.saved + ((self.saves.len() * PREFIX) as u64) < self.wanted.1 {
-            self.begun += 1;
-            let (request, disk) = (RequestId(self.begun), self.begun as usize % self.disks.len());
-            let (size, mut parent) = (MEAN_BYTES / 2 * rand::random_range(1..=3), None);
-            let block = |depth: usize| {
-                let key = KeyDigest::from(rand::random::<u128>());
-                let link = Link { parent: parent.replace(key), depth: depth as u16, is_last: depth + 1 == PREFIX };
-                let identity = Identity { key, object: rand::random::<u128>().into(), size };
-                Wanted { identity, footprint: footprint(size), link: Some(link) }
-            };
-            let objects: Vec<_> = (0..PREFIX).map(block).collect();
-            self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
-            let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
-            let reserve = Reserve { objects, copies: 1, own_disk, avoid, hold_ms: 5000, ttl_s: 0, pin: false };
-            self.send(links, ToMaster::Request(request, Request::Reserve(reserve)));
+            self.save(links, PREFIX);
         }
+    }
+
+    fn offer_lone(&mut self, links: &LinkSender, puts: u64, lookups: u64) {
+        (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1));
+        for _ in 0..lookups {
+            let Some(&key) = self.recent.get(rand::random_range(0..self.recent.len().max(1))) else { return };
+            let lookup = Lookup { keys: vec![key], prefix: false, probe: false, asked: 1 };
+            self.send(links, ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
+        }
+    }
+
+    fn save(&mut self, links: &LinkSender, blocks: usize) {
+        self.begun += 1;
+        let (request, disk) = (RequestId(self.begun), self.begun as usize % self.disks.len());
+        let (size, mut parent) = (MEAN_BYTES / 2 * rand::random_range(1..=3), None);
+        let block = |depth: usize| {
+            let key = KeyDigest::from(rand::random::<u128>());
+            let link = Link { parent: parent.replace(key), depth: depth as u16, is_last: depth + 1 == blocks };
+            let identity = Identity { key, object: rand::random::<u128>().into(), size };
+            Wanted { identity, footprint: footprint(size), link: Some(link).filter(|_| blocks > 1) }
+        };
+        let objects: Vec<_> = (0..blocks).map(block).collect();
+        self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
+        let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
+        let reserve = Reserve { objects, copies: 1, own_disk, avoid, hold_ms: 5000, ttl_s: 0, pin: false };
+        self.send(links, ToMaster::Request(request, Request::Reserve(reserve)));
     }
 
     /// Blocks that get no grant are given up. A prefix that got none is replaced only at the next heartbeat or commit.
@@ -172,6 +220,8 @@ impl Host {
             }
             Reply::Committed(verdicts) => {
                 self.saved += verdicts.iter().filter(|&&verdict| verdict == Committed::Saved).count() as u64;
+                self.recent.extend(blocks.iter().map(|block| block.key));
+                self.recent.drain(..self.recent.len().saturating_sub(RECENT_KEYS));
                 self.save_more(links);
             }
             _ => {}
@@ -184,7 +234,7 @@ impl Disk {
         // Eviction keeps 4% free.
         let length = (records * footprint(MEAN_BYTES) / 96 * 100).next_multiple_of(BLOCK_BYTES);
         let geometry = Geometry { data: Extent { offset: BLOCK_BYTES, length }, max_extents: 8 * RECORDS_PER_DISK };
-        let host = format!("ballast-{}.invalid", number / DISKS_PER_HOST);
+        let host = format!("ballast-{}.invalid", number % HOSTS);
         let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
         let (instance, path) = (rand::random::<u128>().into(), number.to_string());
         let mount = Mount { instance, replaces: None, disk, seen: None, path, problems: Vec::new() };

@@ -43,7 +43,7 @@ pub enum Phase {
     Lone,
     /// As many puts as are taken beside 900,000 keys looked up a second, and then 2 and 4 times as many
     Puts,
-    /// As many puts of ballast as are taken, which shows the masters' own limit
+    /// Puts of ballast, which show the masters' own limit: as many prefixes as are taken, and then the peak in lone keys
     Ballast,
     /// As many lookups as are taken
     Lookups,
@@ -99,7 +99,7 @@ impl<'a> Run<'a> {
             Phase::Lone => self.lone(),
             Phase::Puts => self.puts(),
             Phase::Ballast if self.args.ballast == 0 => Ok(self.report.say("  skipped: there is no ballast")?),
-            Phase::Ballast => self.ballast_puts(),
+            Phase::Ballast => self.ballast_puts().and_then(|()| self.lone_ballast()),
             Phase::Lookups => self.timed("flat_out_", &[Stream::flat_out(Lookup, LOOKUPS_IN_FLIGHT)]).map(drop),
             Phase::Failover if self.args.masters == 1 => Ok(self.report.say("  skipped: there is no standby")?),
             Phase::Failover => {
@@ -299,6 +299,18 @@ impl<'a> Run<'a> {
         self.fleet.wait("the last puts", |fleet| Ok(fleet.ballast.is_idle()))?;
         self.report.measured("ballast_evicted_keys_per_s", rates.0)?;
         Ok(self.report.measured("ballast_put_keys_per_s", rates.1)?)
+    }
+
+    /// The peak's rates at one key a request, which real clients can't offer from one machine. They only time lookups.
+    fn lone_ballast(&mut self) -> Result<()> {
+        let offering = self.fleet.ballast.offer_lone([PEAK_PUTS, PEAK_GETS].map(|rate| rate * self.args.load));
+        let (began, saved, hits) = (Instant::now(), self.fleet.ballast.saved(), self.fleet.ballast.hits());
+        self.through_snapshot("lone_ballast_", &self.traffic(1.0)[2..])?;
+        let rate = |count: u64| count as f64 / began.elapsed().as_secs_f64();
+        self.report.measured("lone_ballast_put_keys_per_s", rate(self.fleet.ballast.saved() - saved))?;
+        self.report.measured("lone_ballast_hit_keys_per_s", rate(self.fleet.ballast.hits() - hits))?;
+        drop(offering);
+        self.fleet.wait("the last puts", |fleet| Ok(fleet.ballast.is_idle()))
     }
 
     /// Gives the milliseconds from the fault until every disk is open.
