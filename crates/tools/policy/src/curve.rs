@@ -82,29 +82,16 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
 fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
     let block_size = args.blocks.bytes().unwrap_or(USUAL_BLOCK_SIZE);
-    let settings = Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, block_size, seed };
-    let mut groups: Vec<_> = (0..args.groups).map(|_| Cache::new(settings)).collect();
+    let mut cache =
+        Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, block_size, seed });
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };
     for disk in 0..disks {
-        let bytes = u64::from((capacity_blocks + disk) / disks) * BLOCK_BYTES;
-        groups[disk as usize % args.groups].add_disk_with_spare(bytes, spare_bytes);
+        cache.add_disk_with_spare(u64::from((capacity_blocks + disk) / disks) * BLOCK_BYTES, spare_bytes);
     }
-    // Each group sees the blocks of a chain that hash to it, as a chain of their own.
-    let group_of = |block: u64| usize::from(crate::cache::digest(block).0[5]) % args.groups;
-    let request = |request: &Request| {
-        let hits = request.blocks.iter().take_while(|&&block| groups[group_of(block)].contains(block)).count();
-        for (number, group) in groups.iter_mut().enumerate() {
-            let share: Vec<_> = request.blocks.iter().copied().filter(|&block| group_of(block) == number).collect();
-            if !share.is_empty() {
-                group.request(Time(request.at), &share, BLOCK_BYTES);
-            }
-        }
-        hits
-    };
-    let hits: Vec<_> = requests.iter().map(request).collect();
-    let cache = &groups[0];
+    let hits: Vec<_> =
+        requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES)).collect();
     let lru = baselines::lru(requests, capacity_blocks as usize);
     let belady = baselines::belady(requests, capacity_blocks as usize);
     let rates = |range: Range<usize>| {

@@ -46,9 +46,6 @@ pub struct Args {
     /// How many disks share that capacity
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000))]
     disks: u32,
-    /// Split the keys and disks among this many master groups, by the hash of each key
-    #[arg(long, default_value_t = 1)]
-    groups: usize,
     /// Take the capacity as raw disk, as a master does: keep 4% free, and evict before each save, not after
     #[arg(long)]
     evict_ahead: bool,
