@@ -213,8 +213,8 @@ impl Policy {
     }
 
     /// Reads ahead for [`Self::touch_chain`], so that the cache misses overlap.
-    pub fn prefetch(&self, copies: &[Used]) {
-        copies.iter().for_each(|copy| self.table.prefetch(copy.slot));
+    pub fn prefetch<'a>(&self, copies: impl Iterator<Item = &'a Used>) {
+        copies.for_each(|copy| _ = std::hint::black_box(self.table.get(copy.slot)));
     }
 
     /// Whether a block is read so often that further reads are not counted, and only keep it recent.

@@ -5,7 +5,7 @@
 mod links;
 
 use kvkeep_catalog::Paged;
-use kvkeep_protocol::{Geometry, prefetch_whole};
+use kvkeep_protocol::Geometry;
 pub use links::Descendant;
 use links::{FORKED, Fork};
 
@@ -125,10 +125,6 @@ impl Table {
     /// A vacant entry for any slot that is not stored.
     pub fn get(&self, slot: Slot) -> Entry {
         *self.entries.get(slot.0 as usize).unwrap_or(&Entry::VACANT)
-    }
-
-    pub fn prefetch(&self, slot: Slot) {
-        self.entries.get(slot.0 as usize).into_iter().for_each(prefetch_whole);
     }
 
     pub fn stored(&self, slot: Slot) -> Option<Entry> {

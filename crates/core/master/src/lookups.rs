@@ -80,7 +80,7 @@ struct Usage {
 pub(crate) struct Hits {
     /// With how many of the copies are theirs.
     chains: Vec<(TenantId, usize)>,
-    pub copies: Vec<Used>,
+    copies: Vec<Used>,
 }
 
 impl Lookups {

@@ -86,7 +86,7 @@ impl Connections {
                         let (work, is_urgent) =
                             (work(&message).min(WINDOW_WORK), matches!(message, ToMaster::Node(..)));
                         let room = window.clone().acquire_many_owned(work).await.expect("it is never closed");
-                        let event = Event::Message(connection, peer.clone(), Box::new(message), room);
+                        let event = Event::Message(connection, peer.clone(), message, room);
                         if is_urgent { self.events.urgent(event) } else { self.events.request(work, event) }
                     }
                 }

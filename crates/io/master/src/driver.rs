@@ -81,7 +81,7 @@ impl Driver {
         match event {
             Event::TenantName(name) => self.master.learn_tenant_name(name),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),
-            Event::Message(connection, from, message, _) => self.master.receive_from(now, connection, &from, *message),
+            Event::Message(connection, from, message, _) => self.master.receive_from(now, connection, &from, message),
             Event::Closed(connection) => self.master.closed(connection),
             Event::Peer(connection, from, message, _) => {
                 self.master.peer_message(now, &from, *message);

@@ -19,7 +19,7 @@ pub enum Event {
     Message(
         ConnectionId,
         Principal,
-        Box<ToMaster>,
+        ToMaster,
         #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit,
     ),
     Closed(ConnectionId),

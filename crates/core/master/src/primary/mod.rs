@@ -59,6 +59,8 @@ use crate::{
 
 /// How often leases, reservations and placement weights are looked over.
 const ROUND: Duration = Duration::from_millis(50);
+/// Enough that the cache misses of lone keys overlap, and few enough that prefixes stay cached.
+const PREFETCHED_CHAINS: usize = 32;
 
 pub(crate) struct Primary {
     pub reads: Reads,
@@ -122,8 +124,10 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
-        cx.ranking.policy.prefetch(&hits.copies);
-        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(cx.now, tenant, chain, false));
+        for chains in Vec::from_iter(hits.chains()).chunks(PREFETCHED_CHAINS) {
+            cx.ranking.policy.prefetch(chains.iter().flat_map(|(_, chain)| *chain));
+            chains.iter().for_each(|&(tenant, chain)| cx.ranking.used(cx.now, tenant, chain, false));
+        }
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
