@@ -27,6 +27,8 @@ use crate::context::{Caller, Context};
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
+/// At the record limit each reservation evicts, so they may hold only one part in this many of it.
+const RESERVED_PART: u64 = 4;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
 const MAX_AVOIDED: usize = 64;
@@ -110,7 +112,8 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Ve
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
     pub fn answer(mut self, cx: &mut Context, held: &Held) -> Reply {
-        if cx.out.is_backed_up() || self.reservations.len() >= MAX_RESERVATIONS {
+        let most = MAX_RESERVATIONS.min((cx.config.max_records / RESERVED_PART) as usize);
+        if cx.out.is_backed_up() || self.reservations.len() > most {
             return Reply::Overloaded;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());

@@ -1,7 +1,7 @@
 //! Large caches under crowds of clients, with faults in between.
 
 use kvkeep_master::Config;
-use kvkeep_protocol::{admin::*, objects::*, *};
+use kvkeep_protocol::{admin::*, control::ToMaster, objects::*, *};
 use rand::Rng;
 
 use crate::{crowd::*, stage::*};
@@ -194,4 +194,19 @@ fn large_victims_among_small_objects_do_not_empty_a_disk() {
         least = if chain > 40 { least.min(crowd.stage.namespace(0).used) } else { least };
     }
     assert!(least > DISK_BYTES / 100 * 93, "{}% full", least * 100 / DISK_BYTES);
+}
+
+#[test]
+fn reservations_past_the_record_limit_do_not_empty_the_cache() {
+    const LIMIT: u64 = 640;
+    let mut crowd = crowd(0, 1, 8 << 30, |config| config.max_records = LIMIT);
+    flush_lone_puts(&mut crowd, 0..1, LIMIT as usize);
+    crowd.commit();
+    crowd.finish();
+    for chain in 1..100 {
+        let reserve = crowd.chain(2 * chain, 10, SMALL);
+        crowd.stage.send(CLIENT, ToMaster::Request(RequestId(chain), Request::Reserve(reserve)));
+    }
+    let records = crowd.stage.master.catalog().records();
+    assert!((LIMIT * 3 / 4 - 10..LIMIT).contains(&records), "{records}");
 }

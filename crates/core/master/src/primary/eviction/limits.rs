@@ -17,8 +17,8 @@ use crate::{
 
 /// A millisecond or so of work, beside one more victim for each put under way. The rest waits for the next flush.
 const VICTIMS_PER_FLUSH: usize = 1024;
-/// Eviction keeps one part in this many of a quota free, so that puts seldom wait, and at most that of the record limit.
-const HEADROOM: u64 = 32;
+/// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
+const QUOTA_HEADROOM: u64 = 32;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
@@ -93,7 +93,7 @@ impl Evictions {
             let (staying, quota) = (tenant.used - self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
             let account = self.accounts.entry(number).or_default();
             account.waiting = 0;
-            let bytes = (staying + account.reserved).saturating_sub(quota - quota / HEADROOM);
+            let bytes = (staying + account.reserved).saturating_sub(quota - quota / QUOTA_HEADROOM);
             let before = self.victims.len();
             let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
             self.evict_up_to(cx, scope, Amount { bytes, extents: 0 }, most, effort);
@@ -107,11 +107,9 @@ impl Evictions {
     fn keep_to_record_limit(&mut self, cx: &mut Context, reserved: usize, most: usize) {
         let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH) as usize;
-        // An overload can reserve more than the limit, for puts that will mostly time out.
-        let headroom = (cx.config.max_records / HEADROOM).min(reserved as u64);
         for _ in 0..most / batch {
             let staying = catalog.records() - self.victims.len() as u64;
-            if staying + headroom <= cx.config.max_records {
+            if staying == 0 || staying + reserved as u64 <= cx.config.max_records {
                 break;
             }
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
