@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use kvkeep_host::open_file_limit;
 use kvkeep_protocol::Address;
-use rustix::process::{Resource, getrlimit};
 
 use crate::session::Session;
 
@@ -20,7 +20,7 @@ pub(crate) struct Sessions {
 
 impl Sessions {
     pub fn new(lanes_per_node: usize, random: u128) -> Self {
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let descriptors = open_file_limit();
         Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, last_number: random, to_dial: Vec::new() }
     }
 

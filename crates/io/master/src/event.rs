@@ -12,6 +12,7 @@ use crate::inbox::Inbox;
 pub type Events = Arc<Inbox<Event>>;
 
 /// What other threads tell the core thread.
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages, and a box would cost each a cache miss")]
 pub enum Event {
     Connected(ConnectionId, Principal),
     TenantName(String),

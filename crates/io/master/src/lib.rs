@@ -33,10 +33,7 @@ use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 pub use memory::Allocator;
-use rustix::{
-    io::fcntl_dupfd_cloexec,
-    process::{Resource, getrlimit},
-};
+use rustix::io::fcntl_dupfd_cloexec;
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},
     iterator::Signals,
@@ -60,7 +57,7 @@ use crate::{
 };
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
-const OWN_DESCRIPTORS: u64 = 80;
+const OWN_DESCRIPTORS: usize = 80;
 const CLOSING_TIME: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -163,8 +160,7 @@ fn make_room_for_descriptors(connections: usize) {
 
 /// How many connections the limit on open files leaves room for.
 fn connection_limit(wanted: u32) -> anyhow::Result<usize> {
-    let reserved = OWN_DESCRIPTORS + SPARE_CONNECTIONS as u64;
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let (files, reserved) = (kvkeep_host::open_file_limit(), OWN_DESCRIPTORS + SPARE_CONNECTIONS);
     anyhow::ensure!(files > reserved, "a master needs more than {reserved} open files: raise `ulimit -n`");
-    Ok((files - reserved).min(wanted.into()) as usize)
+    Ok((files - reserved).min(wanted as usize))
 }

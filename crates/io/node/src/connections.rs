@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kvkeep_host::open_file_limit;
 use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
@@ -42,7 +42,7 @@ pub(crate) struct Connections {
 impl Connections {
     pub fn new(shared: Arc<Shared>) -> Self {
         // The rest are for master links, copies, and whatever else the process does.
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let descriptors = open_file_limit();
         let limit = MAX_CONNECTIONS.min(descriptors.saturating_sub((descriptors / 8).max(32)));
         Self { shared, schedulers: Arc::default(), limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
     }

@@ -9,9 +9,9 @@ use std::{
 use anyhow::{Result, ensure};
 use kvkeep::{Client, Config, Operation, Status};
 use kvkeep_cluster::{MARKER, PATIENCE, interrupted};
+use kvkeep_host::open_file_limit;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::process::{Resource, getrlimit};
 
 use crate::{
     Kind, Stream, Tally, Traffic,
@@ -61,9 +61,9 @@ impl Worker {
     }
 
     pub(crate) fn check_room(clients: usize, peers: usize) -> Result<()> {
-        let needed = (clients * (peers + DESCRIPTORS) + 100) as u64;
+        let needed = clients * (peers + DESCRIPTORS) + 100;
         ensure!(
-            getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed),
+            open_file_limit() >= needed,
             "this needs {needed} open files: raise `ulimit -n`, pass fewer --clients, or share them among several `bench fleet load`"
         );
         Ok(())
