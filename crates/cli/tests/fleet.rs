@@ -276,13 +276,17 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
     for key in positive.split_whitespace() {
         assert!(is_over(key, 0.0), "{key} in {figures}");
     }
-    // A rate counts the calls that end within its phase of 200 ms. On a starved machine none may.
-    let were_slow = |calls| is_over(&format!("{calls}_p50_ms"), 100.0);
-    for calls in ["steady_get", "busy_put", "flat_out_lookup", "killed_get"] {
-        assert!(is_over(&format!("{calls}_keys_per_s"), 0.0) || were_slow(calls), "{calls} in {figures}");
+    // A rate counts the calls that end within its phase of 200 ms, which on a slow disk may be none. All are timed.
+    let figure = |key: &str| figures[key].as_f64().unwrap_or_else(|| panic!("{key} in {figures}"));
+    for calls in ["busy_put", "flat_out_lookup", "killed_get"] {
+        assert!(is_over(&format!("{calls}_p50_ms"), 0.0), "{calls} in {figures}");
     }
-    let is_excused = were_slow("overload_4x_put") || !is_over("busy_put_keys_per_s", 0.0);
-    assert!(is_over("overload_4x_share_of_best", 0.0) || is_excused, "{figures}");
+    let rates = ["steady_get", "flat_out_lookup", "killed_get"].map(|calls| figure(&format!("{calls}_keys_per_s")));
+    assert!(rates.iter().any(|&rate| rate > 0.0), "{figures}");
+    let best = figure("busy_put_keys_per_s");
+    if let Some(rate) = figures["overload_4x_put_keys_per_s"].as_f64().filter(|_| best > 0.0) {
+        assert!((figure("overload_4x_share_of_best") - rate / best).abs() < 0.01 * (1.0 + rate / best), "{figures}");
+    }
     Ok(())
 }
 
