@@ -25,8 +25,6 @@ _PER_TOKEN_OUTPUTS = ("output_attentions", "output_hidden_states")
 _POSITIONS = ("position_ids", "cache_position")
 #: What `generate` keeps for itself, besides its named parameters and the fields of `GenerationConfig`.
 _GENERATE_ONLY = {"tokenizer", "assistant_tokenizer", "trust_remote_code", *vars(GenerationConfig())}
-#: Timing a prefill means waiting for the device, and a shorter one shows more overhead than rate.
-_TIMED_TOKENS = 1024
 
 
 def install_guards(model: Any) -> None:
@@ -116,7 +114,8 @@ def _forward(module: Any, forward: Callable[..., Any], /, *args: Any, **kwargs: 
     past.prompt = None
     grown = not tokens or all(layer.get_seq_length() == start + inputs["input_ids"].shape[-1] for layer in past.layers)
     past.seal(tokens if grown and past.keyspace else ())
-    if len(tokens) >= _TIMED_TOKENS:
+    # Timing means waiting for the device. Any prompt that could hit is timed, or short ones would never be declined.
+    if len(tokens) >= BLOCK_TOKENS:
         if module.device.type == "cuda":
             torch.cuda.synchronize(module.device)
         past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
