@@ -105,14 +105,30 @@ class Store:
     def match(self, keys: Sequence[bytes], tokens: int | None = None) -> int:
         """With `tokens`, the length of the prompt, it waits only as long as `Costs.lookup_wait` advises."""
         if tokens is None:
-            return self._match(keys, time.monotonic())
+            return self.match_since(keys, time.monotonic())
         try:
             return self.start_match(keys).result(self.costs.lookup_wait(tokens))
         except TimeoutError:
             return 0
 
     def start_match(self, keys: Sequence[bytes]) -> Future[int]:
-        return self._threads.submit(self._match, keys, time.monotonic())
+        return self._threads.submit(self.match_since, keys, time.monotonic())
+
+    @never_raises(0)
+    def match_since(self, keys: Sequence[bytes], asked_at: float) -> int:
+        """A match that is part of a lookup which began at `asked_at`, by `time.monotonic`."""
+        if not keys:
+            return 0
+        found, deadline = None, asked_at + self.settings.lookup_timeout
+        if self.available and (remaining := deadline - time.monotonic()) > 0:
+            with self._surviving_refusal():
+                found = self.client.match_prefix(keys, timeout=remaining)
+            if found == 0 and self._went_unanswered(deadline):
+                found = None
+        if found is not None:
+            self.costs.looked_up(len(keys), found, time.monotonic() - asked_at)
+        counters.add(queried_objects=len(keys), hit_objects=found or 0, failed_lookups=found is None)
+        return found or 0
 
     def load_deadline(
         self, keys: Sequence[bytes], object_bytes: int, tokens: int, queued_bytes: int = 0
@@ -136,7 +152,10 @@ class Store:
         """Whether each key is cached, for objects that form no prefix."""
         if keys and self.available:
             with self._surviving_refusal():
-                return self.client.exists(keys, timeout=self.settings.lookup_timeout)
+                deadline = time.monotonic() + self.settings.lookup_timeout
+                found = self.client.exists(keys, timeout=self.settings.lookup_timeout)
+                if any(found) or not self._went_unanswered(deadline):
+                    return found
         return [False] * len(keys)
 
     def exists_locally(self, keys: Sequence[bytes]) -> list[bool]:
@@ -196,22 +215,6 @@ class Store:
         if self._trace:
             self._trace.close()
 
-    @never_raises(0)
-    def _match(self, keys: Sequence[bytes], asked_at: float) -> int:
-        if not keys:
-            return 0
-        found, deadline = None, asked_at + self.settings.lookup_timeout
-        if self.available and (remaining := deadline - time.monotonic()) > 0:
-            with self._surviving_refusal():
-                found = self.client.match_prefix(keys, timeout=remaining)
-            if found == 0 and last_cause() and time.monotonic() >= deadline:
-                found = None
-                self._report_outage(f"no answer within {self.settings.lookup_timeout:g} s: {last_cause()}")
-        if found is not None:
-            self.costs.looked_up(len(keys), found, time.monotonic() - asked_at)
-        counters.add(queried_objects=len(keys), hit_objects=found or 0, failed_lookups=found is None)
-        return found or 0
-
     @never_raises(None)
     def _sample(self, keys: Sequence[bytes], object_bytes: int) -> None:
         began = time.monotonic()
@@ -255,6 +258,12 @@ class Store:
         """Why the masters did not answer, or None if they did."""
         self.client.exists([b"kvkeep probe"], timeout=timeout)
         return last_cause()
+
+    def _went_unanswered(self, deadline: float) -> bool:
+        """Whether this thread's last lookup found nothing for want of an answer, which begins an outage."""
+        if is_unanswered := bool(last_cause()) and time.monotonic() >= deadline:
+            self._report_outage(f"no answer within {self.settings.lookup_timeout:g} s: {last_cause()}")
+        return is_unanswered
 
     def _report_outage(self, cause: str) -> None:
         if self._begin_outage(since=time.monotonic()):

@@ -92,26 +92,24 @@ class Lookups:
 
     @never_raises(None)
     def _search(self, lookup: Lookup, awaits_peers: bool) -> Found:
-        match = self._start_match(lookup)
+        # The marker comes first. Sought later, it could be gone although the match came before the saves' end.
         markers = lookup.marker_keys() if awaits_peers else []
         is_being_saved = any(self._store.exists(markers))
-        found = self._finish_match(lookup, match)
+        found = self._match(lookup, lookup.began)
         if found.chunks < lookup.most and is_being_saved:
             lookup.is_awaiting_peer = True
             deadline = lookup.began + self._store.timeout
             while any(self._store.exists(markers)) and time.monotonic() < deadline:
                 time.sleep(_MARKER_POLL_S)
-            found = self._finish_match(lookup, self._start_match(lookup))
+            found = self._match(lookup, time.monotonic())
         return found
 
-    def _start_match(self, lookup: Lookup) -> Future[int]:
+    def _match(self, lookup: Lookup, asked_at: float) -> Found:
         """A chunk counts only if every group's and every worker's part is there, so one prefix match covers them."""
         by_group = [lookup.keys(group.number, range(len(lookup.names))) for group in self._full]
-        return self._store.start_match([key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys])
-
-    def _finish_match(self, lookup: Lookup, match: Future[int]) -> Found:
+        chain = [key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys]
         objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
-        matched = match.result() // objects_per_chunk if self._full else len(lookup.names)
+        matched = self._store.match_since(chain, asked_at) // objects_per_chunk if self._full else len(lookup.names)
         stored = {group.number: set(range(matched)) for group in self._full}
         stored |= {group.number: set() for group in self._partial}
         searched_from = resume = min(matched, lookup.most)
