@@ -133,6 +133,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self._worker.start_saves()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
+        self._worker.note_finished_saves()
         finished, failed = self._worker.take_finished_loads()
         return KVConnectorTransferResults(finished_recving=finished, failed_recving=failed)
 

@@ -118,15 +118,18 @@ class Worker:
             self._report = self._report.aggregate(Report(loaded_bytes=size, load_seconds=seconds))
         return finished, failed
 
+    def note_finished_saves(self) -> None:
+        """Call it before vLLM takes the counters: no step may follow the one that reports the last save."""
+        for number in [number for number, moves in self._saves.items() if _have_ended(moves)]:
+            del self._saves[number]
+            self._report.saves.append(number)
+
     def take_failed_blocks(self) -> set[int]:
         failed, self._failed_blocks = self._failed_blocks, set()
         return failed - {DISCARD}
 
     def take_report(self) -> Report | None:
         report, self._report = self._report, Report()
-        report.saves = [number for number, moves in self._saves.items() if _have_ended(moves)]
-        for number in report.saves:
-            del self._saves[number]
         if (adapters := self._adapters.take_changes()) is not None:
             report.adapters[self._rank] = adapters
         return None if report == self._report else report
