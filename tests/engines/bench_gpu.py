@@ -49,7 +49,8 @@ def source(name, parent):
         masters = [f"127.0.0.1:{free_port()}" for _ in range(3)]
         options, flags = {"masters": masters, "tenant": "acme"}, ["--masters", ",".join(masters), "--log", "error"]
         if name == "the local cache":
-            options |= {"local_cache": str(folder / "local"), "local_cache_size": "8GiB"}
+            # A new prompt must fit the quarter that earlier ones have not earned.
+            options |= {"local_cache": str(folder / "local"), "local_cache_size": "20GiB"}
         if name == "nodes, with TLS":
             create = [KVKEEP, "credentials", "create", "--dir", folder / "tls", "--tenant", "acme"]
             subprocess.run(create, check=True, capture_output=True)
@@ -90,6 +91,7 @@ def pool_run(store, mover, pages, state, tokens):
     state.normal_()
     rates = {}
     for name, move, objects in ("save", mover.save, saved), ("load", mover.load, loaded):
+        rates["share in the local cache"] = statistics.mean(store.exists_locally(keys))
         seconds, moved = timed(move, keys, pages, objects.tolist(), pages.written(), time.monotonic() + 60)
         assert moved == len(keys)
         rates[f"{name}, GB/s"] = objects.numel() * pages.page_bytes / seconds / 1e9
@@ -179,7 +181,7 @@ def main():
     parser.add_argument("--sources", nargs="+", choices=SOURCES, default=SOURCES)
     parser.add_argument("--tokens", type=int, nargs="+", default=[8000, 32_000])
     parser.add_argument("--runs", type=int, default=5)
-    parser.add_argument("--dir", default="/dev/shm", help="where to keep 20 GiB of files")
+    parser.add_argument("--dir", default="/dev/shm", help="where to keep 32 GiB of files")
     args = parser.parse_args()
     print(f"{torch.cuda.get_device_name()}, {os.cpu_count()} cores, files in {args.dir}")
     benchmarks[args.benchmark](args)

@@ -30,6 +30,9 @@ import peer
 #: Left to itself, glibc tunes these by what a process has freed, which made one server a quarter slower than another.
 STEADY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(1 << 30)}
 
+CORES = sorted(os.sched_getaffinity(0))
+CLUSTER_CORES = CORES[len(CORES) * 3 // 4 :]
+
 
 class Text:
     """Prose from Python's own manual, so that the state is as compressible as a chat's."""
@@ -46,13 +49,22 @@ class Text:
 
 
 @contextmanager
+def apart():
+    """What this thread starts meanwhile gets the last quarter of the cores, as if on other machines."""
+    os.sched_setaffinity(0, CLUSTER_CORES)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, set(CORES) - set(CLUSTER_CORES))
+
+
+@contextmanager
 def deployment(folder, link, *flags):
     """A cluster. This thread, and all that it starts meanwhile, is on its first worker machine."""
     command = [KVKEEP, "bench", "cluster", "--deployed", f"--dir={folder}", f"--link={link}", "--machines=1", *flags]
-    with (
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
-        open("/proc/thread-self/ns/net", "rb") as home,
-    ):
+    with apart():
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    with process, open("/proc/thread-self/ns/net", "rb") as home:
         cluster = json.loads(process.stdout.readline())
         peer.enter(cluster["machines"]["workers"][0])
         try:
@@ -144,15 +156,19 @@ def chat_servers(args, folder, system, stack):
             Vllm(folder / f"{n}.log", options[n], *flags, model=args.model, threads=args.threads)
             for n in range(args.servers)
         ]
-    master = peer.Servers(stack, cluster["machines"], Path(cluster["dir"]), 1 << 30).address
+    with apart():
+        master = peer.Servers(stack, cluster["machines"], Path(cluster["dir"]), 1 << 30).address
     settings = {"metadata_server": "P2PHANDSHAKE", "master_server_address": master, "protocol": "tcp"}
     settings |= {"mode": "standalone-store", "global_segment_size": 0, "local_buffer_size": "64MB"}
     (folder / "mooncake.json").write_text(json.dumps(settings))
     env = peer.SETTINGS | {"MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json")}
+    env["MC_TCP_LANES_PER_PEER"] = os.environ.get("MC_TCP_LANES_PER_PEER", "1")
     env["VLLM_HOST_IP"] = cluster["machines"]["workers"][0]["ip"]
     if local_bytes:
         # Each process has a hot cache of its own. A block of this model is just under 3 MiB.
         env |= {"MC_STORE_LOCAL_HOT_CACHE_SIZE": str(local_bytes // 2), "MC_STORE_LOCAL_HOT_BLOCK_SIZE": str(3 << 20)}
+        # By default it keeps a block only after several reads, and here no server reads one more than twice.
+        env["MC_STORE_LOCAL_HOT_ADMISSION_THRESHOLD"] = "1"
     connector = {"kv_connector": "MooncakeStoreConnector", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}
     flags += ("--kv-transfer-config", json.dumps(connector), "--worker-extension-cls", "bench_mooncake.WithoutCuda")
     return [
