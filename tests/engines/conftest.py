@@ -1,11 +1,9 @@
 import logging
 import shutil
-import subprocess
 
 import pytest
-from harness import PATIENT, Cluster, free_port
+from harness import PATIENT, Cluster, SlowCluster, free_port
 
-from kvkeep._local_cluster import KVKEEP
 from kvkeep.adapter.errors import INTERNAL_ERROR, log
 
 
@@ -31,14 +29,8 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def slow_cluster(tmp_path):
-    """Its node moves 1 MB a second. Its `options` leave the deadline of a load to the adapter."""
-    with Cluster(tmp_path, nodes=0) as cluster:
-        node = [KVKEEP, "node", "--masters", cluster.masters, "--listen", f"127.0.0.1:{free_port()}"]
-        node += ["--disk", tmp_path / "disk", "--disk-size", "256MiB", "--bandwidth", "1MB"]
-        cluster.options = {"masters": cluster.masters, "lookup_timeout": PATIENT["lookup_timeout"]}
-        with subprocess.Popen(node) as process:
-            yield cluster
-            process.kill()
+    with SlowCluster(tmp_path) as cluster:
+        yield cluster
 
 
 @pytest.fixture

@@ -13,8 +13,9 @@ import sys
 import time
 import urllib.request
 from pathlib import Path
+from types import MappingProxyType
 
-from kvkeep._local_cluster import LocalCluster
+from kvkeep._local_cluster import KVKEEP, LocalCluster
 from kvkeep.adapter.errors import INTERNAL_ERROR
 
 #: Deadlines that a loaded machine meets, for tests that count hits.
@@ -36,30 +37,62 @@ def wait_for(condition, what, seconds=120):
 _claims = []
 
 
+def _claim(port):
+    """Keeps other tests, and `kvkeep up`, from choosing this port until the claim is closed."""
+    claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    with contextlib.suppress(OSError):
+        claim.bind(f"\0kvkeep-port-{port}")
+        return claim
+    claim.close()
+
+
 def free_port():
     """Below the ephemeral range, so that no outgoing connection takes it before it is used.
 
-    vLLM listens late, and if its port has been taken by then it serves nothing and says nothing. So each port is also
-    claimed by a name, as `kvkeep up` claims its own.
+    vLLM listens late, and if its port has been taken by then it serves nothing and says nothing.
     """
     while True:
-        port, claim = random.SystemRandom().randrange(10_000, 20_000), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            claim.bind(f"\0kvkeep-port-{port}")
-            probe.bind(("127.0.0.1", port))
+        if claim := _claim(port := random.SystemRandom().randrange(10_000, 20_000)):
             _claims.append(claim)
-            return port
-        claim.close()
+            with socket.socket() as probe, contextlib.suppress(OSError):
+                probe.bind(("127.0.0.1", port))
+                return port
 
 
-def end(process):
-    """Stops a process that leads its own group, and whatever it left behind."""
-    process.terminate()
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        process.wait(30)
+def launch(command, log, environment):
+    """An engine, in a group of its own. It yields to the cluster, whose starved processes would look dead."""
+    with open(log, "w") as output:
+        return subprocess.Popen(
+            ["nice", *command], env=environment, stdout=output, stderr=output, start_new_session=True
+        )
+
+
+def end(process, first_signal=signal.SIGTERM):
+    """Stops what `launch` started. Engines kill their own children, so their shared memory is removed here."""
+    if process.returncode is None:
+        files = _shared_memory(process.pid)
+        process.send_signal(first_signal)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(30)
+    else:
+        files = []
     with contextlib.suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
     process.wait()
+    for file in files:
+        file.unlink(missing_ok=True)
+
+
+def _shared_memory(group):
+    """The files in /dev/shm that a group's processes have mapped, or that OpenMP has named after them."""
+    inodes, files = set(), []
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if os.getpgid(int(folder.name)) == group:
+                # A semaphore is mapped under an earlier name.
+                inodes.update(map(int, re.findall(r"(\d+) +/dev/shm/[^/]+$", (folder / "maps").read_text(), re.M)))
+                files.append(Path(f"/dev/shm/__KMP_REGISTERED_LIB_{folder.name}_{os.getuid()}"))
+    return files + [Path(entry) for entry in os.scandir("/dev/shm") if entry.inode() in inodes]
 
 
 def _is_stopped(pid):
@@ -69,9 +102,20 @@ def _is_stopped(pid):
 
 class Cluster(LocalCluster):
     def __init__(self, folder, nodes=2, disk_size="512MiB"):
-        self.folder = Path(folder)
+        self.folder, self._claims = Path(folder), []
         super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size)
         self.masters = ",".join(self.addresses)
+
+    def start(self):
+        while self._claims:
+            self._claims.pop().close()
+        super().start()
+
+    def stop(self):
+        """Its ports stay claimed, for `start` and since clients go on calling them."""
+        super().stop()
+        ports = (address.rpartition(":")[2] for address in getattr(self, "processes", ()))
+        self._claims += filter(None, map(_claim, ports))
 
     def restart(self):
         self.stop()
@@ -98,6 +142,9 @@ class Cluster(LocalCluster):
     def wait_for_objects(self, count):
         wait_for(lambda: len(self.objects()) >= count, f"{count} objects")
 
+    def wait_for_nodes(self):
+        wait_for(lambda: all(node["state"] == "open" for node in self.status()["namespaces"]), "the nodes")
+
     def node_of(self, extent):
         return next(n["address"] for n in self.status()["namespaces"] if n["id"] == extent["namespace"])
 
@@ -110,6 +157,33 @@ class Cluster(LocalCluster):
                 disk.seek(extent["offset"] + extent["length"] // 2)
                 disk.write(b"\x7f" * 512)
         self.start()
+
+
+class SlowCluster(Cluster):
+    """It has one node. Its `options` leave the deadline of a load to the adapter."""
+
+    #: A model's shape, with so much state that a prompt's outlasts the longest deadline, however slow the machine.
+    WIDE = MappingProxyType({"num_attention_heads": 8, "num_key_value_heads": 8, "head_dim": 128})
+
+    def __init__(self, folder):
+        super().__init__(folder, nodes=0)
+        self.options = {"masters": self.masters, "lookup_timeout": PATIENT["lookup_timeout"]}
+        self._node_command = [KVKEEP, "node", "--masters", self.masters, "--listen", f"127.0.0.1:{free_port()}"]
+        self._node_command += ["--disk", self.folder / "disk", "--disk-size", "256MiB"]
+        self._node = subprocess.Popen(self._node_command)
+        wait_for(lambda: self.status()["namespaces"], "the node")
+        self.wait_for_nodes()
+
+    def slow_down(self):
+        """From now on the node moves 1 MB a second."""
+        self._node.terminate()
+        self._node.wait()
+        self._node = subprocess.Popen([*self._node_command, "--bandwidth", "1MB"])
+
+    def __exit__(self, *exception):
+        self._node.kill()
+        self._node.wait()
+        self.stop()
 
 
 def connector(options, role="kv_both"):
@@ -128,7 +202,7 @@ class Vllm:
         command += ["--host", "127.0.0.1", "--port", str(port), "--served-model-name", "model"]
         command += ["--max-model-len", "4096"]
         if _GPU_FLAGS is None:
-            command += ["--enforce-eager"]
+            command += ["--enforce-eager", "--kv-cache-memory-bytes", "256M"]
         else:
             command += ["--gpu-memory-utilization", "0.05", "--kv-cache-memory-bytes", "1G", *shlex.split(_GPU_FLAGS)]
         if options:
@@ -143,17 +217,13 @@ class Vllm:
             "PYTHONFAULTHANDLER": "1",
             "VLLM_HOST_IP": "127.0.0.1",
             "GLOO_SOCKET_IFNAME": "lo",
-            "VLLM_CPU_KVCACHE_SPACE": "1",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "OMP_NUM_THREADS": str(threads),
             "VLLM_SERVER_DEV_MODE": "1",
             **(_CPU_ENVIRONMENT if _GPU_FLAGS is None else {"TRITON_F32_DEFAULT": "ieee"}),
             **(env or {}),
         }
-        with self._log.open("w") as output:
-            self.process = subprocess.Popen(
-                command, env=environment, stdout=output, stderr=output, start_new_session=True
-            )
+        self.process = launch(command, log, environment)
 
     def __enter__(self):
         try:
@@ -174,12 +244,16 @@ class Vllm:
         end(self.process)
 
     def _explain(self, error):
-        """Ends the server, and adds its log to `error`, with the stack of each thread in case it hangs."""
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGABRT)
-            time.sleep(1)
+        """Ends the server, and adds its log to `error`. Unless an answer was wrong, that ends with every stack."""
+        if not isinstance(error, AssertionError) or "gave up" in str(error):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.process.pid, signal.SIGABRT)
+                time.sleep(1)
+        log = self.log()
         self.stop()
-        lines = [line for line in self.log().splitlines() if not re.search('"(GET|POST) /|Route: |^Extension', line)]
+        # What went before a complete start says nothing of the test, and reports get cut short.
+        lines = log.rpartition("Application startup complete")[2].splitlines()
+        lines = [line for line in lines if not re.search('"(GET|POST) /|Route: |^Extension', line)]
         error.add_note("\n".join([f"The end of {self._log}:", *lines[-150:]]))
 
     def log(self):

@@ -4,13 +4,13 @@ import contextlib
 import json
 import os
 import re
-import subprocess
+import signal
 import sys
 import urllib.request
 from pathlib import Path
 
 import torch
-from harness import end, free_port, wait_for
+from harness import end, free_port, launch, wait_for
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
 
@@ -21,7 +21,7 @@ HIT = LENGTH - PAGE
 
 
 class Sglang:
-    """It starts in the background."""
+    """It starts in the background, and has no cache but its own if `options` is empty."""
 
     def __init__(self, log, model, options, *flags, tokenizer=False, **environment):
         self._log, self._url = log, f"http://127.0.0.1:{(port := free_port())}"
@@ -34,20 +34,21 @@ class Sglang:
         command += ["--device", "cpu", "--attention-backend", "torch_native", "--sampling-backend", "pytorch"]
         command += ["--grammar-backend", "none", "--dtype", "float32", "--enable-metrics"]
         command += f"--max-total-tokens 8192 --max-running-requests 8 --page-size {PAGE}".split()
-        command += ["--admin-api-key", "test", "--enable-hierarchical-cache", "--hicache-io-backend", "direct"]
-        command += ["--hicache-mem-layout", "page_first_direct", "--hicache-storage-prefetch-policy", "wait_complete"]
-        command += ["--hicache-storage-backend", "dynamic", "--hicache-storage-backend-extra-config"]
+        # SGLang's own choice of this port could be one that another test has claimed.
+        command += ["--admin-api-key", "test", "--nccl-port", str(free_port())]
+        if options:
+            command += ["--enable-hierarchical-cache", "--hicache-io-backend", "direct"]
+            command += ["--hicache-mem-layout", "page_first_direct", "--hicache-storage-backend", "dynamic"]
+            command += ["--hicache-storage-prefetch-policy", "wait_complete"]
+            command += ["--hicache-storage-backend-extra-config", self.backend]
         # A warm-up's saves could be counted late, and pass for those that `fill` waits for.
-        command += [self.backend, "--skip-server-warmup", *flags]
+        command += ["--skip-server-warmup", *flags]
         environment |= {
             "GLOO_SOCKET_IFNAME": "lo",
             "SGLANG_HOST_IP": "127.0.0.1",
         }
         environment |= {"TORCHDYNAMO_DISABLE": "1", "TRITON_INTERPRET": "1"}
-        with log.open("w") as output:
-            self._process = subprocess.Popen(
-                command, env=os.environ | environment, stdout=output, stderr=output, start_new_session=True
-            )
+        self._process = launch(command, log, os.environ | environment)
 
     def wait(self):
         wait_for(lambda: "ready to roll" in self.log() or self._process.poll() is not None, "SGLang", 600)
@@ -59,8 +60,7 @@ class Sglang:
             return self.call("/metrics") is not None
 
     def close(self):
-        self._process.kill()
-        end(self._process)
+        end(self._process, signal.SIGKILL)
         assert INTERNAL_ERROR not in self.log(), self.log()[-8000:]
 
     def log(self):
@@ -87,7 +87,7 @@ class Sglang:
         before = self.count("saved_objects")
         loaded, answer = self.ask(prompt, **fields)
         assert loaded == 0
-        wait_for(lambda: self.count("saved_objects") >= before + pages, "the saves", 60)
+        wait_for(lambda: self.count("saved_objects") >= before + pages, "the saves")
         return answer
 
     def assert_hit(self, prompt, expected, length=HIT, **fields):

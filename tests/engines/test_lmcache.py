@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib.metadata
-import itertools
 import json
 import os
 import re
@@ -16,7 +15,7 @@ from pathlib import Path
 
 import pytest
 import vllm_models as models
-from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, tokens, wait_for
+from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, launch, tokens, wait_for
 from router import Router
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
@@ -79,8 +78,7 @@ def serving(folder, options, store_policy="skip_l1"):
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    with (path := folder / "lmcache.log").open("w") as log:
-        process = subprocess.Popen(command, env=QUIET, stdout=log, stderr=log, start_new_session=True)
+    process = launch(command, path := folder / "lmcache.log", QUIET)
     try:
         wait_for(listening, "LMCache", 300)
         yield port, f"http://127.0.0.1:{http}/metrics"
@@ -118,8 +116,9 @@ def miss_then_hit(cluster, server, prompt, **fields):
 def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_path):
     (port, metrics), module = lmcache_server, "lmcache.integration.vllm.lmcache_mp_connector"
     with vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server:
-        miss_then_hit(cluster, server, tokens(0, 600))
-    assert count(metrics, "loaded_objects") > 0
+        miss_then_hit(cluster, server, prompt := tokens(0, 600))
+        # LMCache keeps a chunk in its memory until it has heard that the save ended.
+        wait_for(lambda: server.ask(prompt)[1] == 512 and count(metrics, "loaded_objects"), "a load from the cluster")
 
 
 def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):
@@ -173,13 +172,16 @@ def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
 
 
 def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
-    cluster, seeds = slow_cluster, itertools.count()
-    with serving(tmp_path, cluster.options) as (port, metrics), vllm(tmp_path, port) as server:
+    model = models.llama(tmp_path / "model", **slow_cluster.WIDE)
+    with (
+        serving(tmp_path, slow_cluster.options) as (port, metrics),
+        vllm(tmp_path, port, "--skip-tokenizer-init", model=model) as server,
+    ):
+        expected = server.complete(prompt := tokens(0, 1600), max_tokens=1)
+        slow_cluster.wait_for_objects(6)
+        slow_cluster.slow_down()
 
         def declines():
-            before = len(cluster.objects())
-            expected = server.complete(prompt := tokens(next(seeds), 1600), max_tokens=1)
-            cluster.wait_for_objects(before + 6)
             assert server.complete(prompt, max_tokens=1)["token_ids"] == expected["token_ids"]
             return count(metrics, "declined_loads")
 
@@ -221,9 +223,10 @@ def test_the_clients_options_apply(cluster, options, tmp_path):
         assert (tmp_path / "lent.disk").stat().st_size == 32 << 20
         wait_for(lambda: finish(connector, connector.submit_batch_exists(["a"])) == (True, [False]), "it to expire")
     with contextlib.closing(Connector(**options, model_id="m@1", copies=2)) as connector:
-        before = len(cluster.extents()), len(cluster.objects())
+        before = cluster.objects()
         assert finish(connector, connector.submit_batch_set(["b"], [memoryview(b"chunk")])) == (True, [True])
-        assert len(cluster.extents()) - before[0] == len(cluster.objects()) - before[1] + 1
+        first, second = (extent["object"] for extent in cluster.extents() if extent["object"] not in before)
+        assert first == second
 
 
 def test_another_release_is_refused_by_name(options, monkeypatch):

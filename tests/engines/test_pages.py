@@ -394,7 +394,7 @@ def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, m
         if ending == "exception":
             patch.setattr(staging._Lane, "_slices", fail_after_queueing)
         stall(1)
-        loaded = site.load(seconds=0.3)
+        loaded = site.load(seconds=0.3 if ending == "deadline" else 60)
     at_return = seen_now(site.target)
     assert loaded == 0 or ending == "deadline"
     torch.cuda.synchronize()

@@ -2,6 +2,7 @@
 
 import base64
 import io
+import re
 
 import torch
 import transformers
@@ -19,16 +20,28 @@ def save_model(path, config):
     return path
 
 
+def two_and_a_plain_one(folder, model, options, *flags):
+    return running(*(Sglang(folder / f"{n}.log", model, ours, *flags) for n, ours in enumerate([options, options, {}])))
+
+
+def capacity(server):
+    """What SGLang says of each of a hybrid's two pools as it allocates them."""
+    pools = re.findall(r"Cache is allocated\. (.*)", server.log())
+    assert len(pools) >= 2
+    return pools
+
+
 def test_a_sliding_window_hybrid(options, tmp_path):
     kinds = ["sliding_attention", "full_attention"] * 2
     config = transformers.Gemma3TextConfig(
         **SHAPE, num_key_value_heads=2, head_dim=64, sliding_window=64, layer_types=kinds
     )
     model, prompt = save_model(tmp_path / "model", config), tokens(0, LENGTH + 1)
-    with running(*(Sglang(tmp_path / f"{name}.log", model, options) for name in "ab")) as (a, b):
+    with two_and_a_plain_one(tmp_path, model, options) as (a, b, plain):
         assert "hybrid_swa=True" in a.log()
+        assert capacity(a) == capacity(plain)
         b.assert_hit(prompt, a.fill(prompt, pages=LENGTH // PAGE + 4), LENGTH)
-        wait_for(lambda: b.count("loaded_objects") == LENGTH // PAGE + 4, "only the last window to be loaded", 5)
+        wait_for(lambda: b.count("loaded_objects") == LENGTH // PAGE + 4, "only the last window to be loaded")
 
 
 def test_a_hybrid_with_recurrent_states(options, tmp_path):
@@ -52,8 +65,9 @@ def test_a_mamba_hybrid(options, tmp_path):
     config = transformers.GraniteMoeHybridConfig(**SHAPE | layers, **mamba, num_local_experts=0)
     model, prompt = save_model(tmp_path / "model", config), tokens(0, 40)
     flags = ["--max-mamba-cache-size", "64", "--page-size", "1", "--disable-overlap-schedule"]
-    with running(*(Sglang(tmp_path / f"{n}.log", model, options, *flags) for n in "ab")) as (a, b):
+    with two_and_a_plain_one(tmp_path, model, options, *flags) as (a, b, plain):
         assert "hybrid_ssm=True" in a.log()
+        assert capacity(a) == capacity(plain)
         prompt += a.fill(prompt, pages=45 + 1)[:, 1].int().tolist() + tokens(1, 10)
         b.assert_hit(prompt, a.ask(prompt)[1], 45)
 
@@ -66,7 +80,7 @@ TOKEN_BYTES = 2 * 2 * 64 * 4
 
 def assert_draft_loaded(server):
     """Answers don't depend on a draft's state. Its layer is stored in the model's pages, or in a pool of its own."""
-    wait_for(lambda: server.count("loaded_bytes") == 5 * PAGE * 4 * TOKEN_BYTES, "the draft's layer too", 20)
+    wait_for(lambda: server.count("loaded_bytes") == 5 * PAGE * 4 * TOKEN_BYTES, "the draft's layer too")
 
 
 def test_a_draft_model(options, tmp_path):

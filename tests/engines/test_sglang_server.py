@@ -36,7 +36,7 @@ class TestFullAttention:
         assert min(b.count("loaded_bytes"), b.count("load_seconds"), a.count("saved_bytes")) > 0
         [ours], [theirs] = (re.findall(r"kvkeep: reached the masters .* key space (\w+)", s.log()) for s in pair)
         assert ours == theirs
-        assert b.ask(prompt, cache_salt="another user")[0] == 0
+        b.fill(prompt, cache_salt="another user")
 
     def test_adapters_loaded_at_run_time_are_known_by_their_contents(self, pair, folder):
         from peft import LoraConfig, get_peft_model
@@ -125,12 +125,12 @@ def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
 
 
 def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
-    tiny_model().save_pretrained(model := tmp_path / "model")
-    seeds = itertools.count()
+    tiny_model(**slow_cluster.WIDE).save_pretrained(model := tmp_path / "model")
     with running(Sglang(tmp_path / "log", model, slow_cluster.options)) as (server,):
+        expected = server.fill(prompt := tokens(0, 2 * LENGTH), pages=2 * LENGTH // PAGE)
+        slow_cluster.slow_down()
 
         def declines():
-            expected = server.fill(prompt := tokens(next(seeds), 2 * LENGTH))
             server.flush()
             torch.testing.assert_close(server.ask(prompt)[1], expected, atol=2e-3, rtol=0)
             return server.count("declined_loads")
@@ -146,7 +146,7 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
     router = Router(endpoint := f"ipc://{tmp_path}/events")
     flags = ["--tp-size", "2", "--kv-events-config", json.dumps({"publisher": "zmq", "endpoint": endpoint})]
     with running(Sglang(tmp_path / "log", model, options, *flags)) as (server,):
-        server.fill(prompt := tokens(0, LENGTH))
+        server.fill(prompt := tokens(0, LENGTH), pages=2 * LENGTH // PAGE)
         wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced")
         first = dict(router.holds("DISK"))
         assert first == router.holds("GPU")

@@ -1,3 +1,4 @@
+import collections
 import contextlib
 import copy
 import functools
@@ -10,10 +11,11 @@ from unittest import mock
 import pytest
 import torch
 import transformers
-from harness import byte_tokenizer, tiny_model, tokens
+from harness import byte_tokenizer, tiny_model, tokens, wait_for
 from transformers import DynamicCache, MistralConfig, MistralForCausalLM
 
 from kvkeep import Client, InvalidBufferError
+from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.transformers import PrefixCache, PrefixMismatch
 
@@ -349,6 +351,23 @@ def test_a_dead_cluster_is_a_miss(options, dead_options):
     loaded, logits = run_once(tiny_model(), dead_options)
     assert loaded == 0
     torch.testing.assert_close(logits, run_once(tiny_model(), options)[1])
+
+
+def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster):
+    model, prompt, counts = tiny_model(**slow_cluster.WIDE), tokens(0, 900), collections.Counter()
+    with PrefixCache(model, **slow_cluster.options) as cache:
+        expected = run(model, cache, prompt)[1]
+        slow_cluster.slow_down()
+        counters.take()
+
+        def declines():
+            torch.testing.assert_close(run(model, cache, prompt)[1], expected, atol=1e-3, rtol=0)
+            counts.update(counters.take())
+            return counts["declined_loads"]
+
+        wait_for(declines, "a load to be declined")
+        # The link's rate was learnt from a load that was cut short at what recomputing costs.
+        assert counts["failed_loads"] > 0
 
 
 def test_refuses_what_it_cannot_cache(dead_options):

@@ -86,7 +86,7 @@ def test_node_frozen(cluster, server):
         assert_recovers(server, prompt, expected)
     finally:
         cluster.signal(node, signal.SIGCONT)
-    wait_for(lambda: all(n["state"] == "open" for n in cluster.status()["namespaces"]), "the node")
+    cluster.wait_for_nodes()
     assert_recovers(server, prompt, expected)
 
 
@@ -135,14 +135,15 @@ def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
 
 
 def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
-    model = models.llama(tmp_path / "model")
+    model = models.llama(tmp_path / "model", **slow_cluster.WIDE)
     with Vllm(
         tmp_path / "log", slow_cluster.options, *FLAGS, "--skip-tokenizer-init", model=model, threads=1
     ) as server:
+        expected = server.complete(prompt := tokens(next(SEEDS), 900))
+        server.settle()
+        slow_cluster.slow_down()
 
         def declines():
-            expected = server.complete(prompt := tokens(next(SEEDS), 900))
-            server.settle()
             assert_same(server.complete(prompt), expected)
             return server.metric("kvkeep_declined_loads_total")
 

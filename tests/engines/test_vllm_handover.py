@@ -1,5 +1,6 @@
 """Prefill and decode on separate vLLM servers, through kvkeep alone and beside NIXL."""
 
+import itertools
 import json
 
 import pytest
@@ -28,8 +29,21 @@ def test_the_decode_server_waits_for_the_prefill_servers_saves(tmp_path, model, 
             assert_same(answer, prefill.complete(prompt))
 
 
+def hand_over(prefill, decode, prompt, **changes):
+    """The decode server's answer, which must be right, the tokens that it loaded, and whether NIXL failed."""
+
+    def failures():
+        return decode.metric("nixl_num_failed_transfers_total")
+
+    handed, before = prefill.complete(prompt, **TO_PREFILL)["kv_transfer_params"], failures()
+    answer, loaded = decode.ask(prompt, kv_transfer_params=handed | changes, max_tokens=20)
+    assert_same(answer, prefill.complete(prompt, max_tokens=20, cache_salt="recomputed"))
+    return answer, loaded, failures() > before
+
+
 def test_beside_nixl_in_either_order(tmp_path, cluster, model, options):
     nixl = {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
+    nixl["kv_connector_extra_config"] = {"kv_lease_duration": 60}
 
     def serve(name, *children):
         both = {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
@@ -38,20 +52,26 @@ def test_beside_nixl_in_either_order(tmp_path, cluster, model, options):
         env |= {"UCX_TLS": "tcp", "UCX_NET_DEVICES": "lo"}
         return Vllm(tmp_path / name, None, *FLAGS, *flag, model=model, threads=1, env=env)
 
-    ours = connector(options)
+    ours, prompts = connector(options), (tokens(seed, 630) for seed in itertools.count())
     with together(serve("first.log", nixl, ours), serve("second.log", ours, nixl)) as servers:
-        for seed, (prefill, decode) in enumerate([servers, reversed(servers)]):
-            prompt, before = tokens(seed, 600), decode.metric("kvkeep_loaded_objects_total")
-            handed = prefill.complete(prompt, **TO_PREFILL)["kv_transfer_params"]
-            answer, loaded = decode.ask(prompt, kv_transfer_params=handed, max_tokens=200)
-            assert (loaded >= 599, decode.metric("kvkeep_loaded_objects_total")) == (True, before)
-            assert_same(answer, prefill.complete(prompt, max_tokens=200, cache_salt="recomputed"))
+        for prefill, decode in servers, reversed(servers):
+            # NIXL connects during the first hand-over, within a limit of 5 s that can't be raised.
+            assert any(not hand_over(prefill, decode, next(prompts))[2] for _ in range(3))
 
-            # Nothing says whose weights made the state that NIXL brought, so what follows it is not saved.
+            prompt, before = next(prompts), decode.metric("kvkeep_loaded_objects_total")
+            answer, loaded, has_failed = hand_over(prefill, decode, prompt)
+            assert (has_failed, loaded >= 629, decode.metric("kvkeep_loaded_objects_total")) == (False, True, before)
+
+            # Nothing says whose weights made the state that NIXL brought, so the chunk that ends after it is not saved.
             next_turn = prompt + answer["token_ids"]
             decode.complete(next_turn)
             for server in servers:
                 server.settle()
                 server.post("/reset_prefix_cache")
             assert decode.ask(next_turn)[1] == 512
+
+        # A hand-over that NIXL fails is answered all the same. Its blocks stay held, so this comes last.
+        stranger = {"remote_engine_id": "gone", "remote_port": free_port()}
+        for prefill, decode in servers, reversed(servers):
+            assert hand_over(prefill, decode, next(prompts), **stranger)[2]
             assert "would turn a cache miss into a failed request" in decode.log()

@@ -36,13 +36,19 @@ class Site:
         return answer
 
 
+def answers(server, prompts):
+    with ThreadPoolExecutor(len(prompts)) as pool:
+        return list(pool.map(lambda prompt: server.complete(prompt, max_tokens=200), prompts))
+
+
 @pytest.fixture(scope="module")
 def site(cluster):
     site = Site(cluster)
     with site.serve() as server:
         site.expected = site.assert_misses(server)
         site.batch = [tokens(seed, 500) for seed in range(1, 7)]
-        site.batch_expected = [server.complete(prompt, max_tokens=200) for prompt in site.batch]
+        site.batch_expected = answers(server, site.batch)
+        assert server.metric("num_preemptions_total") == 0
         cluster.wait_for_objects(4 + 6 * 5)
     return site
 
@@ -50,7 +56,7 @@ def site(cluster):
 def test_same_set_up_hits_and_survives_preemption(site):
     """Sampling defaults and the longest sequence change no state."""
     (site.cluster.folder / "model" / "generation_config.json").write_text('{"temperature": 0.3, "do_sample": true}')
-    with site.serve("--num-gpu-blocks-override", "130", "--max-model-len", "2000") as server:
+    with site.serve("--num-gpu-blocks-override", "110", "--max-model-len", "2000") as server:
         # vLLM now holds the first two of the four blocks that make up the first object.
         server.complete(PROMPT[:70])
         answer, loaded = server.ask(PROMPT)
@@ -58,12 +64,10 @@ def test_same_set_up_hits_and_survives_preemption(site):
         assert_same(answer, site.expected)
         site.assert_misses(server, cache_salt="another user")
 
-        # Six sequences of 700 tokens don't fit 130 blocks of 32.
-        with ThreadPoolExecutor(6) as pool:
-            answers = list(pool.map(lambda p: server.complete(p, max_tokens=200), site.batch))
-        assert server.metric("num_preemptions_total") > 0
-        for answer, expected in zip(answers, site.batch_expected, strict=True):
+        # Six sequences of 500 tokens fit 110 blocks of 32, and outgrow them halfway to 700.
+        for answer, expected in zip(answers(server, site.batch), site.batch_expected, strict=True):
             assert_same(answer, expected)
+        assert server.metric("num_preemptions_total") > 0
         wait_for(lambda: server.metric("kv_cache_usage_perc") == 0, "the blocks to be freed")
 
 

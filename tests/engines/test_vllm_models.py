@@ -3,7 +3,7 @@
 import json
 
 import vllm_models as models
-from harness import Vllm, assert_same, together, tokens, wait_for
+from harness import Vllm, assert_same, together, tokens
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 
 
@@ -22,7 +22,7 @@ def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, option
         # Both ranks can now get them only from the cache that they share.
         expected = second.complete(PROMPT)
         cluster.damage(saved)
-        wait_for(lambda: all(n["state"] == "open" for n in cluster.status()["namespaces"]), "the nodes")
+        cluster.wait_for_nodes()
         second.post("/reset_prefix_cache")
         answer, loaded = second.ask(PROMPT)
         assert (loaded, second.metric("kvkeep_failed_loads_total")) == (1024, 0)

@@ -79,7 +79,7 @@ def test_the_prefix_cache_can_be_reset_while_saves_hold_blocks(cluster, servers,
             cluster.signal(node, signal.SIGCONT)
     # This takes the blocks that the saves were reading.
     first.complete(tokens(next(SEEDS), 600))
-    wait_for(lambda: all(n["state"] == "open" for n in cluster.status()["namespaces"]), "the nodes")
+    cluster.wait_for_nodes()
     first.post("/reset_prefix_cache")
     expected = [first.complete(prompt, cache_salt="recomputed") for _ in range(2)][1]
     wait_for(lambda: hit(second, prompt) == CACHED, "a hit")
