@@ -60,11 +60,13 @@ def free_port():
 
 
 def launch(command, log, environment):
-    """An engine, in a group of its own. It yields to the cluster, whose starved processes would look dead."""
+    """An engine, in a group of its own. It yields to the cluster, whose starved processes would look dead.
+
+    It stays in this session, since Linux shares the cores out among sessions first, whatever their niceness.
+    """
     with open(log, "w") as output:
-        return subprocess.Popen(
-            ["nice", *command], env=environment, stdout=output, stderr=output, start_new_session=True
-        )
+        streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
+        return subprocess.Popen(["nice", "-n", "5", *command], env=environment, process_group=0, **streams)
 
 
 def end(process, first_signal=signal.SIGTERM):
@@ -252,7 +254,7 @@ class Vllm:
         log = self.log()
         self.stop()
         # What went before a complete start says nothing of the test, and reports get cut short.
-        lines = log.rpartition("Application startup complete")[2].splitlines()
+        lines = log.rpartition("Application startup complete.\n")[2].splitlines()
         lines = [line for line in lines if not re.search('"(GET|POST) /|Route: |^Extension', line)]
         error.add_note("\n".join([f"The end of {self._log}:", *lines[-150:]]))
 

@@ -135,7 +135,7 @@ def test_a_load_starts_before_the_forward_pass_and_a_save_after_it(config, optio
     time.sleep(0.5)
     pool[:4].normal_()
     worker.wait_for_save()
-    wait_for(worker.build_connector_worker_meta, "the save")
+    wait_for(lambda: worker.get_transfer_results(set()) and worker.build_connector_worker_meta(), "the save")
 
     load = Load(Keyspace(), [Transfer(0, [b"chunk"], [[8, 9, 10, 11]])], timeout=20, keeps_prefix=True)
     worker.bind_connector_metadata(Plan(loads={"request": load}))
