@@ -30,6 +30,8 @@ import peer
 #: Left to itself, glibc tunes these by what a process has freed, which made one server a quarter slower than another.
 STEADY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(1 << 30)}
 
+#: From a prompt's first step to its first token. What lies outside it is little moved by a machine's other work.
+PREFILL_SECONDS = "request_prefill_time_seconds_sum"
 CORES = sorted(os.sched_getaffinity(0))
 CLUSTER_CORES = CORES[len(CORES) * 3 // 4 :]
 
@@ -98,19 +100,22 @@ def first_token(args, folder, text):
         plain, twin, ours, other = stack.enter_context(together(*servers))
 
         def compare(name, prepare=lambda prompt: None, ours=ours):
-            rows, before = [], ours.loaded_tokens()
+            rows, added, before = [], [], ours.loaded_tokens()
             for run in range(args.runs):
                 prepare(prompt := text.take(draw, args.tokens))
-                times = {}
+                times, outside = {}, {}
                 for server in (plain, ours)[:: 1 if run % 2 else -1]:
+                    computing = server.metric(PREFILL_SECONDS)
                     times[server] = timed(server, prompt)[0]
                     server.settle()
+                    outside[server] = times[server] - (server.metric(PREFILL_SECONDS) - computing)
+                added.append((outside[ours] - outside[plain]) * 1000)
                 rows.append((times[plain], times[ours], times[ours] / times[plain]))
             without, cached, ratio = map(spread, zip(*rows, strict=True))
             loaded = (ours.loaded_tokens() - before) / args.runs
             total = sum(row[1] for row in rows) / sum(row[0] for row in rows)
             print(f"{name:22}{without} s, {cached} s, ratio {ratio}, of the sums {total:.3f}", end=", ")
-            print(f"{loaded:.0f} tokens loaded", flush=True)
+            print(f"{loaded:.0f} tokens loaded, {spread(added)} ms added outside the prefill", flush=True)
 
         def save(prompt):
             other.complete(prompt, max_tokens=1)
@@ -162,6 +167,7 @@ def chat_servers(args, folder, system, stack):
     settings |= {"mode": "standalone-store", "global_segment_size": 0, "local_buffer_size": "64MB"}
     (folder / "mooncake.json").write_text(json.dumps(settings))
     env = peer.SETTINGS | {"MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json")}
+    # As in the replay, where it does best with one connection to each node.
     env["MC_TCP_LANES_PER_PEER"] = os.environ.get("MC_TCP_LANES_PER_PEER", "1")
     env["VLLM_HOST_IP"] = cluster["machines"]["workers"][0]["ip"]
     if local_bytes:
