@@ -16,7 +16,7 @@ pub const MAX_EXTENTS: usize = 64;
 /// A full batch of grants is at most 1,024 keys x 8 copies x (64 extents x 16 bytes + 400) = 11.7 MB.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Copies in one page of a report.
-pub const REPORT_PAGE: usize = 16_384;
+pub const REPORT_PAGE: usize = 32_768;
 
 /// Extents begin and end on multiples of this, as direct I/O needs.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -373,7 +373,7 @@ impl Primary {
                 cx.out.propose(&used);
             }
         }
-        self.namespaces.send_releases(cx.config.report_page.div_ceil(4) as usize, |link, namespace, order| {
+        self.namespaces.send_releases(cx.config.report_page.div_ceil(8) as usize, |link, namespace, order| {
             cx.out.order(link, namespace, order)
         });
     }

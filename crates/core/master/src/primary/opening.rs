@@ -20,9 +20,9 @@ use crate::{
     job::{JobId, Work},
 };
 
-/// Reports being received or merged at once: 50 MB at 100,000 copies each.
-const CONCURRENT_REPORTS: usize = 32;
-/// Each has one page of at most 160 KiB in flight, and the node's heartbeats wait behind those.
+/// Reports being received or merged at once: 130 MB at 100,000 copies each.
+const CONCURRENT_REPORTS: usize = 128;
+/// Each has one page of at most 320 KiB in flight, and the node's heartbeats wait behind those.
 const REPORTS_PER_LINK: usize = 2;
 const MAX_REPORTED_COPIES: usize = 1 << 24;
 
