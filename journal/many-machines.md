@@ -126,10 +126,18 @@ After the fix, on other machines, the same sequence gave 94% on time and no fail
 | First | Killed | 0.15 s | 5.6 s | 90% |
 | Second | Killed | 0.16 s | 4.6 s | 93.5% |
 | Second | Frozen | 0.46 s | 4.7 s | 94.8% |
+| Third | Killed | 0.17 s | 2.7 s | 96.0% |
+| Third | Frozen | 0.42 s | 3.1 s | 92.5% |
 
 The election is not the cost. A third of the disks restart, and their objects are unavailable until they have reported 20 million
 copies. Those reports share the primary's tunnel with the traffic, and it ran at 85% meanwhile. Reads were also late for a few
 seconds while the killed master caught up.
+
+The third run, at `03ae803`, had [short reports](mounts-and-identity.md#reports-were-too-long). We gave its nodes' machines too little memory: a disk file on tmpfs
+takes its whole size at once, which left 200 MB. Even without a fault only 98.0% of keys were on time, and after the failovers the kernel killed 13 nodes. Of 70 million
+acknowledged keys, 2% were then unavailable, and none was a miss or wrong. The check could not be finished with every node up.
+
+On that cluster, at its record limit and beside 300,000 gets a second, 480 prefixes in flight gave 143,000 puts a second. Offered 880,000, it saved 121,000.
 
 ### Slow links
 

@@ -1,7 +1,7 @@
 # What the master's tuning earned
 
 **Chosen:** keep a piece only if it earns 5%, and keep threads out of the core whatever they earn. The master's logic is plainer for
-it, and **takes fewer puts a second than version 0.1.0 did**.
+it, and at first took half of version 0.1.0's puts a second. [A second pass](#a-second-pass) won most of that back, without a thread.
 
 ## Prefetches
 
@@ -37,8 +37,35 @@ were added, in [master speed](master-speed.md) and [master I/O](master-io.md).
 | The policy's thread, its notes and its stock of victims | The core blocked on it, and it doubled the policy's interface | About 30% of the core thread in a flood of puts |
 | The thread for seals | A hand-off for each grant | 5% of it |
 
-The rest of a put is flat: a quarter to grant it, and a third to apply it and its eviction, with no function over 5%. So 400,000 puts a second
-needs [several groups](one-master-group.md), or one record for a chain. Neither was built.
+## A second pass
+
+By function the profile was flat. We charged each sample to the innermost line of our own code instead, allocations included, and five groups of
+lines stood out. The shares are of the core thread in `bench fleet --only ballast`, at 20 million records.
+
+| Cost | Before | Change, in `7fdcdfa` | After |
+|---|---|---|---|
+| Sampling for victims: 16 looks for each, of two cache misses | 14% | One sample of 128 gives up to 16 victims, and is kept between calls | 7% |
+| A map entry for each block of a growing chain | 8% | An entry only where a request or a commit ends | Under 3% |
+| Two allocations for each grant, freed on another thread | 6% | Grants and extents are held inline | None |
+| Two BLAKE3 compressions for each seal | 5% | SipHash-2-4 with a 128-bit tag | 2% |
+| Finding each hit's key again, for the policy (under reads) | 6% | Lookups pass on the slots that they found. A stale one costs only a wrong hint | None |
+
+Side by side on one busy machine, the old build took 102,000 evicting puts a second and the new one 142,000. Later, one after the other at 6 million
+records, version 0.1.0 took 185,000 from its own stand-in clients without TLS, and the new build 170,000. That machine's rates vary by a third from minute to minute.
+
+Keeping a sample costs hits on a small cache. On the public trace at 2%, as the mean of eight seeds: 15.99% before, 15.89 with a victim for each 128
+blocks of the cache, and 15.95 with one for each 512, which was chosen.
+
+What is left is a cache miss or two in each of some forty places, none over 4%. A lone put costs about three times a block of a prefix, as each visits a cold disk's
+trees and brings two requests of its own. Version 0.1.0 held the peak in lone keys, and this one does not. [One master group](one-master-group.md#why-there-is-still-one-group) has
+the designs that would.
+
+Wrong guesses:
+
+- That the first run of the new build, no faster than the old one's an hour before, showed no gain. The host had slowed.
+- That reading ahead for all of a turn's hits at once would do. With thousands, each address translation was gone again by the time it was used.
+- Twice, that counting fewer reservations against the record limit would keep an overload from emptying a small cache. It let the records run past the
+  limit. Bounding the reservations does both.
 
 ## Stalls at 200 million records
 

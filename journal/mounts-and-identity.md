@@ -6,7 +6,7 @@ Each disk pushed 8 MiB of its report at every heartbeat, into one send queue of 
 overflowed, the link closed, and every report began again. The simulator had one disk a node, links of infinite speed, and disks too
 small for a second page.
 
-The primary now asks for each page, and for at most two at a time on a link. So a link holds 1 MiB at most, and heartbeats never wait
+The primary now asks for each page, and for at most two at a time on a link. So a link holds under 1 MiB, and heartbeats never wait
 behind more. A larger queue would only have moved the limit.
 
 The same flaw ran the other way. A forgotten disk that returns is told to release millions of copies, in one burst. Releases now go
@@ -14,6 +14,23 @@ The same flaw ran the other way. A forgotten disk that returns is told to releas
 
 The page size is now the primary's choice, so the simulator runs with pages of 2 copies, up to four disks a node, and slow links with
 bounded queues. A disk that has not opened in 10 s is a problem in `status`. `benchmarks/reopen.sh` times the real thing.
+
+## Reports were too long
+
+With 200 disks remounting on separate machines, all were open after 4.6 s. Each copy took 32 bytes, for its offset, generation and object id, so 20
+million were 640 MB through the primary's link.
+
+| Option | Outcome |
+|---|---|
+| A digest for each stretch of the disk, and a list only where it differs | Not built. Every unreleased copy spoils a stretch, and it needs a second exchange |
+| Runs of generations | Not built. A page is a stretch of the disk, and best fit scatters a chain's blocks across pages |
+| Generations alone, sorted within a page, as differences | Chosen: one or two bytes a copy |
+
+The object id added nothing. A generation is granted once on a disk, for one object, and a node refuses a primary whose log lacks its history. Reads still
+check the id.
+
+That gave 2.7 and 3.1 s. We had guessed that bytes were the whole cost, but the disks then opened at an even 95 a second: 32 at a time, each in seven round
+trips through a loaded primary. Reports now take a quarter of the memory, so 128 go at once, in pages twice as long.
 
 ## A copy of a disk displaced the original
 

@@ -16,6 +16,35 @@ The table is of version 0.1.0, which also ran the eviction policy and seals [on 
 | Connections: each client and node keeps one to every master | 6,400 | 5 times (`--max-connections`) |
 | Memory | 7 GB | Slots are 32 bits: 4 billion records, in 450 GB |
 
+## Why there is still one group
+
+One thread misses two targets: 400,000 evicting puts a second, and a third of its time at the peak in lone keys. Its profile is flat
+([master tuning](master-tuning.md#a-second-pass)), so only more threads could meet them. Several groups in the same processes
+would give those. They need a rule that sends each key to one group, and neither rule that we found is worth its price.
+
+**By the key's hash** every call works, but each group sees only some blocks of a chain, and one group's eviction makes the others' later
+blocks useless. `866085d` tried that in the policy's benchmark. These are hit rates in percent on the public trace, with four disks, as the
+mean of three seeds:
+
+| Capacity, of all blocks | 2% | 5% | 10% |
+|---|---|---|---|
+| One group | 15.5 | 23.5 | 29.9 |
+| Two | 14.4 | 21.6 | 28.8 |
+| Four | 12.0 | 19.6 | 28.1 |
+| LRU | 7.9 | 19.6 | 27.9 |
+
+Four groups would need to be perfectly parallel to come near both targets, and would lose 6 to 23% of the hits: all of the lead over LRU from 5% up. A prefix would
+also lie on four times the disks, and a lent disk could hold only a quarter of its worker's keys. No server was built this way.
+
+**By the chain's head** the hits stay, but `get`, `put` and `remove` name a key without its chain. The same key could then be saved in two
+groups with different bytes, which breaks promise 1 unless the groups agree on each put. The design below avoids that by changing what a key is.
+
+Threads within one group were worked out from the profile, and not built. Running the policy beside the grants could give at most 1.4 times, and needs
+the hand-offs that made version 0.1.0 hard to follow. Applying the log on a third thread could give 2.6, and the primary would then read a catalog that is ahead
+of the changes that it has seen.
+
+**Chosen:** one group. It takes more than twice the design's puts in prefixes, which is how engines save. It does not hold the design's peak in lone keys.
+
 ## Ten times the fleet, on paper
 
 That is 60,000 workers, 4,000 disks, 600 million records, 800,000 puts and 3 million gets a second.
