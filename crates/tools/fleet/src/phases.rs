@@ -417,6 +417,8 @@ impl<'a> Run<'a> {
         )?;
         self.report.set("master_threads", before.threads)?;
         self.report.set("master_disk_bytes", masters[primary].folder_bytes()?)?;
+        // A large process takes a second to end, in which the others would elect a primary.
+        masters.iter_mut().for_each(|master| master.signal(rustix::process::Signal::KILL));
         masters.iter_mut().for_each(Process::kill);
         self.failovers += 1;
         let began = Instant::now();
