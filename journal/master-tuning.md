@@ -1,7 +1,7 @@
 # What the master's tuning earned
 
 **Chosen:** keep a piece only if it earns 5%, and keep threads out of the core whatever they earn. The master's logic is plainer for
-it, and at first took half of version 0.1.0's puts a second. [A second pass](#a-second-pass) won most of that back, without a thread.
+it, and at first took half of version 0.1.0's puts a second. [A second pass](#a-second-pass) won that back, without a thread.
 
 ## Prefetches
 
@@ -51,13 +51,13 @@ lines stood out. The shares are of the core thread in `bench fleet --only ballas
 | Finding each hit's key again, for the policy (under reads) | 6% | Lookups pass on the slots that they found. A stale one costs only a wrong hint | None |
 
 Side by side on one busy machine, the old build took 102,000 evicting puts a second and the new one 142,000. Later, one after the other at 6 million
-records, version 0.1.0 took 185,000 from its own stand-in clients without TLS, and the new build 170,000. That machine's rates vary by a third from minute to minute.
+records, version 0.1.0 took 185,000 from its own stand-in clients without TLS, and the new build 170,000. That machine's rates vary by a third from minute to minute. On an idle one the medians of three were 219,000 and 236,000.
 
 Keeping a sample costs hits on a small cache. On the public trace at 2%, as the mean of eight seeds: 15.99% before, 15.89 with a victim for each 128
 blocks of the cache, and 15.95 with one for each 512, which was chosen.
 
 What is left is a cache miss or two in each of some forty places, none over 4%. A lone put costs about three times a block of a prefix, as each visits a cold disk's
-trees and brings two requests of its own. Version 0.1.0 held the peak in lone keys, and this one does not. [One master group](one-master-group.md#why-there-is-still-one-group) has
+trees and brings two requests of its own. Version 0.1.0 held the peak in lone keys at 60 million records, and this one only at fewer. [One master group](one-master-group.md#why-there-is-still-one-group) has
 the designs that would.
 
 Wrong guesses:

@@ -33,7 +33,7 @@ mean of three seeds:
 | Four | 12.0 | 19.6 | 28.1 |
 | LRU | 7.9 | 19.6 | 27.9 |
 
-Four groups would need to be perfectly parallel to come near both targets, and would lose 6 to 23% of the hits: all of the lead over LRU from 5% up. A prefix would
+Two groups could meet the first target, and lose 4 to 8% of the hits. The second needs four, which lose 6 to 23%: nearly all of the lead over LRU from 5% up. A prefix would
 also lie on four times the disks, and a lent disk could hold only a quarter of its worker's keys. No server was built this way.
 
 **By the chain's head** the hits stay, but `get`, `put` and `remove` name a key without its chain. The same key could then be saved in two
@@ -43,7 +43,8 @@ Threads within one group were worked out from the profile, and not built. Runnin
 the hand-offs that made version 0.1.0 hard to follow. Applying the log on a third thread could give 2.6, and the primary would then read a catalog that is ahead
 of the changes that it has seen.
 
-**Chosen:** one group. It takes more than twice the design's puts in prefixes, which is how engines save. It does not hold the design's peak in lone keys.
+**Chosen:** one group. It takes more than twice the design's puts in prefixes, which is how engines save. It has no slack at the design's peak in lone keys, and at 60 million records
+falls short of it.
 
 ## Ten times the fleet, on paper
 
