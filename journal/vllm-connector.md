@@ -43,6 +43,43 @@ in 0.32 and 0.36, and nothing in it is particular to this connector.
 
 The same three servers then ran 134 rounds with no hang. The test now has prompts that are sized to cause it.
 
+## What a miss costs
+
+Whole times to first token gave 0.97 to 1.12 of a server without kvkeep, and looked like a cost of some percent. They can't show
+one. On a virtual machine with pinned, idle cores, one server's prefill swings between 0.63 and 1.3 s, and two identical
+servers' medians differ by 3 to 11%. So the steps were timed inside the engine: SmolLM2-135M, 1,939 tokens, a prefill of about 1 s,
+and the cluster over TLS on other cores. These are medians, in ms.
+
+| Added by kvkeep | With cores to spare | Engine held to its 4 cores |
+|---|---|---|
+| Naming the chunks | 0.5 | 0.4 |
+| The marker's lookup, the match and planning the saves | 2.5 | 2.0 |
+| From the end of the step to the answer, while the saves run | 0.5 | 2.5 |
+| All that lies outside the forward pass | 3.8 | 6.8 |
+
+No extra scheduler step was taken in 29 of 30 requests. On 4 cores the saves also slow the step's last 3 ms to 5.
+
+The marker's lookup takes 0.8 ms, and was once sent beside the match. But if the prefill server's saves ended between the two
+answers, the decode server saw neither blocks nor marker. So it comes first.
+
+## Against Mooncake
+
+Without local caches a chat turn first loaded in 0.51 of the time of vLLM's Mooncake connector. Mooncake had its default of
+four connections to each node. With one it is 17% faster, and the ratio is 0.62. Both then fill the link, and the lead is that of
+compression.
+
+Its hot cache saves nothing in that benchmark, even at 2 GiB a server. It keeps an object only if that is read into one buffer:
+of four reads, its node sent the first alone with one buffer, and all four with 30. vLLM's CPU backend has a buffer for each layer.
+
+## Tests that depended on speed
+
+- vLLM 0.36 ignores all connectors once a load has failed, so one failed NIXL read looks like two connectors that loaded nothing.
+  That happened once, and never again in 14 runs, 920 reconnections and about 6,000 first contacts of bare NIXL agents. The first
+  handshake has a fixed limit of 5 s, so the test now connects first, counts afterwards, and ends by forcing the failure.
+- Linux shares cores among sessions before it looks at niceness. With a session for each engine, all the clusters together had
+  one engine's share, and held elections under load.
+- A link of 1 MB/s was slower than recomputing only on a fast machine. The prompt's state now outlasts the longest deadline.
+
 ## Traps found in the source
 
 - After a load that fails at its first block, vLLM asks for a match again. Answering the same would loop for ever, so a request gets

@@ -167,13 +167,13 @@ def chat_servers(args, folder, system, stack):
     settings |= {"mode": "standalone-store", "global_segment_size": 0, "local_buffer_size": "64MB"}
     (folder / "mooncake.json").write_text(json.dumps(settings))
     env = peer.SETTINGS | {"MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json")}
-    # As in the replay, where it does best with one connection to each node.
-    env["MC_TCP_LANES_PER_PEER"] = os.environ.get("MC_TCP_LANES_PER_PEER", "1")
+    # On a shaped link it does best with one connection to each node.
+    env["MC_TCP_LANES_PER_PEER"] = "1"
     env["VLLM_HOST_IP"] = cluster["machines"]["workers"][0]["ip"]
     if local_bytes:
         # Each process has a hot cache of its own. A block of this model is just under 3 MiB.
         env |= {"MC_STORE_LOCAL_HOT_CACHE_SIZE": str(local_bytes // 2), "MC_STORE_LOCAL_HOT_BLOCK_SIZE": str(3 << 20)}
-        # By default it keeps a block only after several reads, and here no server reads one more than twice.
+        # It keeps only what is read into one buffer, though, and vLLM's layout on a CPU has one for each layer.
         env["MC_STORE_LOCAL_HOT_ADMISSION_THRESHOLD"] = "1"
     connector = {"kv_connector": "MooncakeStoreConnector", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}
     flags += ("--kv-transfer-config", json.dumps(connector), "--worker-extension-cls", "bench_mooncake.WithoutCuda")
