@@ -145,7 +145,10 @@ class Cluster(LocalCluster):
         wait_for(lambda: len(self.objects()) >= count, f"{count} objects")
 
     def wait_for_nodes(self):
-        wait_for(lambda: all(node["state"] == "open" for node in self.status()["namespaces"]), "the nodes")
+        def serve(nodes):
+            return nodes and all(node["state"] == "open" and node["writable"] and not node["silent"] for node in nodes)
+
+        wait_for(lambda: serve(self.status()["namespaces"]), "the nodes")
 
     def node_of(self, extent):
         return next(n["address"] for n in self.status()["namespaces"] if n["id"] == extent["namespace"])
@@ -173,14 +176,15 @@ class SlowCluster(Cluster):
         self._node_command = [KVKEEP, "node", "--masters", self.masters, "--listen", f"127.0.0.1:{free_port()}"]
         self._node_command += ["--disk", self.folder / "disk", "--disk-size", "256MiB"]
         self._node = subprocess.Popen(self._node_command)
-        wait_for(lambda: self.status()["namespaces"], "the node")
         self.wait_for_nodes()
 
     def slow_down(self):
         """From now on the node moves 1 MB a second."""
         self._node.terminate()
         self._node.wait()
+        wait_for(lambda: self.status()["namespaces"][0]["silent"], "the node to be missed")
         self._node = subprocess.Popen([*self._node_command, "--bandwidth", "1MB"])
+        self.wait_for_nodes()
 
     def __exit__(self, *exception):
         self._node.kill()

@@ -69,7 +69,8 @@ def test_the_prefix_cache_can_be_reset_while_saves_hold_blocks(cluster, servers,
     for node in nodes:
         cluster.signal(node, signal.SIGSTOP)
     try:
-        first.complete(prompt)
+        # The saves give up when the nodes' leases end.
+        first.complete(prompt, max_tokens=2)
         assert first.metric("kv_cache_usage_perc") > 0
         resets = first.log().count("Successfully reset prefix cache")
         first.post("/reset_prefix_cache")
