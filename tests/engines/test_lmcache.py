@@ -111,14 +111,22 @@ def miss_then_hit(cluster, server, prompt, **fields):
     answer, warm = server.ask(prompt, **fields)
     assert warm == 512
     assert_same(answer, expected)
+    return expected
 
 
 def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_path):
     (port, metrics), module = lmcache_server, "lmcache.integration.vllm.lmcache_mp_connector"
     with vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server:
-        miss_then_hit(cluster, server, prompt := tokens(0, 600))
+        expected = miss_then_hit(cluster, server, prompt := tokens(0, 600))
+
+        def has_loaded():
+            answer, loaded = server.ask(prompt)
+            assert loaded == 512
+            assert_same(answer, expected)
+            return count(metrics, "loaded_objects")
+
         # LMCache keeps a chunk in its memory until it has heard that the save ended.
-        wait_for(lambda: server.ask(prompt)[1] == 512 and count(metrics, "loaded_objects"), "a load from the cluster")
+        wait_for(has_loaded, "a load from the cluster")
 
 
 def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):
