@@ -276,16 +276,18 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
     for key in positive.split_whitespace() {
         assert!(is_over(key, 0.0), "{key} in {figures}");
     }
-    // A rate counts the calls that end within its phase of 200 ms, which on a slow disk may be none. All are timed.
+    // A rate counts the calls that end within its phase of 200 ms. If none did, one from its first half took 100 ms.
     let figure = |key: &str| figures[key].as_f64().unwrap_or_else(|| panic!("{key} in {figures}"));
-    for calls in ["busy_put", "flat_out_lookup", "killed_get"] {
-        assert!(is_over(&format!("{calls}_p50_ms"), 0.0), "{calls} in {figures}");
+    let has_rate = |calls| figure(&format!("{calls}_keys_per_s")) > 0.0 || figure(&format!("{calls}_max_ms")) >= 100.0;
+    for calls in ["steady_get", "busy_put", "flat_out_lookup", "killed_get"] {
+        assert!(has_rate(calls) && figure(&format!("{calls}_p50_ms")) > 0.0, "{calls} in {figures}");
     }
-    let rates = ["steady_get", "flat_out_lookup", "killed_get"].map(|calls| figure(&format!("{calls}_keys_per_s")));
-    assert!(rates.iter().any(|&rate| rate > 0.0), "{figures}");
+    // The overload's puts come at random. Below this rate, the first half of its phase might offer none.
     let best = figure("busy_put_keys_per_s");
-    if let Some(rate) = figures["overload_4x_put_keys_per_s"].as_f64().filter(|_| best > 0.0) {
-        assert!((figure("overload_4x_share_of_best") - rate / best).abs() < 0.01 * (1.0 + rate / best), "{figures}");
+    assert!(best < 1600.0 || has_rate("overload_4x_put"), "{figures}");
+    if best > 0.0 {
+        let share = figures["overload_4x_put_keys_per_s"].as_f64().unwrap_or(0.0) / best;
+        assert!((figure("overload_4x_share_of_best") - share).abs() < 0.01 * (1.0 + share), "{figures}");
     }
     Ok(())
 }

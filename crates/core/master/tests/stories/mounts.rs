@@ -261,7 +261,7 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
     // Each turn answers all that the primary has sent, as one round trip of a slow link would.
     let mut released = 0;
     while !stage.unobeyed.is_empty() {
-        let (mut answers, mut bytes_down) = (Vec::new(), 0);
+        let (mut answers, mut bytes_down, released_before) = (Vec::new(), 0, released);
         for (id, order) in std::mem::take(&mut stage.unobeyed) {
             bytes_down += borsh::object_length(&order).unwrap();
             let answer = match order {
@@ -282,6 +282,8 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
             answers.push(ToMaster::Node(id, answer));
         }
         assert!(borsh::object_length(&answers).unwrap() < 1_100_000 && bytes_down < 3_000_000);
+        // These releases encode short, so their bytes alone would not show a missing window.
+        assert!(released - released_before < 125_000, "{} releases in one turn", released - released_before);
         answers.into_iter().for_each(|answer| stage.send(link, answer));
     }
     assert!((1..=DISKS).all(|disk| stage.namespace(disk).state == NamespaceState::Open));
