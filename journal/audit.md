@@ -30,13 +30,14 @@ that did nothing, and a remove that it was not told of. Everything ran on one ma
 | dd78ab2 | 2,081,227; 302; 0 | 1,614,527; 785; 0 | 40,000 others; 0 |
 | e5b1cae | 1,789,393; 285; 0 | 1,031,082; 749; 0 | The first 100,000; 0 |
 | 05520ab | 749,914; 118; 0, after one false alarm | 434,335; 333; 0 | The first 100,000; 0 |
+| e56126e | 1,451,308; 208; 0, after one false alarm | 565,931; 340; 0 | The first 100,000; 0 |
 
 The violation was [a hit after its time to live](bugs.md#a-primary-that-woke-served-an-expired-object). Both seeds were
 [a group that waited without need](bugs.md#that-mark-then-stopped-a-growing-group). One more alarm in the first round was the recorder's
 own: the shell that had started it hung up on two frozen workers. Reading the docs' caveats found a third fault: a new file in an
 empty mount point made the masters forget the drive that had failed to mount. All three are fixed.
 
-The last round's alarm was 93 misses of saved keys. The recorder had killed a node that was draining, and kept it down past its lease.
+The alarm at 05520ab was 93 misses of saved keys. The recorder had killed a node that was draining, and kept it down past its lease.
 `kvkeep drain` failed and said so, and the recorder deleted the node's disks all the same, without noting their loss. With that loss
 noted, it explains all 93. That round reused the recorder unchanged, run by the code's author.
 
@@ -48,6 +49,31 @@ These caveats remain:
 - A new disk on another machine with the same host name and path counts as a replacement for one that is away.
 
 The recorder made no partition, power cut or skewed clock. `kvkeep chaos` made the first and last, and the simulator all three.
+
+### After reports came to name copies by generation, at e56126e
+
+A report or a release is now right only if no generation is granted twice on a disk. Reading found no history that does so. The counter
+carries over a remount, a node refuses an epoch that comes again with another nonce, and a recovery that may have lost history forgets
+every record. The simulator checks every grant for it. Stale slots and shared samples can only make eviction choose worse.
+
+The recorder now also restores old images of a node's disks. A second one holds an exact model of every key, and caught a planted loss of one in 388,001.
+
+| Run | Faults | Result |
+|---|---|---|
+| 260,000 and 400,000 keys on four disks, so reports of two to four pages | 10 restored images, 3 recoveries, 3 purges, 79 kills during remounts | 17,195,269 results, all as the model said. The count of records matched before any read |
+| Six writers overload a record limit of 20,000 | 9 kills | 14,879 to 22,048 records, and no wrong byte |
+| The same at 600, which is less than one request | 2 kills | No wrong byte, but the cache was mostly empty |
+
+The false alarm was again a frozen worker that the recorder's shell hung up on. That run's 360,938 results held no violation, and are
+not counted above. Its seed was run again in full.
+
+| Changed test | Verdict |
+|---|---|
+| The local cache's fetches count in whole KiB | Sound. A handshake is 16 bytes, and the smallest chunk there is over 100 KiB |
+| The fleet benchmark's figures | Weaker: a put rate of zero passed, however fast the calls. Each rate is required again, unless a call took 100 ms |
+| A node of many full disks | Weaker: releases had become so short that it passed with no window. It now counts them, and fails without one |
+| A hit through LMCache's own connector | Weaker: if the first hit comes from LMCache's memory, the answer after the load from the cluster is not compared |
+| The other engine tests | Sound. They were read, and not run |
 
 ### Tests that failed on a starved machine
 
