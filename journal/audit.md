@@ -72,7 +72,7 @@ not counted above. Its seed was run again in full.
 | The local cache's fetches count in whole KiB | Sound. A handshake is 16 bytes, and the smallest chunk there is over 100 KiB |
 | The fleet benchmark's figures | Weaker: a put rate of zero passed, however fast the calls. Each rate is required again, unless a call took 100 ms |
 | A node of many full disks | Weaker: releases had become so short that it passed with no window. It now counts them, and fails without one |
-| A hit through LMCache's own connector | Weaker: if the first hit comes from LMCache's memory, the answer after the load from the cluster is not compared |
+| A hit through LMCache's own connector | Weaker: if the first hit came from LMCache's memory, the answer after the load from the cluster was not compared. Now each is |
 | The other engine tests | Sound. They were read, and not run |
 
 ### Tests that failed on a starved machine
