@@ -67,6 +67,18 @@ The figures above are from before compression, and no GPU has run a later versio
 | **Verify in a core's cache, and decode into pinned memory** | Chosen. Decoding takes the place of the copy. At 4.5 to 7.5 GB/s a core, 45 GB/s needs 6 to 10 cores for it alone |
 | Leave each 8 KiB block's body at the start of its place, and decode in place on the GPU | Prototyped, and left out. A Triton kernel of 90 lines, with a prefix sum for each level, gave the right bytes for all five types in Triton's interpreter. That shows neither a race among its threads nor its speed, and a race would be a wrong answer |
 
+The host's side bounds both. These are the real lanes with the copy to the GPU replaced by nothing, and no bytes compared: 250
+objects of 16 MiB of bfloat16, four nodes on tmpfs, and everything on 10 Zen 5 cores. GB/s, the range of three runs.
+
+| Decoding | Lanes | From the local cache | From nodes |
+|---|---|---|---|
+| **On the CPU** | **8** | 33 to 34 | 18 to 19 |
+| On the CPU | 16 | 35 to 38 | 21 |
+| Left to the GPU | 8 | 46 to 55 | 19 to 22 |
+| Left to the GPU | 16 | 50 to 51 | 25 to 26 |
+
+So on that many cores 45 GB/s from the local cache needs the GPU's decoder, and nodes that share them can't give 35.
+
 ## What was wrong
 
 - **Loads waited for the step beside them.** They began in `start_load_kv`, on the guess that it precedes the forward pass.
