@@ -21,7 +21,8 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 type Awaited = HashMap<KeyDigest, (KeyDigest, Time), FixedState>;
 
 pub(in crate::primary) struct Growing {
-    /// Only of stored blocks, and of those that a request follows on from. An abort leaves its entry here, since the client usually starts that block over.
+    /// Only of stored blocks, and of those that a request follows on from. An abort leaves its entry here, since the
+    /// client usually starts that block over.
     successors: Awaited,
     parents: Awaited,
     /// The last block stored, which is usually the next one's parent.
