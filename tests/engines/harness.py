@@ -269,13 +269,16 @@ class Vllm:
         with contextlib.suppress(OSError):
             return self._call("/health") is not None
 
-    def complete(self, prompt, max_tokens=12, **fields):
-        """The first choice, with the reply's `kv_transfer_params`."""
-        body = {"model": "model", "prompt": prompt, "max_tokens": max_tokens, "temperature": 0}
+    def complete(self, prompt, **fields):
+        return self.complete_all(prompt, **fields)[0]
+
+    def complete_all(self, prompts, max_tokens=12, **fields):
+        """Each choice, with the reply's `kv_transfer_params`. The prompts reach the engine together."""
+        body = {"model": "model", "prompt": prompts, "max_tokens": max_tokens, "temperature": 0}
         body |= {"logprobs": 1, "ignore_eos": True, "return_token_ids": True}
         body |= {"return_tokens_as_token_ids": True} | fields
         reply = json.loads(self._call("/v1/completions", body))
-        return reply["choices"][0] | {"kv_transfer_params": reply.get("kv_transfer_params")}
+        return [choice | {"kv_transfer_params": reply.get("kv_transfer_params")} for choice in reply["choices"]]
 
     def post(self, path, **body):
         return self._call(path, body)

@@ -62,8 +62,16 @@ def test_a_window_shorter_than_a_chunk_under_preemption(tmp_path, options):
     with together(cramped, plain):
         for answer, expected in zip(answers(cramped) + answers(cramped), answers(plain) * 2, strict=True):
             assert_same(answer, expected)
-        assert cramped.metric("num_preemptions_total") > 0
         assert cramped.loaded_tokens() > 0
+        cramped.settle()
+
+        # Whether those were preempted depends on the order in which they came. These six start in 11 blocks each,
+        # and grow until not even five of them fit in the 80.
+        growing = [tokens(seed, 130) for seed in range(200, 206)]
+        before = cramped.metric("num_preemptions_total")
+        for answer, expected in zip(*(s.complete_all(growing, max_tokens=220) for s in (cramped, plain)), strict=True):
+            assert_same(answer, expected)
+        assert cramped.metric("num_preemptions_total") > before
         cramped.settle()
 
         # vLLM would load two of these at once, into 56 blocks. Neither could then get the 27 that it needs to go on.
