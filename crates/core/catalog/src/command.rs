@@ -204,7 +204,11 @@ impl Command {
 
     /// About how many records it touches.
     pub fn weight(&self) -> usize {
-        if let Self::Drop { copies, .. } = self { copies.len().max(1) } else { 1 }
+        match self {
+            Self::Drop { copies, .. } => copies.len().max(1),
+            Self::Used { chain, .. } => chain.len().max(1),
+            _ => 1,
+        }
     }
 
     /// Appends this command to a log entry: a version byte, then commands back to back.

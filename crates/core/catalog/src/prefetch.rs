@@ -33,8 +33,8 @@ impl Held {
         &self.slots[self.bounds[key]..self.bounds[key + 1]]
     }
 
-    pub fn any(&self) -> bool {
-        !self.slots.is_empty()
+    pub fn all(&self) -> &[Slot] {
+        &self.slots
     }
 }
 

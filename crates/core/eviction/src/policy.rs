@@ -213,8 +213,8 @@ impl Policy {
     }
 
     /// Reads ahead for [`Self::touch_chain`], so that the cache misses overlap.
-    pub fn prefetch<'a>(&self, copies: impl Iterator<Item = &'a Used>) {
-        copies.for_each(|copy| _ = std::hint::black_box(self.table.get(copy.slot)));
+    pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        slots.for_each(|slot| _ = std::hint::black_box(self.table.get(slot)));
     }
 
     /// Whether a block is read so often that further reads are not counted, and only keep it recent.

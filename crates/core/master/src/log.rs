@@ -80,8 +80,9 @@ impl Master {
             group.push(command);
             if weight >= PREFETCHED_KEYS || commands.peek().is_none() {
                 catalog.prefetch_for(&group, &mut self.prefetch);
-                if let Role::Primary(primary) = &self.role {
-                    primary.prefetch(&group, &self.prefetch.leaving);
+                match &self.role {
+                    Role::Primary(primary) => primary.prefetch(&group, &self.prefetch.leaving),
+                    _ => self.ranking.prefetch_told(catalog, &group),
                 }
                 group.drain(..).for_each(|command| self.apply(now, catalog, position, &command));
                 weight = 0;

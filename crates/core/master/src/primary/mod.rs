@@ -125,7 +125,7 @@ impl Primary {
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
         for chains in Vec::from_iter(hits.chains()).chunks(PREFETCHED_CHAINS) {
-            cx.ranking.policy.prefetch(chains.iter().flat_map(|(_, chain)| *chain));
+            cx.ranking.policy.prefetch(chains.iter().flat_map(|(_, chain)| *chain).map(|copy| copy.slot));
             chains.iter().for_each(|&(tenant, chain)| cx.ranking.used(cx.now, tenant, chain, false));
         }
     }
@@ -165,7 +165,7 @@ impl Primary {
         let Reserving { caller, tenant, ref request } = asked;
         let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
-        if held.any() && !confirmed {
+        if !held.all().is_empty() && !confirmed {
             return self.reads.push(cx, Read::Reserve(asked));
         }
         if request.ttl_s > 0 {

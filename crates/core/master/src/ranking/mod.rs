@@ -134,6 +134,15 @@ impl Ranking {
         }
     }
 
+    /// Reads ahead for [`Self::told`].
+    pub fn prefetch_told(&self, catalog: &Catalog, commands: &[Command]) {
+        let uses = commands.iter().filter_map(|command| match command {
+            &Command::Used { tenant, ref chain, .. } => Some(chain.iter().map(move |&key| Name { tenant, key })),
+            _ => None,
+        });
+        self.policy.prefetch(catalog.find_all(uses.flatten()).all().iter().copied());
+    }
+
     /// On a standby, for a [`Command::Used`].
     pub fn told(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
         let copies = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
