@@ -10,7 +10,7 @@ pub fn write<T: BorshSerialize>(items: &Few<T>, out: &mut impl Write) -> io::Res
     items.as_slice().serialize(out)
 }
 
-#[inline]
+#[inline(always)]
 pub fn read<T: BorshDeserialize>(input: &mut impl Read) -> io::Result<Few<T>> {
     let mut items = Few::new();
     for _ in 0..u32::deserialize_reader(input)? {

@@ -4,10 +4,9 @@
 //! takes the records, so a free map that has not seen them cannot exist.
 
 use kvkeep_protocol::{
-    Extent,
+    Extent, Few,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
 };
-use smallvec::SmallVec;
 
 use crate::{
     by_length::ByLength,
@@ -148,11 +147,11 @@ impl FreeMap {
     ///
     /// Takes nothing if that needs more than `max_extents` or [`MAX_EXTENTS`], or if `bytes` is zero.
     #[inline]
-    pub fn take(&mut self, bytes: u64, max_extents: usize) -> Option<SmallVec<[Extent; 1]>> {
+    pub fn take(&mut self, bytes: u64, max_extents: usize) -> Option<Few<Extent>> {
         if !self.can_take(bytes, max_extents) {
             return None;
         }
-        let (blocks, mut extents) = (bytes.div_ceil(BLOCK_BYTES) as u32, SmallVec::new());
+        let (blocks, mut extents) = (bytes.div_ceil(BLOCK_BYTES) as u32, Few::new());
         let mut wanted = blocks;
         while wanted > 0 {
             let taken = self.carve(wanted);
