@@ -1,6 +1,6 @@
 //! Writing and loading snapshots, both on other threads than the master's.
 
-use std::io;
+use std::io::{self, BufReader};
 
 use kvkeep_catalog::{Catalog, Image, RunAll};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
@@ -51,7 +51,7 @@ pub struct LoadJob {
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
         let mut ranking = State::new(&self.seed).ranking;
-        let mut reader = store.read(&self.meta)?;
+        let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
             Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |home, record, rank| {
                 ranking.load(home, record, rank);

@@ -15,7 +15,7 @@ use kvkeep_consensus::{File, Folder, Opened};
 use rayon::prelude::*;
 
 /// A longer read is shared among threads. One would fill neither a drive's queue nor the memory's bandwidth.
-const PART_BYTES: usize = 2 << 20;
+const PART_BYTES: usize = 128 << 10;
 
 struct Directory {
     path: PathBuf,

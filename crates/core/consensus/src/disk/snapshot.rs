@@ -2,11 +2,7 @@
 //!
 //! No byte reaches a reader before its block's checksum, which is bound to the snapshot and the offset, has passed.
 
-use std::{
-    io::{self, BufRead},
-    ops::Range,
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use kvkeep_protocol::probe;
 use twox_hash::XxHash3_64;
@@ -18,8 +14,6 @@ use crate::entry::{Position, SnapshotMeta};
 
 pub(super) const MAGIC: &[u8; 8] = b"kvkeepSN";
 const BLOCK_BYTES: usize = 1 << 20;
-/// Enough for a [`File`] to read on several threads.
-const READ_BYTES: u64 = 32 << 20;
 /// The length and the checksum.
 const BLOCK_HEADER_BYTES: usize = 16;
 /// Syncing as we go keeps gigabytes of dirty pages from stalling the log's syncs on the same disk.
@@ -82,10 +76,10 @@ impl SnapshotStore {
     fn reader(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, SnapshotReader)> {
         let file = self.folder.open(name)?;
         let (size, offset) = (file.size()?, FILE_HEADER_BYTES as u64);
-        let mut reader = SnapshotReader { file, last, size, offset, buffer: Vec::new(), block: 0..0, is_last: false };
-        let meta = borsh::from_slice::<SnapshotMeta>(reader.fill_buf()?);
-        reader.consume(reader.block.len());
-        match meta {
+        let mut reader = SnapshotReader { file, last, size, offset, block: Vec::new(), taken: 0 };
+        reader.read_block()?;
+        reader.taken = reader.block.len();
+        match borsh::from_slice::<SnapshotMeta>(&reader.block) {
             Ok(meta) if meta.is_valid() && meta.last == last => Ok((meta, reader)),
             _ => Err(damaged("its metadata does not match its name")),
         }
@@ -94,7 +88,7 @@ impl SnapshotStore {
     /// Checks every block, and returns the metadata and the file's size.
     pub(super) fn verify(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, u64)> {
         let (meta, mut reader) = self.reader(name, last)?;
-        while !reader.is_last {
+        while !reader.block.is_empty() {
             reader.read_block()?;
         }
         Ok((meta, reader.size))
@@ -191,59 +185,44 @@ impl Drop for SnapshotWriter {
     }
 }
 
+/// Buffers by itself.
 pub struct SnapshotReader {
     file: Box<dyn File>,
     last: Position,
     size: u64,
-    /// Of the next block, in the file.
     offset: u64,
-    buffer: Vec<u8>,
-    /// The part of the buffer that has been checked and not yet consumed. The rest of the file follows it.
-    block: Range<usize>,
-    is_last: bool,
+    /// Empty at the end.
+    block: Vec<u8>,
+    taken: usize,
 }
 
 impl SnapshotReader {
     fn read_block(&mut self) -> io::Result<()> {
-        let left = self.size.saturating_sub(self.offset).min(READ_BYTES) as usize;
-        if self.buffer.len() - self.block.end < left.min(BLOCK_HEADER_BYTES + BLOCK_BYTES) {
-            self.block = 0..0;
-            self.buffer.resize(left, 0);
-            self.file.read_at(self.offset, &mut self.buffer)?;
-        }
-        let rest = self.buffer[self.block.end..].split_at_checked(BLOCK_HEADER_BYTES);
-        let (header, rest) = rest.ok_or_else(|| damaged("it ends early"))?;
-        let length = le_u64(header);
-        if length > rest.len().min(BLOCK_BYTES) as u64 || (length == 0 && left > BLOCK_HEADER_BYTES) {
+        let body = self.offset + BLOCK_HEADER_BYTES as u64;
+        let left = self.size.checked_sub(body).ok_or_else(|| damaged("it ends early"))?;
+        let mut header = [0; BLOCK_HEADER_BYTES];
+        self.file.read_at(self.offset, &mut header)?;
+        let length = le_u64(&header);
+        if length > left.min(BLOCK_BYTES as u64) || (length == 0 && left > 0) {
             return Err(damaged("a block has a wrong length"));
         }
-        if checksum(self.last, self.offset, &rest[..length as usize]) != le_u64(&header[8..]) {
+        let mut block = vec![0; length as usize];
+        self.file.read_at(body, &mut block)?;
+        if checksum(self.last, self.offset, &block) != le_u64(&header[8..]) {
             return Err(damaged("a block fails its checksum"));
         }
-        let start = self.block.end + BLOCK_HEADER_BYTES;
-        (self.block, self.is_last) = (start..start + length as usize, length == 0);
-        self.offset += BLOCK_HEADER_BYTES as u64 + length;
+        (self.block, self.taken, self.offset) = (block, 0, body + length);
         Ok(())
-    }
-}
-
-impl BufRead for SnapshotReader {
-    #[inline]
-    fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.block.is_empty() && !self.is_last {
-            self.read_block()?;
-        }
-        Ok(&self.buffer[self.block.clone()])
-    }
-
-    #[inline]
-    fn consume(&mut self, count: usize) {
-        self.block.start += count;
     }
 }
 
 impl io::Read for SnapshotReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.fill_buf()?.read(buffer).inspect(|&count| self.consume(count))
+        if self.taken == self.block.len() && !self.block.is_empty() {
+            self.read_block()?;
+        }
+        let count = (&self.block[self.taken..]).read(buffer)?;
+        self.taken += count;
+        Ok(count)
     }
 }
