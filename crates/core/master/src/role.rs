@@ -29,17 +29,8 @@ impl Master {
     pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Context) -> T) -> Option<T> {
         let Role::Primary(primary) = &mut self.role else { return None };
         let (catalog, ranking) = (&*self.lookups.read(), &mut self.ranking);
-        Some(act(
-            primary,
-            &mut Context {
-                now,
-                unix_s: self.unix_s.max(catalog.clock_unix_s()),
-                config: &self.config,
-                catalog,
-                ranking,
-                out: &mut self.out,
-            },
-        ))
+        let unix_s = self.unix_s.max(catalog.clock_unix_s());
+        Some(act(primary, &mut Context { now, unix_s, config: &self.config, catalog, ranking, out: &mut self.out }))
     }
 
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {

@@ -36,14 +36,12 @@ impl Master {
 
     pub(crate) fn log_new_problems(&mut self, now: Time) {
         if now >= self.problem_log.next_check {
-            let earlier = mem::replace(
-                &mut self.problem_log,
-                ProblemLog { known: BTreeSet::new(), next_check: now + PROBLEM_CHECK },
-            );
+            self.problem_log.next_check = now + PROBLEM_CHECK;
+            let earlier = mem::take(&mut self.problem_log.known);
             let problems = self.problems(&self.catalog());
             for Problem { kind, subject, message } in problems {
                 let name = (kind, subject);
-                if !earlier.known.contains(&name) {
+                if !earlier.contains(&name) {
                     tracing::warn!(problem = name.0, "{message}");
                 }
                 self.problem_log.known.insert(name);

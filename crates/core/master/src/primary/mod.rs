@@ -304,19 +304,13 @@ impl Primary {
             Read::Reserve(asked) => self.reserve(cx, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => {
-                let holder = cx.catalog.live_holder(name);
-                cx.out.reply(
-                    caller,
-                    Reply::Removed(holder.map_or(Removed::Miss, |record| Removed::Holds(record.object))),
-                );
+                let holder = cx.catalog.live_holder(name).map_or(Removed::Miss, |record| Removed::Holds(record.object));
+                cx.out.reply(caller, Reply::Removed(holder));
             }
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
             Read::Dump(Caller { connection, request }) => {
-                cx.out.effects.push(Effect::Dump {
-                    connection,
-                    request,
-                    image: cx.catalog.image_with(cx.config.run_all),
-                });
+                let image = cx.catalog.image_with(cx.config.run_all);
+                cx.out.effects.push(Effect::Dump { connection, request, image });
             }
         }
     }
