@@ -144,8 +144,10 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
     # The local cache would answer in place of the nodes.
     client = stack.enter_context(dataclasses.replace(settings, local_cache=None).connect())
 
-    pages = scrape(api, kubelet)
-    assert len(pages) == 6 and 'kvkeep_tenant_used_bytes{tenant="acme"}' in "".join(pages)
+    # A master reuses for 100 ms the status that it built for a probe, so a scrape can predate the puts.
+    series = 'kvkeep_tenant_used_bytes{tenant="acme"}'
+    pages = wait_for(lambda: series in "".join(found := scrape(api, kubelet)) and found, "the tenant's series")
+    assert len(pages) == 6
     for page in pages:
         run("promtool", "check", "metrics", input=page)
     Path("rules.yml").write_text(yaml.dump(get("prometheusrule/kvkeep-alerts")["spec"]))
