@@ -96,6 +96,8 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     # Prometheus extrapolates each series a little differently, so it is not exactly a tenth.
     wait_for(lambda: query("sum(kvkeep_cluster_lookups_total)") == [2001], "the lookups to be scraped")
     wait_for(lambda: [round(rate, 2) for rate in query(*queries["Hit rate"])] == [0.1], "a hit rate of 10%")
+    # This one is pending from Prometheus's start until the rules are evaluated after the primary's first scrape.
+    wait_for(lambda: not query('ALERTS{alertname="KvkeepNoPrimary"}'), "the rules to see the primary")
     assert query(*queries["Health"]) == [1] and query("ALERTS") == []
     for title in queries.keys() - {"Problems"}:
         wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
