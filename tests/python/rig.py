@@ -45,8 +45,9 @@ def wait_for(condition, what="a condition"):
 
 @contextlib.contextmanager
 def dead_address():
-    """A port that stays ours, and refuses connections."""
+    """A port that stays ours, and refuses connections until a server is told to listen on it."""
     with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         held.bind(("127.0.0.1", 0))
         yield f"127.0.0.1:{held.getsockname()[1]}"
 

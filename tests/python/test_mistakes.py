@@ -140,8 +140,7 @@ def test_credentials(stack, folder):
     for name in "ours", "theirs":
         create = ["credentials", "create", "--dir", f"{folder}/{name}", "--tenant", "acme"]
         subprocess.run([KVKEEP, *create], check=True, capture_output=True)
-    with dead_address() as master, dead_address() as node:
-        pass
+    master, node = (stack.enter_context(dead_address()) for _ in range(2))
     common = ["--masters", master, "--credentials", f"{folder}/ours"]
     for command in (
         ["master", "--dir", f"{folder}/master", "--listen", master],
