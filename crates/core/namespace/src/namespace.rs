@@ -72,7 +72,7 @@ impl Namespace {
     pub fn visibility(&self) -> Visibility<'_> {
         match (&self.state, self.health) {
             _ if self.silent || self.is_suspect => Visibility::Hidden,
-            (State::Serving(serving), Health::Good | Health::ReadOnly) => Visibility::Visible(serving),
+            (State::Serving(serving), Health::Good | Health::ReadOnly | Health::Behind) => Visibility::Visible(serving),
             // A disk that can't write can't persist a fence either.
             (State::Quarantined(_), Health::Good) => Visibility::Soon,
             _ => Visibility::Hidden,

@@ -81,8 +81,10 @@ impl Monitor {
     pub fn health(&self, now: Time, flushing_since: Option<Time>) -> Health {
         if self.in_flight > 0 && now - self.last_progress >= STALLED_AFTER {
             Health::Stalled
-        } else if self.is_failing() || flushing_since.is_some_and(|since| now - since >= BEHIND_AFTER) {
+        } else if self.is_failing() {
             Health::ReadOnly
+        } else if flushing_since.is_some_and(|since| now - since >= BEHIND_AFTER) {
+            Health::Behind
         } else {
             Health::Good
         }

@@ -168,8 +168,10 @@ pub struct CopyId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Health {
     Good,
-    /// Writes are failing or far behind, so puts go elsewhere. Reads still work.
+    /// Writes are failing, so puts go elsewhere. Reads still work.
     ReadOnly,
     /// The disk does not answer. The namespace counts as silent, but keeps its lease.
     Stalled,
+    /// A sync is slow, so puts go elsewhere, or wait if there is nowhere else. Reads still work.
+    Behind,
 }

@@ -164,7 +164,11 @@ impl World {
                         self.nodes.entry(host).or_default().fenced = (epoch, mount);
                     }
                     // A sync that hangs for a second takes a disk out of placement, as a failed one does.
-                    if let ToMaster::Node(_, NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled)) = message {
+                    if let ToMaster::Node(
+                        _,
+                        NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled | Health::Behind),
+                    ) = message
+                    {
                         self.oracle.upset(self.plan.lease);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Erased(below)) = message {

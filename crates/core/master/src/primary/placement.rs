@@ -136,7 +136,7 @@ impl Search<'_> {
     fn why_nowhere(&self) -> Reserved {
         // A node that is restarting, or only starved of CPU or I/O, is usually back within the put's deadline.
         let is_returning = self.namespaces.iter().any(|(number, namespace)| {
-            (namespace.silent || namespace.health == Health::Stalled)
+            (namespace.silent || matches!(namespace.health, Health::Stalled | Health::Behind))
                 && !self.mounted(number).is_dormant()
                 && self.allows(self.mounted(number))
         });

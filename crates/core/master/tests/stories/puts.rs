@@ -184,6 +184,20 @@ fn a_put_waits_for_the_only_disk_while_it_is_silent_and_not_once_it_is_dormant()
 }
 
 #[test]
+fn a_put_waits_for_the_only_disk_while_its_sync_is_slow_and_not_while_its_writes_fail() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.node(0).beating = false;
+    let (link, put) = (stage.node(0).link, stage.wanted(1, SMALL));
+    for (health, answer) in
+        [(Health::Behind, Reserved::Later), (Health::ReadOnly, Reserved::Refused(NoRoom::TooFewHosts))]
+    {
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Heartbeat(health)));
+        assert_eq!((stage.reserve(CLIENT, &put), stage.hits(0..1)), (answer, 1));
+    }
+}
+
+#[test]
 fn an_abort_or_a_disconnect_that_overtakes_a_quorum_check_still_frees_the_key() {
     for disconnects in [false, true] {
         let mut stage = Stage::with_nodes(1);

@@ -63,6 +63,19 @@ fn a_disk_that_does_not_answer_is_stalled_until_it_does() {
 }
 
 #[test]
+fn a_disk_that_reads_during_a_long_sync_is_behind_until_that_ends() {
+    let mut rig = Rig::open(1 << 20);
+    let (saved, write) = (rig.put(0, 100), rig.grant(1, 100));
+    rig.write_unsynced(&write).unwrap();
+    let flush = rig.node.begin_flush(rig.now).unwrap();
+    rig.pass(1000);
+    assert_eq!((rig.get(&saved), rig.node.health(rig.now)), (Ok(()), Health::Behind));
+    flush.run(&rig.disk).unwrap();
+    rig.node.finish_flush(rig.now, flush, true);
+    assert_eq!(rig.node.health(rig.now), Health::Good);
+}
+
+#[test]
 fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
     let mut rig = Rig::open(1 << 20);
     let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
