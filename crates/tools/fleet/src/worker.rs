@@ -1,7 +1,7 @@
 //! Some real clients in one process, and the ledger of what they have saved.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -112,26 +112,40 @@ impl Worker {
     }
 
     /// Asks for every acknowledged key, and with `read` checks its bytes. No traffic may be under way.
+    ///
+    /// A slow sync hides a disk for a moment, so unavailable keys get one call's timeout, in all, to come back.
     pub fn check(&self, read: bool) -> Result<Checked> {
         let Ledger { worker, stored, .. } = &mut *self.ledger.lock();
+        let first_unavailable = OnceLock::new();
         let check = |(number, saves): (usize, &mut [u32])| {
             let blocks = (0..saves.len() * PREFIX).filter(|at| saves[at / PREFIX] >> (at % PREFIX) & 1 == 1);
             let key = |at: usize| ledger::key(*worker, (number * CHECKED_SAVES + at / PREFIX) as u32, at % PREFIX);
             let (blocks, keys): (Vec<_>, Vec<_>) = blocks.map(|at| (at, key(at))).unzip();
-            let operation = match read {
+            let operation = || match read {
                 true => Operation::get_many_into(&keys, vec![vec![MARKER; BODY_BYTES]; keys.len()]),
                 false => Operation::exists(&keys),
             };
-            let ended = self.clients[number % self.clients.len()].with_timeout(PATIENCE).run(operation)?;
+            let client = &self.clients[number % self.clients.len()];
             let mut checked = Checked { keys: keys.len() as u64, ..Checked::default() };
-            for (index, (at, answer)) in blocks.into_iter().zip(ended.answers?).enumerate() {
+            let answers = loop {
+                let ended = client.with_timeout(PATIENCE).run(operation())?;
+                let answers = ended.answers?;
+                for ((key, answer), buffer) in keys.iter().zip(&answers).zip(&ended.buffers) {
+                    checked.wrong_bytes += wrong_bytes(key, answer.status, buffer);
+                }
+                if answers.iter().all(|answer| answer.status != Status::Unavailable)
+                    || first_unavailable.get_or_init(Instant::now).elapsed() >= client.timeout()
+                {
+                    break answers;
+                }
+                sleep(Duration::from_millis(20));
+            };
+            for ((at, key), answer) in blocks.into_iter().zip(&keys).zip(answers) {
                 if !answer.is_hit() {
                     saves[at / PREFIX] ^= 1 << (at % PREFIX);
                     checked.missing += 1;
-                    tracing::debug!(key = ?keys[index], ?answer, "an acknowledged key is missing");
+                    tracing::debug!(?key, ?answer, "an acknowledged key is missing");
                 }
-                let buffer = ended.buffers.get(index);
-                checked.wrong_bytes += buffer.map_or(0, |buffer| wrong_bytes(&keys[index], answer.status, buffer));
             }
             Ok(checked)
         };
