@@ -276,17 +276,16 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
     for key in positive.split_whitespace() {
         assert!(is_over(key, 0.0), "{key} in {figures}");
     }
-    // A rate counts the calls that end within its phase of 200 ms. If none did, one from its first half took 100 ms.
+    // A rate counts the calls that end within its phase of 200 ms. If none did, the one that began it took as long.
     let figure = |key: &str| figures[key].as_f64().unwrap_or_else(|| panic!("{key} in {figures}"));
-    let has_rate = |calls| figure(&format!("{calls}_keys_per_s")) > 0.0 || figure(&format!("{calls}_max_ms")) >= 100.0;
+    let has_rate = |calls| figure(&format!("{calls}_keys_per_s")) > 0.0 || figure(&format!("{calls}_max_ms")) >= 200.0;
     for calls in ["steady_get", "busy_put", "flat_out_lookup", "killed_get"] {
         assert!(has_rate(calls) && figure(&format!("{calls}_p50_ms")) > 0.0, "{calls} in {figures}");
     }
-    // The overload's puts come at random. Below this rate, the first half of its phase might offer none.
     let best = figure("busy_put_keys_per_s");
-    assert!(best < 1600.0 || has_rate("overload_4x_put"), "{figures}");
     if best > 0.0 {
-        let share = figures["overload_4x_put_keys_per_s"].as_f64().unwrap_or(0.0) / best;
+        assert!(has_rate("overload_4x_put"), "{figures}");
+        let share = figure("overload_4x_put_keys_per_s") / best;
         assert!((figure("overload_4x_share_of_best") - share).abs() < 0.01 * (1.0 + share), "{figures}");
     }
     Ok(())

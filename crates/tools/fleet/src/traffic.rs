@@ -157,8 +157,9 @@ impl Shared {
             Duration::from_secs_f64((-mean_s * (1.0 - rand::random::<f64>()).ln()).min(1e6))
         };
         let first = |(stream, _): &(Stream, _)| match stream.pace {
-            Pace::KeysPerSecond(rate) => self.began + gap(*stream, rate),
-            Pace::InFlight(_) => self.began,
+            Pace::KeysPerSecond(rate) if thread > 0 || rate == 0.0 => self.began + gap(*stream, rate),
+            // Each stream begins with a request, so that however short a phase is, it has figures.
+            _ => self.began,
         };
         let (mut next, mut stopped): (Vec<_>, _) = (self.streams.iter().map(first).collect(), None);
         loop {
