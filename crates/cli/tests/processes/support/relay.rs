@@ -24,17 +24,15 @@ use super::eventually;
 /// The part of a handshake that is not a frame.
 const PREAMBLE_BYTES: usize = 9;
 
-/// Stands in front of one node, and can stop one write partway through its body.
+/// Stands in front of one node, and can stop writes partway through their bodies.
 #[derive(Clone, Default)]
 pub struct DataRelay(Arc<Mutex<Trap>>);
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Trap {
-    #[default]
-    Off,
-    /// The first connection that has carried this many bytes is caught.
-    Set(usize),
-    Holding(thread::ThreadId),
+#[derive(Default)]
+struct Trap {
+    /// The first connection that has carried this many bytes, and is not held already, is caught.
+    limit: Option<usize>,
+    held: Vec<thread::ThreadId>,
 }
 
 impl DataRelay {
@@ -52,23 +50,23 @@ impl DataRelay {
     }
 
     fn catches(&self, total: usize) -> bool {
-        let (mut trap, holding) = (self.0.lock().unwrap(), Trap::Holding(thread::current().id()));
-        if matches!(*trap, Trap::Set(limit) if total >= limit) {
-            *trap = holding;
+        let (mut trap, connection) = (self.0.lock().unwrap(), thread::current().id());
+        if !trap.held.contains(&connection) && trap.limit.take_if(|limit| total >= *limit).is_some() {
+            trap.held.push(connection);
         }
-        *trap == holding
+        trap.held.contains(&connection)
     }
 
     pub fn hold_after(&self, bytes: usize) {
-        *self.0.lock().unwrap() = Trap::Set(bytes);
+        self.0.lock().unwrap().limit = Some(bytes);
     }
 
     pub fn wait_holding(&self) -> Result<()> {
-        eventually("a write to be held", || Ok(matches!(*self.0.lock().unwrap(), Trap::Holding(_))))
+        eventually("a write to be held", || Ok(self.0.lock().unwrap().limit.is_none()))
     }
 
     pub fn release(&self) {
-        *self.0.lock().unwrap() = Trap::Off;
+        *self.0.lock().unwrap() = Trap::default();
     }
 }
 
