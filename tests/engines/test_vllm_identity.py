@@ -1,7 +1,6 @@
 """One change at a time makes a real vLLM server miss, and the same set-up hits in a new process."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import vllm_models as models
@@ -36,18 +35,13 @@ class Site:
         return answer
 
 
-def answers(server, prompts):
-    with ThreadPoolExecutor(len(prompts)) as pool:
-        return list(pool.map(lambda prompt: server.complete(prompt, max_tokens=200), prompts))
-
-
 @pytest.fixture(scope="module")
 def site(cluster):
     site = Site(cluster)
     with site.serve() as server:
         site.expected = site.assert_misses(server)
         site.batch = [tokens(seed, 500) for seed in range(1, 7)]
-        site.batch_expected = answers(server, site.batch)
+        site.batch_expected = server.complete_all(site.batch, max_tokens=200)
         assert server.metric("num_preemptions_total") == 0
         cluster.wait_for_objects(4 + 6 * 5)
     return site
@@ -65,7 +59,7 @@ def test_same_set_up_hits_and_survives_preemption(site):
         site.assert_misses(server, cache_salt="another user")
 
         # Six sequences of 500 tokens fit 110 blocks of 32, and outgrow them halfway to 700.
-        for answer, expected in zip(answers(server, site.batch), site.batch_expected, strict=True):
+        for answer, expected in zip(server.complete_all(site.batch, max_tokens=200), site.batch_expected, strict=True):
             assert_same(answer, expected)
         assert server.metric("num_preemptions_total") > 0
         wait_for(lambda: server.metric("kv_cache_usage_perc") == 0, "the blocks to be freed")
