@@ -1,6 +1,7 @@
 """vLLM's real configuration objects, with no server: the facts in a key, the refusals, and when transfers start."""
 
 import copy
+import itertools
 import subprocess
 import sys
 import time
@@ -15,9 +16,12 @@ from vllm.engine.arg_utils import EngineArgs
 from vllm.v1.core.single_type_kv_cache_manager import CrossAttentionManager
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
 
+from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.store import Settings, Store
 from kvkeep.vllm import KvkeepConnector, identity
 from kvkeep.vllm.groups import describe_groups
+from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Load, Plan, Save, Transfer
 
 BLOCKS = 16
@@ -143,3 +147,49 @@ def test_a_load_starts_before_the_forward_pass_and_a_save_after_it(config, optio
     assert not worker.get_block_ids_with_load_errors()
     assert torch.equal(pool[8:12], pool[:4])
     worker.shutdown()
+
+
+def test_a_save_is_counted_by_the_step_that_reports_it(config, options):
+    """No step may follow that one, so a later count would not reach `/metrics` until the next request."""
+    worker = connect(config, options, cache())
+    worker.register_kv_caches({"layer": torch.zeros(BLOCKS, 2, 32, 128, dtype=torch.float16)})
+    worker.bind_connector_metadata(Plan(saves={0: Save(Keyspace(), [Transfer(0, [b"chunk"], [[0, 1, 2, 3]])])}))
+    counters.take()
+
+    def end_step():
+        """vLLM's calls in their order. The save runs just after the first step has taken the counters."""
+        worker.get_transfer_results(set())
+        stats = worker.get_kv_connector_stats()
+        worker.handle_preemptions(Plan(drain=True))
+        report = worker.build_connector_worker_meta()
+        return stats and stats.data["saved_objects"], report and report.saves
+
+    assert [end_step(), end_step()] == [(None, None), (1, [0])]
+    worker.shutdown()
+
+
+@pytest.mark.parametrize("answers_before", [1, 2, 3])
+def test_a_lookup_finds_a_prefill_servers_saves_whenever_they_end(options, monkeypatch, answers_before):
+    store = Store(Settings.parse(options))
+    lookups = Lookups(store, [SimpleNamespace(number=0, is_full=True)])
+    lookup = Lookup(Keyspace(), [[Keyspace()]], [b"chunk"], most=1)
+    marker = lookup.marker_keys()[-1]
+    assert store.mark(marker, ttl=600)
+    answers = itertools.count(1)
+
+    def counting(ask):
+        def counted(*args):
+            answer = ask(*args)
+            if next(answers) == answers_before:
+                assert store.save(lookup.keys(0, range(1))[0], [b"state"], time.monotonic() + store.timeout) == 1
+                store.remove(marker)
+            return answer
+
+        return counted
+
+    for name in "exists", "match_since":
+        monkeypatch.setattr(store, name, counting(getattr(store, name)))
+    lookups.start(lookup, awaits_peers=True, is_prefill=False)
+    assert lookup.found.result(120).chunks == 1
+    lookups.close()
+    store.close()
