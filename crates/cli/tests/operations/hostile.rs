@@ -63,7 +63,7 @@ impl Draw {
         }
     }
 
-    fn request(&mut self, disks: &[NamespaceId]) -> Request {
+    fn request(&mut self, disks: &[NamespaceId], address_of: impl Fn(NamespaceId) -> Address) -> Request {
         let (key, object) = (self.id(40), self.id(4));
         match self.0.random_range(0..10) {
             0 | 1 => {
@@ -73,7 +73,9 @@ impl Draw {
             2 => Request::Abort(self.many(|draw| (draw.id(40), draw.id(4)))),
             3 => Request::Remove { key, object: self.0.random_bool(0.7).then_some(object) },
             4 => Request::Slow(self.many(|draw| (draw.id(40), draw.of(disks)))),
-            5 => Request::Unreachable(self.many(|draw| draw.of(disks))),
+            5 => Request::Unreachable(
+                self.many(|draw| draw.of(disks)).into_iter().map(|id| (id, address_of(id))).collect(),
+            ),
             6 => Request::Unsaved(self.many(Self::wanted)),
             _ => Request::Reserve(self.reserve(disks)),
         }
@@ -148,6 +150,7 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
     let port = kvkeep_cluster::Port::free().unwrap();
     let (tenants, real) = ([rival.id, TenantId::of("acme")], site.cluster.status().unwrap().namespaces);
     let disks: Vec<_> = (0..4).map(NamespaceId::from).chain(real.iter().map(|disk| disk.id)).collect();
+    let address_of = |id| real.iter().find(|disk| disk.id == id).map_or(port.address(), |disk| disk.address.clone());
     let (mut mounts, mut next) = (std::collections::HashMap::new(), Vec::new());
     let (mut reserves, mut opened) = (std::collections::HashMap::new(), 0);
     for step in 0..steps(30_000) as u64 {
@@ -155,7 +158,7 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
             (true, disk) => {
                 ToMaster::Node(disk, draw.node_message(*mounts.entry(disk).or_default(), &tenants, &port.address()))
             }
-            (false, _) => ToMaster::Request(RequestId(step), draw.request(&disks)),
+            (false, _) => ToMaster::Request(RequestId(step), draw.request(&disks, address_of)),
         });
         if let ToMaster::Request(id, Request::Reserve(reserve)) = &message {
             reserves.insert(*id, reserve.objects.clone());

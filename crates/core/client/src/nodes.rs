@@ -151,10 +151,10 @@ impl Nodes {
     }
 
     /// Gives the nodes to dial, and the disks that the masters should keep this client's puts from.
-    pub fn probe(&mut self, now: Time) -> (Vec<Address>, Vec<NamespaceId>) {
+    pub fn probe(&mut self, now: Time) -> (Vec<Address>, Vec<(NamespaceId, Address)>) {
         self.unreachable.retain(|_, (_, wanted_at)| now - *wanted_at < FORGET_AFTER);
         (self.probe_at, self.has_reported) = (now + PROBE_PERIOD, !self.unreachable.is_empty());
-        let disks = self.unreachable.values().flat_map(|(disks, _)| disks).copied().take(MAX_BATCH);
-        (self.unreachable.keys().cloned().collect(), disks.collect())
+        let disks = self.unreachable.iter().flat_map(|(at, (disks, _))| disks.iter().map(|&disk| (disk, at.clone())));
+        (self.unreachable.keys().cloned().collect(), disks.take(MAX_BATCH).collect())
     }
 }

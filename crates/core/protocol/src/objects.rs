@@ -23,8 +23,8 @@ pub enum Request {
     Remove { key: KeyDigest, object: Option<ObjectId> },
     /// Nodes refused reads of these copies, or could not finish them in time. A hint for hot copies. Not answered.
     Slow(Vec<(KeyDigest, NamespaceId)>),
-    /// This client can't connect to these disks' nodes. A hint for placement. Not answered.
-    Unreachable(Vec<NamespaceId>),
+    /// This client can't connect to these disks' nodes at these addresses. A hint for placement. Not answered.
+    Unreachable(Vec<(NamespaceId, Address)>),
     /// The end of a chain, from the first block that the nodes had no time for. A hint, by which the chain ranks better
     /// if it is offered again. Not answered.
     Unsaved(Vec<Wanted>),

@@ -189,11 +189,15 @@ fn puts_to_disk_0(stage: &mut Stage, client: ConnectionId, can_reach: bool) -> u
     (0..30).filter(went_there).count()
 }
 
+fn disk_0_is_unreachable() -> Request {
+    Request::Unreachable(vec![(0.into(), "node-0:1".into())])
+}
+
 #[test]
 fn saves_avoid_a_disk_that_clients_cannot_reach_until_it_comes_back() {
     let (mut stage, second, third) = (fleet(3, 1, 1 << 30, |_| {}), ConnectionId(5), ConnectionId(6));
     [second, third].into_iter().for_each(|client| stage.master.connected(client, Principal::Tenant(tenant())));
-    stage.try_ask(CLIENT, Request::Unreachable(vec![0.into()]));
+    stage.try_ask(CLIENT, disk_0_is_unreachable());
     assert_eq!((puts_to_disk_0(&mut stage, CLIENT, false), problems(&stage)), (0, vec!["disk_unreachable".into()]));
     // One client at a time finds out for itself.
     assert!(puts_to_disk_0(&mut stage, second, false) > 0);
@@ -203,12 +207,24 @@ fn saves_avoid_a_disk_that_clients_cannot_reach_until_it_comes_back() {
 }
 
 #[test]
+fn a_disk_that_has_moved_is_not_blamed_for_its_old_address() {
+    let mut stage = fleet(3, 1, 1 << 30, |_| {});
+    stage.try_ask(CLIENT, disk_0_is_unreachable());
+    assert_eq!(problems(&stage), ["disk_unreachable"]);
+    stage.node(0).mount.disk.address = "elsewhere:1".into();
+    stage.restart_node(0.into());
+    // The client goes on dialling the old address, and reporting it.
+    stage.try_ask(CLIENT, disk_0_is_unreachable());
+    assert!(problems(&stage).is_empty() && puts_to_disk_0(&mut stage, CLIENT, true) >= 8);
+}
+
+#[test]
 fn a_client_that_lies_about_a_disk_does_not_close_it_to_others() {
     let (mut stage, other_tenant) = (fleet(3, 1, 1 << 30, |_| {}), ConnectionId(5));
     stage.master.connected(other_tenant, Principal::Tenant(TenantId::of("other")));
     for (liar, accomplice) in (100..110).zip(200..).map(|(a, b)| (ConnectionId(a), ConnectionId(b))) {
         [liar, accomplice].into_iter().for_each(|client| stage.master.connected(client, Principal::Tenant(tenant())));
-        stage.try_ask(liar, Request::Unreachable(vec![0.into()]));
+        stage.try_ask(liar, disk_0_is_unreachable());
         assert!(puts_to_disk_0(&mut stage, CLIENT, true) >= 8);
         puts_to_disk_0(&mut stage, accomplice, false);
         assert!(puts_to_disk_0(&mut stage, other_tenant, true) >= 8 && puts_to_disk_0(&mut stage, CLIENT, true) >= 8);

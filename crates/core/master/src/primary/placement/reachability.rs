@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_catalog::{Catalog, NamespaceNumber};
-use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, Time, admin::Problem};
+use kvkeep_protocol::{Address, ConnectionId, NamespaceId, TenantId, Time, admin::Problem};
 
 /// A client repeats its report while it holds.
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
@@ -35,17 +35,20 @@ struct Doubt {
 }
 
 impl Reachability {
-    /// Replaces the client's last report.
+    /// Replaces the client's last report. A disk that has moved is not to blame for its old address.
     pub fn report(
         &mut self,
         now: Time,
         catalog: &Catalog,
         client: ConnectionId,
         tenant: TenantId,
-        ids: &[NamespaceId],
+        tried: &[(NamespaceId, Address)],
     ) {
         let may_use = |&number: &_| catalog.namespace(number).mounted.owner.is_none_or(|owner| owner == tenant);
-        let mut disks: Vec<_> = ids.iter().filter_map(|&id| catalog.namespace_number(id)).filter(may_use).collect();
+        let still_there = |(id, address): &(NamespaceId, Address)| {
+            catalog.namespace_number(*id).filter(|&number| catalog.namespace(number).mounted.disk.address == *address)
+        };
+        let mut disks: Vec<_> = tried.iter().filter_map(still_there).filter(may_use).collect();
         disks.sort_unstable();
         for &disk in &disks {
             self.reported.entry(disk).or_default().tenants.entry(tenant).or_default().until = now + REPORT_LIFETIME;
