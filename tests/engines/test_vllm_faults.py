@@ -38,6 +38,8 @@ def server(cluster):
 
 def save(cluster, server, chunks=CHUNKS):
     """A new prompt, its answer computed from nothing, and the ids of its objects."""
+    # An earlier test's saves may still be replacing objects, which would be counted here.
+    server.settle()
     prompt, before = prompt_of(chunks), cluster.objects()
     answer, loaded = server.ask(prompt)
     assert loaded == 0
