@@ -8,10 +8,18 @@ use std::{
     process::{Command, Output, Stdio},
 };
 
-use kvkeep_cluster::spawn_tied;
+use kvkeep_cluster::{Spec, spawn_tied};
 use kvkeep_protocol::Address;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
+
+/// For tests that count on having no failover but those that they cause. By default a primary that a busy machine
+/// starves for 300 ms is replaced, and its counters and unanswered commits go with it. One that dies is still replaced
+/// at once.
+pub fn steady(mut spec: Spec) -> Spec {
+    spec.master_args.push("--election-timeout=3s".into());
+    spec
+}
 
 pub fn command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
     let mut command = Command::new(PROGRAM);
