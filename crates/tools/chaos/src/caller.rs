@@ -92,6 +92,21 @@ impl<'a> Caller<'a> {
 
     /// Any read but `read_into`, of at most one chain. Returns whether every key had a definite answer.
     pub fn read(&mut self, call: Call, keys: Range<usize>) -> Result<bool> {
+        self.read_as(call, call, keys)
+    }
+
+    /// Reads the keys for the last time. While it `may_wait`, a try that finds one unavailable is an ordinary get.
+    pub fn read_back(&mut self, keys: Range<usize>, may_wait: impl Fn() -> bool) -> Result<()> {
+        while may_wait() {
+            if self.read_as(Call::ReadBack, Call::GetManyInto, keys.clone())? {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        self.read(Call::ReadBack, keys).map(drop)
+    }
+
+    fn read_as(&mut self, call: Call, if_unavailable: Call, keys: Range<usize>) -> Result<bool> {
         let names = self.names(keys.clone());
         let slack = if call == Call::LoadPrefix { 0 } else { SLACK };
         self.check_buffers(keys.clone())?;
@@ -120,7 +135,7 @@ impl<'a> Caller<'a> {
             true => self.inspect(slot, key, status),
             false => Found { key: self.label(key), status, buffer: None, homes: Vec::new() },
         });
-        let found = found.collect();
+        let (found, call) = (found.collect(), if definite { call } else { if_unavailable });
         self.recorder.record(&Event::Read { begin, end, call, found })?;
         Ok(definite)
     }

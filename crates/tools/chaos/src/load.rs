@@ -173,7 +173,8 @@ fn read_back(mut callers: Vec<Caller>, chains: usize, patience: Duration) -> Res
     let chain = |at: usize| at * CHAIN..(at + 1) * CHAIN;
     let all: Vec<_> = (0..callers.len()).flat_map(|caller| (0..chains).map(move |at| (caller, at))).collect();
     let (began, mut unavailable) = (Instant::now(), VecDeque::from(all.clone()));
-    while let Some((caller, at)) = unavailable.pop_front().filter(|_| began.elapsed() < patience && !interrupted()) {
+    let may_wait = || began.elapsed() < patience && !interrupted();
+    while let Some((caller, at)) = unavailable.pop_front().filter(|_| may_wait()) {
         if !callers[caller].read(Call::GetManyInto, chain(at))? {
             unavailable.push_back((caller, at));
             thread::sleep(Duration::from_millis(5));
@@ -181,7 +182,7 @@ fn read_back(mut callers: Vec<Caller>, chains: usize, patience: Duration) -> Res
     }
     for (caller, at) in all {
         ensure!(!interrupted(), "interrupted");
-        callers[caller].read(Call::ReadBack, chain(at))?;
+        callers[caller].read_back(chain(at), may_wait)?;
     }
     Ok(())
 }
