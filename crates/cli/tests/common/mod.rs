@@ -21,6 +21,13 @@ pub fn steady(mut spec: Spec) -> Spec {
     spec
 }
 
+/// For tests that count on every disk answering throughout. One that a shared drive holds up for 0.7 s rightly leaves
+/// lookups and placement.
+pub fn in_ram(spec: Spec) -> Spec {
+    let has_room = rustix::fs::statvfs("/dev/shm").is_ok_and(|space| space.f_bavail * space.f_frsize > 4 << 30);
+    Spec { scratch: has_room.then(|| "/dev/shm".into()), ..spec }
+}
+
 pub fn command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
     let mut command = Command::new(PROGRAM);
     command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
