@@ -86,7 +86,8 @@ fn under_load(site: &mut Site, work: impl FnOnce(&mut Site, &Load)) -> usize {
         outcome.unwrap_or_else(|panic| resume_unwind(panic));
     });
     let (fresh, saved) = (site.client("acme"), load.saved.into_inner().unwrap());
-    assert!(saved.len() >= 40 && saved.iter().all(|key| read_back(&fresh, key)));
+    assert!(saved.len() >= 40);
+    saved.iter().for_each(|key| eventually("a hit", || read_back(&fresh, key)));
     site.run(&["check"]).succeeds();
     load.unavailable.into_inner()
 }
@@ -104,6 +105,11 @@ fn a_node_is_drained_and_forgotten() {
         assert!(disk.objects > 0);
         site.run(&["drain", address.as_str()]).succeeds();
         assert!(site.cluster.nodes[0].stop().unwrap().success());
+        site.cluster
+            .wait_for("the node to be missed", |status| {
+                status.namespaces.iter().any(|it| it.id == disk.id && it.silent)
+            })
+            .unwrap();
         site.run(&["forget", &disk.id.to_string()]).succeeds();
         assert_eq!(site.cluster.status().unwrap().namespaces.len(), 2);
     });

@@ -56,7 +56,7 @@ fn switches_and_numbers_are_read_as_people_type_them() {
     for (file, join) in [("join = 'yes'", None), ("join = false", Some("1")), ("", Some("True"))] {
         let cluster = start(file, join);
         eventually("the master to start", || cluster.masters[0].log_tail(9).contains("master started"));
-        kvkeep(["status", "--masters", &cluster.masters_flag()]).fails(4, "no primary");
+        kvkeep(["status", "--timeout=4s", "--masters", &cluster.masters_flag()]).fails(4, "no primary");
     }
 }
 

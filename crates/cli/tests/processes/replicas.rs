@@ -137,6 +137,7 @@ fn a_drained_disk_can_go_without_a_single_miss() -> Result<()> {
 
     rig.run(&["drain", disk.address.as_str()]).succeeds();
     rig.nodes[0].stop();
+    rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|it| it.id == disk.id && it.silent))?;
     rig.run(&["forget", &disk.id.to_string()]).succeeds();
 
     rig.all_hit(&objects)?;
