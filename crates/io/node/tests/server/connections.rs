@@ -61,7 +61,7 @@ fn peers_that_never_speak_delay_nobody_and_are_dropped() {
     rig.put(0, 100);
     for mut peer in silent {
         peer.set_read_timeout(Some(PATIENCE)).unwrap();
-        assert_eq!(peer.read(&mut [0]).unwrap(), 0);
+        assert_eq!(peer.read_to_end(&mut Vec::new()).unwrap(), 0);
     }
 }
 
