@@ -96,7 +96,7 @@ def count(metrics, name):
 def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", model=None, **env):
     connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
     connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
-    flags = [*flags, "--dtype", "bfloat16", "--no-enable-prefix-caching"]
+    flags = [*flags, "--dtype", "float32", "--no-enable-prefix-caching"]
     flags += [] if model else ["--skip-tokenizer-init", "--enable-lora"]
     flags += ["--kv-transfer-config", json.dumps(connector)]
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
@@ -190,7 +190,7 @@ def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
         slow_cluster.slow_down()
 
         def declines():
-            assert server.complete(prompt, max_tokens=1)["token_ids"] == expected["token_ids"]
+            assert_same(server.complete(prompt, max_tokens=1), expected)
             return count(metrics, "declined_loads")
 
         wait_for(declines, "a load to be declined")
