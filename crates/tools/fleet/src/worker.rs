@@ -114,6 +114,7 @@ impl Worker {
     /// Asks for every acknowledged key, and with `read` checks its bytes. No traffic may be under way.
     ///
     /// A slow sync hides a disk for a moment, so unavailable keys get one call's timeout, in all, to come back.
+    /// A key that misses on any try is missing.
     pub fn check(&self, read: bool) -> Result<Checked> {
         let Ledger { worker, stored, .. } = &mut *self.ledger.lock();
         let first_unavailable = OnceLock::new();
@@ -127,12 +128,14 @@ impl Worker {
             };
             let client = &self.clients[number % self.clients.len()];
             let mut checked = Checked { keys: keys.len() as u64, ..Checked::default() };
+            let mut has_missed = vec![false; keys.len()];
             let answers = loop {
                 let ended = client.with_timeout(PATIENCE).run(operation())?;
                 let answers = ended.answers?;
                 for ((key, answer), buffer) in keys.iter().zip(&answers).zip(&ended.buffers) {
                     checked.wrong_bytes += wrong_bytes(key, answer.status, buffer);
                 }
+                has_missed.iter_mut().zip(&answers).for_each(|(has, answer)| *has |= answer.status == Status::Miss);
                 if answers.iter().all(|answer| answer.status != Status::Unavailable)
                     || first_unavailable.get_or_init(Instant::now).elapsed() >= client.timeout()
                 {
@@ -140,11 +143,11 @@ impl Worker {
                 }
                 sleep(Duration::from_millis(20));
             };
-            for ((at, key), answer) in blocks.into_iter().zip(&keys).zip(answers) {
-                if !answer.is_hit() {
+            for (((at, key), answer), has_missed) in blocks.into_iter().zip(&keys).zip(answers).zip(has_missed) {
+                if has_missed || !answer.is_hit() {
                     saves[at / PREFIX] ^= 1 << (at % PREFIX);
                     checked.missing += 1;
-                    tracing::debug!(?key, ?answer, "an acknowledged key is missing");
+                    tracing::debug!(?key, ?answer, has_missed, "an acknowledged key is missing");
                 }
             }
             Ok(checked)
