@@ -143,6 +143,17 @@ fn a_primary_that_was_stalled_expires_no_one() {
 }
 
 #[test]
+fn a_disk_can_be_forgotten_as_soon_as_its_node_hangs_up() {
+    let mut stage = Stage::with_nodes(1);
+    assert!(matches!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Refused(_)));
+    stage.node(0).beating = false;
+    let link = stage.node(0).link;
+    stage.master.closed(link);
+    stage.pass_ms(20);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+}
+
+#[test]
 fn a_disk_is_forgotten_by_an_operator_or_after_the_retention() {
     let mut stage = Stage::new(3, |config| config.retention = std::time::Duration::from_secs(30));
     stage.add_node(9.into());
