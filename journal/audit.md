@@ -31,6 +31,7 @@ that did nothing, and a remove that it was not told of. Everything ran on one ma
 | e5b1cae | 1,789,393; 285; 0 | 1,031,082; 749; 0 | The first 100,000; 0 |
 | 05520ab | 749,914; 118; 0, after one false alarm | 434,335; 333; 0 | The first 100,000; 0 |
 | e56126e | 1,451,308; 208; 0, after one false alarm | 565,931; 340; 0 | The first 100,000; 0 |
+| 4ee1a54 | 1,219,560; 249; 0 | 409,420; 304; 0 | 100,000 at 29198de, whose product code is the same, run by its author; 0 |
 
 The violation was [a hit after its time to live](bugs.md#a-primary-that-woke-served-an-expired-object). Both seeds were
 [a group that waited without need](bugs.md#that-mark-then-stopped-a-growing-group). One more alarm in the first round was the recorder's
@@ -74,6 +75,29 @@ not counted above. Its seed was run again in full.
 | A node of many full disks | Weaker: releases had become so short that it passed with no window. It now counts them, and fails without one |
 | A hit through LMCache's own connector | Weaker: if the first hit came from LMCache's memory, the answer after the load from the cluster was not compared. Now each is |
 | The other engine tests | Sound. They were read, and not run |
+
+### After masters came to read files on several threads, at 4ee1a54
+
+The recorder ran with three and five masters, with eviction, and with objects of 12 MB. It again caught its three planted errors.
+The one with an exact model of 400,000 keys now also kills every master at once, and hands over to a master that was wiped.
+Masters started 27 times from snapshots of 4 to 32 MB, and all 9,696,490 results were as the model said.
+
+Reading found no fault in the threaded reads, the standbys' prefetch, the health of a disk whose sync is slow, or the address in a
+report of an unreachable disk. No run set out to cause the last two, which have tests of their own.
+
+Many tests had been changed so that a busy machine can't fail them.
+
+| Change | Verdict |
+|---|---|
+| The fleet's audit asks again for unavailable keys (6054491) | Weaker: it forgave a miss in the same batch if the key then hit, as a planted one showed. Any miss counts again |
+| Two tests wait before `forget` (5d892d2) | Weaker: they no longer needed the primary to notice a closed link. A new test does |
+| The last read of routine work waits for a hit (5d892d2) | **Weaker:** a new client may find keys unavailable for a while. A miss or a wrong byte still fails it. Left, as a starved node rightly causes that |
+| An election timeout of 3 s in tests that count on no failover (65e0762) | Sound for their faults, as none freezes a master. **Weaker** in one way: a primary that stalls itself for 0.3 to 3 s, as in a rotation of certificates, now passes. Left, as a test can't tell that from starvation |
+| LMCache's tests run in float32 (4ee1a54) | Stricter on answers, but **narrower:** none runs LMCache in bfloat16. The adapter has no code that depends on the type |
+| Both passes of the chaos read-back wait (5823147) | Sound. Every try's misses and bytes are judged, and the time allowed is the same |
+| Disks in RAM (10e6c39, 1fb55f4) | Sound. No assertion changed, and the other Rust tests keep real disks |
+| Waiting out the alert for no primary (451e687) | Sound. It must clear, and any other alert still fails the test |
+| The other changes since b3ff6ab | Sound, and the fence test and the fleet's figures are stricter. The Python, engine and deployment tests were read, and not run |
 
 ### Tests that failed on a starved machine
 
