@@ -12,10 +12,6 @@ use std::{
 
 use anyhow::{Context, bail};
 use kvkeep_consensus::{File, Folder, Opened};
-use rayon::prelude::*;
-
-/// A longer read is shared among threads. One would fill neither a drive's queue nor the memory's bandwidth.
-const PART_BYTES: usize = 128 << 10;
 
 struct Directory {
     path: PathBuf,
@@ -91,8 +87,7 @@ impl File for DiskFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let read = |(at, part): (usize, &mut [u8])| self.0.read_exact_at(part, offset + (at * PART_BYTES) as u64);
-        buffer.par_chunks_mut(PART_BYTES).enumerate().try_for_each(read)
+        self.0.read_exact_at(buffer, offset)
     }
 }
 
