@@ -422,3 +422,19 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** the threads that answer lookups took the time from the core thread's last tick, which was before the freeze.
 - **Fix:** they read the clock themselves.
 - **Guarded by** `a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile`.
+
+## A slow sync refused puts at once
+
+- **Symptom:** a put with a minute's deadline failed at once for want of hosts.
+- **Found by** holding every `fsync` for 1.2 s under the process tests, in a search for tests that fail by chance.
+- **Cause:** a node reported a slow sync as it does failing writes, and a put waits only for a disk that is expected back.
+- **Fix:** a slow sync is a health of its own, which puts wait for.
+- **Guarded by** `a_put_waits_for_the_only_disk_while_its_sync_is_slow_and_not_while_its_writes_fail`.
+
+## A disk was blamed for its old address
+
+- **Symptom:** `disk_unreachable` for five minutes after a node came back at a new address, while one client's saves avoided it.
+- **Found by** asking why one run of the Kubernetes test in twenty took 296 s longer.
+- **Cause:** a client kept its failures by address, and reported them by disk.
+- **Fix:** the report names the address, and the primary ignores it unless the disk is still there.
+- **Guarded by** `a_disk_that_has_moved_is_not_blamed_for_its_old_address`.

@@ -127,6 +127,22 @@ A later start with a long log took 21.1 s. Snapshots now come after a sixth of t
 half as much again. And several threads touch the pages' memory before the decoding thread fills them. The two were not timed
 apart: starts then took 11.8 and 16.5 s.
 
+Version 0.2.0 takes 14 s. A start reads the snapshot twice on one thread, to verify it and to load it, so sharing the reads among threads
+was tried. These are seconds to start one master with 20 million records on tmpfs, as the median and range of six runs in turn.
+
+| Reads | Verifying, and reading the log | Loading |
+|---|---|---|
+| One thread, 1 MiB at a time (chosen) | 0.58 (0.47 to 0.84) | 2.4 (1.3 to 3.0) |
+| 32 MiB at a time, on eight threads (`77c8fd4`) | 0.36 (0.29 to 0.49) | 2.0 (1.5 to 2.7) |
+| 1 MiB at a time, on eight threads (`0270151`) | 0.89 (0.73 to 1.62) | 2.9 (1.8 to 3.3) |
+
+The second would take about 2 s off the 14, which still misses, and it complicates the reader that guards against damage. The third
+looked as good on a busy machine, and was chosen by mistake. On an idle one it is worse, probably because each read wakes sleeping cores.
+The spread within a row is mostly the first touch of memory, which was 57% of one profile.
+
+Replay did not read ahead for the log's reads, as it does for its saves. Doing so halved the replay of a log of lone reads, in one profile of
+each. With reads in prefixes it made no measurable difference.
+
 ## Pauses
 
 With the slow turns of a run matched against a profile, every turn over 2 ms had one of these causes. `master-io.md` has the

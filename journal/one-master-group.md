@@ -43,7 +43,7 @@ Threads within one group were worked out from the profile, and not built. Runnin
 the hand-offs that made version 0.1.0 hard to follow. Applying the log on a third thread could give 2.6, and the primary would then read a catalog that is ahead
 of the changes that it has seen.
 
-**Chosen:** one group. It takes more than twice the design's puts in prefixes, which is how engines save. It has no slack at the design's peak in lone keys, and at 60 million records
+**Chosen:** one group. It takes 1.3 to 3.5 times the design's puts in prefixes, which is how engines save. It has no slack at the design's peak in lone keys, and at 60 million records
 falls short of it.
 
 ## Ten times the fleet, on paper
