@@ -1,20 +1,29 @@
-//! A whole cluster's files, as version 0.1.0 wrote them, must open in every later build. `store-cluster.sh` made them.
+//! Whole clusters' files, as versions 0.1.0 and 0.2.0 wrote them, must open in every later build. The scripts in
+//! `tests/fixtures` made them.
 
-use std::{collections::BTreeSet, fs, process::Command};
+use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use kvkeep::Status;
-use kvkeep_cluster::{Cluster, Spec};
-use kvkeep_protocol::{TenantId, admin::StoredExtent};
+use kvkeep_cluster::{Cluster, Port, Spec};
+use kvkeep_protocol::{
+    TenantId,
+    admin::{NamespaceState::Open, StoredExtent},
+};
 
 use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1.tar.gz");
+const VERSIONS: [&str; 2] = ["version-1", "version-2"];
 
-fn open_stored() -> Site {
+fn unpack(fixture: &str, into: &Path) {
+    let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).status().unwrap().success());
+}
+
+fn open_stored(version: &str) -> Site {
     let mut cluster = Cluster::plan(Spec { disk_size: 4 << 20, tenants: vec!["acme".into()], ..spec(1, 2) }).unwrap();
-    assert!(Command::new("tar").args(["-xzf", STORED, "-C"]).arg(cluster.dir()).status().unwrap().success());
+    unpack(version, cluster.dir());
     fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
     let argv = &mut cluster.masters[0].argv;
     let masters = argv.iter().position(|word| word == "--masters").unwrap();
@@ -47,9 +56,37 @@ fn assert_whole(site: &Site) {
     assert!(quotas.eq([(TenantId::of("acme"), Some(1 << 30)), (TenantId::of("rival"), Some(2 << 30))]));
 }
 
+/// Objects of each type that the codec knows, which the fixture lists with their checksums.
+fn assert_holds_floats(site: &Site) {
+    let dir = site.cluster.dir();
+    let client = site.client("acme");
+    let listed = fs::read_to_string(dir.join("floats.sha256")).unwrap();
+    assert_eq!(listed.lines().count(), 12);
+    for line in listed.lines() {
+        let (_, key) = line.split_once("  ").unwrap();
+        fs::write(dir.join(key), client.get(key).unwrap().expect(key)).unwrap();
+    }
+    let mut check = Command::new("sha256sum");
+    assert!(check.args(["--check", "--quiet", "floats.sha256"]).current_dir(dir).status().unwrap().success());
+    let status = site.cluster.status().unwrap();
+    assert!(status.used < status.uncompressed, "the stored objects are compressed");
+}
+
 #[test]
-fn a_stored_cluster_opens_whole_and_again_after_new_writes() {
-    let mut site = open_stored();
+fn a_cluster_of_version_1_opens_whole_and_again_after_new_writes() {
+    opens_and_opens_again("version-1", assert_whole);
+}
+
+#[test]
+fn a_cluster_of_version_2_opens_whole_and_again_after_new_writes() {
+    opens_and_opens_again("version-2", |site| {
+        assert_whole(site);
+        assert_holds_floats(site);
+    });
+}
+
+fn opens_and_opens_again(version: &str, assert_whole: impl Fn(&Site)) {
+    let mut site = open_stored(version);
     assert_whole(&site);
     let place = |extent: StoredExtent| (extent.namespace, extent.offset, extent.length, extent.object);
     let dumped = fs::read_to_string(site.cluster.dir().join("dump.jsonl")).unwrap();
@@ -70,11 +107,50 @@ fn a_stored_cluster_opens_whole_and_again_after_new_writes() {
 
 #[test]
 fn stored_pins_outlast_a_flood() {
-    let site = open_stored();
-    let client = site.client("rival");
-    for key in 0..100 {
-        assert_ne!(client.put(key.to_string(), body(&key.to_string())).unwrap().status, Status::Unavailable);
+    for version in VERSIONS {
+        let site = open_stored(version);
+        let client = site.client("rival");
+        for key in 0..100 {
+            assert_ne!(client.put(key.to_string(), body(&key.to_string())).unwrap().status, Status::Unavailable);
+        }
+        assert!(site.cluster.status().unwrap().totals.evicted > 0);
+        ["snapshot pinned", "log pinned"].iter().for_each(|key| assert_holds(&site, "acme", key, 5000));
     }
-    assert!(site.cluster.status().unwrap().totals.evicted > 0);
-    ["snapshot pinned", "log pinned"].iter().for_each(|key| assert_holds(&site, "acme", key, 5000));
+}
+
+/// In version 0.2.0 a learner could take a dead voter's place in one step. Master 1 was replaced so, and never heard.
+#[test]
+fn a_group_in_which_a_voter_was_replaced_opens_whole() {
+    for replaced_returns_at_once in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        unpack("version-2-replaced-voter", dir.path());
+        // The masters' names are in their files, so a second run of this test must wait for the ports.
+        let mut ports = Vec::new();
+        for number in 7961..=7963 {
+            eventually("the stored masters' ports", || Port::claim(number).map(|port| ports.push(port)).is_ok());
+        }
+        let spec = Spec { disk_size: 4 << 20, ..spec(3, 1) };
+        let cluster = Cluster::plan_in(dir.path(), spec, ports, vec![Port::free().unwrap()]).unwrap();
+        let mut site = Site { cluster };
+        let assert_whole = |site: &Site| {
+            for key in ["three voters", "two voters", "after the replacement"] {
+                assert_holds(site, "acme", key, 5000);
+            }
+            assert_eq!(site.client("acme").get("removed later").unwrap(), None);
+        };
+        for process in site.cluster.processes() {
+            if replaced_returns_at_once || process.name != "master-1" {
+                process.start().unwrap();
+            }
+        }
+        site.cluster.wait_for("the disk", |status| status.namespaces.iter().any(|disk| disk.state == Open)).unwrap();
+        assert_whole(&site);
+
+        site.cluster.start_all().unwrap();
+        site.cluster.wait_ready().unwrap();
+        let primary = site.cluster.primary().unwrap();
+        site.cluster.masters[primary].kill();
+        save(&site.client("acme"), "new");
+        assert_whole(&site);
+    }
 }
