@@ -111,8 +111,8 @@ impl Draw {
             4 => NodeMessage::Copied { tenant, key, copy, durable: self.0.random() },
             5 => NodeMessage::Pong(self.number()),
             6 => NodeMessage::Erased(copy.generation),
-            7 => NodeMessage::Heartbeat(self.of(&[Health::ReadOnly, Health::Stalled])),
-            _ => NodeMessage::Heartbeat(Health::Good),
+            7 => NodeMessage::Heartbeat(self.of(&[Health::ReadOnly, Health::Stalled]), Default::default()),
+            _ => NodeMessage::Heartbeat(Health::Good, Default::default()),
         }
     }
 

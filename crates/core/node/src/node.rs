@@ -6,7 +6,7 @@ use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, Geometry, InstanceId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{Write, WriteReply},
-    mount::{Health, MountRefusal},
+    mount::{Health, Load, MountRefusal},
     objects::CopyAt,
 };
 
@@ -73,6 +73,8 @@ pub struct Node {
     pub(crate) flusher: Flusher,
     pub(crate) eraser: Eraser,
     pub(crate) monitor: Monitor,
+    /// What the next heartbeat says.
+    pub(crate) load: Load,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
     last_serial: u64,
@@ -98,6 +100,7 @@ impl Node {
             pins: BTreeMap::new(),
             eraser: Eraser::default(),
             monitor: Monitor::default(),
+            load: Load::default(),
             stopped: None,
             effects: Vec::new(),
             last_serial: 0,
@@ -141,6 +144,11 @@ impl Node {
 
     pub fn stopped(&self) -> Option<Stopped> {
         self.stopped
+    }
+
+    /// Gives the next heartbeats the scheduler's latest measurements.
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
     }
 
     pub fn health(&self, now: Time) -> Health {

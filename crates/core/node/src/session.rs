@@ -77,7 +77,7 @@ impl Node {
             // Keeping the beat stops a driver that ticks once a period, a little early, from skipping every other one.
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
-            self.send(NodeMessage::Heartbeat(self.health(now)));
+            self.send(NodeMessage::Heartbeat(self.health(now), self.load));
         }
         self.session.next_heartbeat
     }

@@ -36,7 +36,7 @@ pub enum NodeMessage {
         /// Where the next page begins, unless this is the last.
         next: Option<u64>,
     },
-    Heartbeat(Health),
+    Heartbeat(Health, Load),
     /// A read found this copy absent or corrupt. Never sent for a write that is still under way.
     Lost {
         mount: MountGeneration,
@@ -174,4 +174,26 @@ pub enum Health {
     Stalled,
     /// A sync is slow, so puts go elsewhere, or wait if there is nowhere else. Reads still work.
     Behind,
+}
+
+/// How hard a disk and its node's link are working.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Load {
+    /// The link, which all of a node's disks share.
+    pub send: Gauge,
+    pub receive: Gauge,
+    /// This disk's drive.
+    pub read: Gauge,
+    pub write: Gauge,
+}
+
+/// One direction of a link or a drive, in bytes as they are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gauge {
+    /// Bytes a second that it can move, as measured while it had work. Zero if that is not known yet.
+    pub rate: u64,
+    /// Bytes a second that it has moved lately.
+    pub moved: u64,
+    /// Bytes that are waiting for it or passing through it. Those that wait for a slow client do not count.
+    pub queued: u64,
 }

@@ -134,7 +134,9 @@ impl Ballast {
 fn beat(host: &Weak<Mutex<Host>>, links: &LinkSender) {
     while let Some(host) = host.upgrade() {
         let mut host = host.lock();
-        host.disks.iter().for_each(|disk| host.send(links, disk.says(NodeMessage::Heartbeat(Health::Good))));
+        host.disks
+            .iter()
+            .for_each(|disk| host.send(links, disk.says(NodeMessage::Heartbeat(Health::Good, Default::default()))));
         host.save_more(links);
         drop(host);
         thread::sleep(HEARTBEAT);

@@ -171,7 +171,8 @@ impl Bench {
         self.now += Duration::from_millis(1);
         let (now, millis) = (Time(self.now), self.now.as_millis());
         if millis.is_multiple_of(HEARTBEAT.as_millis()) {
-            (0..DISKS).for_each(|id| self.tell_as_node(id.into(), NodeMessage::Heartbeat(Health::Good)));
+            (0..DISKS)
+                .for_each(|id| self.tell_as_node(id.into(), NodeMessage::Heartbeat(Health::Good, Default::default())));
         }
         let began = cpu_time();
         if millis.is_multiple_of(10) {

@@ -166,7 +166,7 @@ impl World {
                     // A sync that hangs for a second takes a disk out of placement, as a failed one does.
                     if let ToMaster::Node(
                         _,
-                        NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled | Health::Behind),
+                        NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled | Health::Behind, _),
                     ) = message
                     {
                         self.oracle.upset(self.plan.lease);

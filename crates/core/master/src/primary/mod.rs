@@ -241,8 +241,10 @@ impl Primary {
                 self.mounts.requested(&request);
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
-            (NodeMessage::Heartbeat(_), None) => self.mounts.stray_heartbeat(cx, link, id),
-            (NodeMessage::Heartbeat(health), Some(number)) => leases::heartbeat(cx, namespaces, link, number, health),
+            (NodeMessage::Heartbeat(..), None) => self.mounts.stray_heartbeat(cx, link, id),
+            (NodeMessage::Heartbeat(health, _), Some(number)) => {
+                leases::heartbeat(cx, namespaces, link, number, health)
+            }
             (NodeMessage::Fenced { epoch, mount }, Some(number))
                 if (epoch, Some(mount)) == (catalog.epoch(), current) =>
             {

@@ -150,7 +150,7 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
             }])),
             7 => request(Request::Remove { key, object: Some(copy.object) }),
             8 => request(Request::Lookup(Lookup { keys: vec![key], prefix: true, probe: false, asked: 0 })),
-            _ => node(NodeMessage::Heartbeat(Health::Good)),
+            _ => node(NodeMessage::Heartbeat(Health::Good, Default::default())),
         };
         let mut bytes = borsh::to_vec(&message).unwrap();
         for _ in 0..rng.random_range(0..3) {
@@ -192,7 +192,7 @@ fn a_put_waits_for_the_only_disk_while_its_sync_is_slow_and_not_while_its_writes
     for (health, answer) in
         [(Health::Behind, Reserved::Later), (Health::ReadOnly, Reserved::Refused(NoRoom::TooFewHosts))]
     {
-        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Heartbeat(health)));
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Heartbeat(health, Default::default())));
         assert_eq!((stage.reserve(CLIENT, &put), stage.hits(0..1)), (answer, 1));
     }
 }

@@ -173,7 +173,7 @@ impl Stage {
                     self.master.receive(
                         Time(self.now),
                         node.link,
-                        ToMaster::Node(id, NodeMessage::Heartbeat(Health::Good)),
+                        ToMaster::Node(id, NodeMessage::Heartbeat(Health::Good, Default::default())),
                     );
                 }
             }

@@ -145,7 +145,7 @@ fn heartbeats_keep_their_period() {
         rig.node.tick(rig.now);
         rig.pass(10);
     }
-    assert_eq!(rig.sent(), vec![NodeMessage::Heartbeat(Health::Good); 5]);
+    assert_eq!(rig.sent(), vec![NodeMessage::Heartbeat(Health::Good, Default::default()); 5]);
 }
 
 #[test]

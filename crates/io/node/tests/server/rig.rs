@@ -124,7 +124,7 @@ impl Rig {
     pub fn next_message(&self) -> NodeMessage {
         let deadline = Instant::now() + PATIENCE;
         let next = || self.messages.recv_timeout(deadline - Instant::now()).unwrap();
-        std::iter::repeat_with(next).find(|message| !matches!(message, NodeMessage::Heartbeat(_))).unwrap()
+        std::iter::repeat_with(next).find(|message| !matches!(message, NodeMessage::Heartbeat(..))).unwrap()
     }
 
     pub fn connect(&self) -> Peer {
