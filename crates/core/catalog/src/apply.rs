@@ -7,8 +7,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Catalog, Cause, Command, CopyName, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place, PolicyHint,
-    Record, Save, Slot, Tenant, TenantNumber, Usage, command::well_formed, history::RECOVERY,
+    Catalog, Cause, Command, CopyName, Frozen, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place,
+    PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Usage, command::well_formed, history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -22,7 +22,7 @@ pub enum Change {
     },
     /// A mount was accepted under a new generation.
     Mounted(NamespaceNumber),
-    Reported(NamespaceNumber),
+    Reported(Confirmed),
     /// The namespace has become dormant, or is being forgotten.
     Hidden(NamespaceNumber),
     /// The namespace is gone, and its number free.
@@ -34,12 +34,26 @@ pub enum Change {
     },
     Removed(Removal),
     /// A `Save` or `AddCopy` has been decided.
-    Stored {
-        name: Name,
-        object: ObjectId,
-        accepted: bool,
-    },
+    Stored(Verdict),
     Barrier(u64),
+}
+
+/// A namespace's records, once its report has been merged. Only the catalog makes one, so none of them is missing.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct Confirmed {
+    pub namespace: NamespaceNumber,
+    pub records: Box<Frozen>,
+}
+
+/// Whether a put or a further copy has become a record. Only the catalog makes one, so a refusal is proof that its
+/// ranges are in no record.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct Verdict {
+    pub name: Name,
+    pub object: ObjectId,
+    pub accepted: bool,
 }
 
 /// A record that was removed. Only the catalog makes one, so it is proof that the range is free.
@@ -92,7 +106,8 @@ impl Catalog {
             Command::Reported { namespace, mount } => {
                 if let Some((number, mounted)) = self.mounted_mut(namespace, Some(mount)) {
                     mounted.reported = true;
-                    changes.push(Change::Reported(number));
+                    let records = Box::new(self.freeze(number));
+                    changes.push(Change::Reported(Confirmed { namespace: number, records }));
                 }
             }
             Command::Expire { namespace, mount, unix_s } => {
@@ -118,11 +133,11 @@ impl Catalog {
             Command::Save(ref save) => {
                 let name = Name { tenant: save.tenant, key: save.identity.key };
                 let accepted = self.save(name, save, changes).is_some();
-                changes.push(Change::Stored { name, object: save.identity.object, accepted });
+                changes.push(Change::Stored(Verdict { name, object: save.identity.object, accepted }));
             }
             Command::AddCopy { name, object, ref place } => {
                 let accepted = self.add_copy(name, object, place, changes).is_some();
-                changes.push(Change::Stored { name, object, accepted });
+                changes.push(Change::Stored(Verdict { name, object, accepted }));
             }
             Command::Remove { name, object } => self.remove_object(name, object, changes),
             Command::Drop { namespace, cause, ref copies } => {

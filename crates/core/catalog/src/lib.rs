@@ -29,7 +29,7 @@ use kvkeep_protocol::{
 use kvkeep_space::Occupied;
 use rustc_hash::FxHashMap;
 
-pub use apply::{Change, Removal};
+pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
 pub use compact::Move;
 pub use image::{Frozen, Image};

@@ -3,11 +3,12 @@
 use kvkeep_catalog::Mounted;
 use kvkeep_protocol::{Address, ConnectionId, NamespaceId, Time, admin::NamespaceState, mount::Health};
 
-use crate::{Serving, rebuild::Rebuilding, releases::Releases};
+use crate::{Serving, rebuild::Occupancy, releases::Releases};
 
 pub(crate) enum State {
-    /// No record can be added in quarantine: every grant from before it is of another epoch or mount.
-    Quarantined(Option<Rebuilding>),
+    /// No record can be added in quarantine: every grant from before it is of another epoch or mount. Its
+    /// occupancy is unknown until its report is in the log.
+    Quarantined(Option<Occupancy>),
     Serving(Serving),
     Dormant,
 }

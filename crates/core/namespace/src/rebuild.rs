@@ -16,13 +16,21 @@ pub(crate) struct Ticket {
     pub number: NamespaceNumber,
 }
 
-/// What the table keeps while a rebuild runs.
-pub(crate) struct Rebuilding {
-    pub ticket: Ticket,
+/// What a quarantined namespace's records occupy.
+pub(crate) struct Occupancy {
     pub mount: MountGeneration,
-    pub key: GrantKey,
-    /// Of records that went after the rebuild's were frozen.
+    /// Until a rebuild takes them.
+    pub records: Option<Frozen>,
+    /// The rebuild that has taken them, and the key that its node was fenced with.
+    pub rebuild: Option<(Ticket, GrantKey)>,
+    /// Of records that have gone since they were frozen.
     pub freed: Vec<Extent>,
+}
+
+impl Occupancy {
+    pub fn of(records: Frozen) -> Self {
+        Self { mount: records.mounted.mount, records: Some(records), rebuild: None, freed: Vec::new() }
+    }
 }
 
 #[must_use]

@@ -2,13 +2,17 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::{Namespace as Logged, Place, Record};
+use kvkeep_catalog::{Namespace as Logged, NamespaceNumber, Place, Record};
 use kvkeep_protocol::{
-    Address, ExtentGeneration, MountGeneration, NamespaceId, data::GrantKey, limits::MAX_EXTENTS, objects::CopyAt,
+    Address, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
+    data::{Grant, GrantKey},
+    limits::MAX_EXTENTS,
+    objects::CopyAt,
+    probe::{self, Guard},
 };
 use kvkeep_space::FreeMap;
 
-use crate::rebuild::Rebuilding;
+use crate::{Hold, rebuild::Occupancy};
 
 /// Where an open namespace is read.
 #[derive(Clone)]
@@ -21,6 +25,7 @@ pub struct Serving {
     pub(crate) free: FreeMap,
     pub(crate) site: Site,
     pub(crate) last_grant: ExtentGeneration,
+    number: NamespaceNumber,
     mount: MountGeneration,
     key: GrantKey,
     /// The live grants, oldest first.
@@ -29,10 +34,11 @@ pub struct Serving {
 }
 
 impl Serving {
-    pub(crate) fn new(mut free: FreeMap, rebuilding: Rebuilding, site: Site, last_grant: ExtentGeneration) -> Self {
-        let Rebuilding { mount, key, freed, .. } = rebuilding;
+    pub(crate) fn new(mut free: FreeMap, occupancy: Occupancy, site: Site, last_grant: ExtentGeneration) -> Self {
+        let Occupancy { mount, rebuild, freed, .. } = occupancy;
+        let (ticket, key) = rebuild.expect("the free map came from its rebuild");
         freed.into_iter().for_each(|extent| free.release(extent));
-        Self { free, site, last_grant, mount, key, grants: VecDeque::new(), granted_extents: 0 }
+        Self { free, site, last_grant, number: ticket.number, mount, key, grants: VecDeque::new(), granted_extents: 0 }
     }
 
     pub fn locate(&self, record: &Record) -> CopyAt {
@@ -41,11 +47,6 @@ impl Serving {
 
     pub fn mount(&self) -> MountGeneration {
         self.mount
-    }
-
-    /// Seals its grants.
-    pub fn key(&self) -> GrantKey {
-        self.key
     }
 
     pub fn free_map(&self) -> &FreeMap {
@@ -78,13 +79,37 @@ impl Serving {
         self.free.can_take(bytes, self.extent_limit(logged))
     }
 
-    /// Every grant must be ended once, with [`Namespaces::end_hold`](crate::Namespaces::end_hold).
-    pub fn allocate(&mut self, logged: &Logged, bytes: u64) -> Option<Place> {
+    /// Takes ranges for one copy of an object, and seals the permission to write them, at the highest priority.
+    pub fn allocate(
+        &mut self,
+        logged: &Logged,
+        tenant: TenantId,
+        identity: &Identity,
+        bytes: u64,
+    ) -> Option<(Hold, Grant)> {
+        let leaves_out_records = self.free_bytes() + logged.usage.bytes <= logged.mounted.disk.geometry.data.length;
+        assert!(
+            leaves_out_records || probe::broken(Guard::RebuildFromRecords) || probe::broken(Guard::FreeAfterCommit),
+            "a free map holds the ranges of records"
+        );
         let extents = self.free.take(bytes, self.extent_limit(logged))?;
         self.last_grant = self.last_grant.next();
         self.grants.push_back(self.last_grant);
         self.granted_extents += extents.len() as u64;
-        Some(Place { namespace: logged.mounted.id, mount: self.mount, generation: self.last_grant, extents })
+
+        let Site { namespace, address } = self.site.clone();
+        let place = Place { namespace, mount: self.mount, generation: self.last_grant, extents };
+        let mut grant = Grant {
+            namespace,
+            address,
+            mount: place.mount,
+            generation: place.generation,
+            extents: place.extents.clone(),
+            seal: [0; 16],
+            priority: u8::MAX,
+        };
+        grant.seal = self.key.seal(tenant, identity, &grant);
+        Some((Hold { home: self.number, place, object: identity.object }, grant))
     }
 
     pub(crate) fn end_grant(&mut self, place: &Place, recorded: bool) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
-use kvkeep_catalog::{Catalog, CopyName, Mounted, NamespaceNumber, Place, Removal};
+use kvkeep_catalog::{Catalog, Confirmed, CopyName, Mounted, NamespaceNumber, Removal, Verdict};
 use kvkeep_protocol::{
     ConnectionId, ExtentGeneration, NamespaceId, Time,
     data::GrantKey,
@@ -11,9 +11,9 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Directory, Namespace, Rebuild, Rebuilt, Serving,
+    Directory, Hold, Namespace, Proposed, Rebuild, Rebuilt, Serving,
     namespace::State,
-    rebuild::{Rebuilding, Ticket},
+    rebuild::{Occupancy, Ticket},
     releases::WINDOW_PING,
     serving::Site,
 };
@@ -26,6 +26,8 @@ pub struct Namespaces {
     directory: (u64, Arc<Directory>),
     /// A namespace that opens counts on from here, since its disk may hold this epoch's earlier grants.
     past_grants: ExtentGeneration,
+    /// That of this primary's epoch.
+    nonce: u64,
     rebuilds: u64,
     releases_due: Vec<NamespaceNumber>,
     are_suspect: bool,
@@ -42,8 +44,14 @@ pub enum Opening {
 
 impl Namespaces {
     pub fn quarantine_all(now: Time, catalog: &Catalog) -> Self {
-        let mut namespaces = Self { past_grants: ExtentGeneration::new(catalog.epoch(), 0), ..Self::default() };
-        catalog.namespaces().for_each(|(number, logged)| namespaces.reset(now, number, &logged.mounted));
+        let past_grants = ExtentGeneration::new(catalog.epoch(), 0);
+        let mut namespaces = Self { past_grants, nonce: catalog.mark().nonce, ..Self::default() };
+        for (number, logged) in catalog.namespaces() {
+            namespaces.reset(now, number, &logged.mounted);
+            if logged.mounted.is_confirmed() {
+                namespaces.at(number).state = State::Quarantined(Some(Occupancy::of(catalog.freeze(number))));
+            }
+        }
         namespaces
     }
 
@@ -102,28 +110,34 @@ impl Namespaces {
         }
     }
 
+    /// The namespace's report is in the log, so it can be rebuilt.
+    pub fn confirmed(&mut self, confirmed: &Confirmed) {
+        if let State::Quarantined(occupancy @ None) = &mut self.at(confirmed.namespace).state {
+            *occupancy = Some(Occupancy::of((*confirmed.records).clone()));
+        }
+    }
+
     /// `None` unless the namespace is quarantined, its report is in the log, and no rebuild is under way. Its node must
     /// have answered the fence that gave it `key`.
-    pub fn begin_rebuild(&mut self, catalog: &Catalog, number: NamespaceNumber, key: GrantKey) -> Option<Rebuild> {
+    pub fn begin_rebuild(&mut self, number: NamespaceNumber, key: GrantKey) -> Option<Rebuild> {
         self.rebuilds += 1;
-        let ticket = Ticket { nonce: catalog.mark().nonce, serial: self.rebuilds, number };
-        let mounted = &catalog.namespace(number).mounted;
-        let State::Quarantined(rebuilding @ None) = &mut self.at(number).state else { return None };
-        mounted.is_confirmed().then(|| {
-            *rebuilding = Some(Rebuilding { ticket, mount: mounted.mount, key, freed: Vec::new() });
-            Rebuild { ticket, records: catalog.freeze(number) }
-        })
+        let ticket = Ticket { nonce: self.nonce, serial: self.rebuilds, number };
+        let State::Quarantined(Some(occupancy)) = &mut self.at(number).state else { return None };
+        let records = occupancy.records.take()?;
+        occupancy.rebuild = Some((ticket, key));
+        Some(Rebuild { ticket, records })
     }
 
     pub fn finish_rebuild(&mut self, Rebuilt { ticket, free }: Rebuilt) -> Opening {
         let Some(Some(namespace)) = self.all.get_mut(ticket.number.0 as usize) else { return Opening::Overtaken };
-        let State::Quarantined(rebuilding) = &mut namespace.state else { return Opening::Overtaken };
-        match (rebuilding.take_if(|ours| ours.ticket == ticket), free) {
+        let State::Quarantined(occupancy) = &mut namespace.state else { return Opening::Overtaken };
+        let is_ours = |occupancy: &mut Occupancy| occupancy.rebuild.is_some_and(|(ours, _)| ours == ticket);
+        match (occupancy.take_if(is_ours), free) {
             (None, _) => Opening::Overtaken,
             (Some(_), Err(involved)) => Opening::Corrupt(ticket.number, involved),
-            (Some(rebuilding), Ok(free)) => {
+            (Some(occupancy), Ok(free)) => {
                 let site = Site { namespace: namespace.id, address: namespace.address.clone() };
-                namespace.state = State::Serving(Serving::new(free, rebuilding, site, self.past_grants));
+                namespace.state = State::Serving(Serving::new(free, occupancy, site, self.past_grants));
                 self.version += 1;
                 Opening::Open(ticket.number)
             }
@@ -142,10 +156,21 @@ impl Namespaces {
         self.past_grants
     }
 
-    /// Ends a grant, which has either become a record or never will. A later mount's free map never held it.
-    pub fn end_hold(&mut self, home: NamespaceNumber, place: &Place, recorded: bool) {
+    /// Frees the ranges of a grant that will never be committed.
+    pub fn cancel(&mut self, hold: Hold) {
+        self.end(hold, false);
+    }
+
+    /// Ends a grant as the log has decided. Its ranges are free again only if it was refused.
+    pub fn settle(&mut self, Proposed(hold): Proposed, verdict: &Verdict) {
+        assert_eq!(hold.object, verdict.object, "the verdict is of another object");
+        self.end(hold, verdict.accepted);
+    }
+
+    fn end(&mut self, Hold { home, place, .. }: Hold, recorded: bool) {
+        // A later mount's free map never held it.
         let Some(serving) = self.serving(home).filter(|serving| serving.mount() == place.mount) else { return };
-        serving.end_grant(place, recorded);
+        serving.end_grant(&place, recorded);
         if !recorded {
             self.release(home, place.generation);
         }
@@ -155,7 +180,7 @@ impl Namespaces {
     pub fn free_record(&mut self, removal: &Removal) {
         match &mut self.at(removal.namespace).state {
             State::Serving(serving) => removal.extents.iter().for_each(|&extent| serving.free.release(extent)),
-            State::Quarantined(Some(rebuilding)) => rebuilding.freed.extend(&removal.extents),
+            State::Quarantined(Some(occupancy)) => occupancy.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }
         self.release(removal.namespace, removal.record.generation);

@@ -5,14 +5,14 @@
 //! for heat alone takes only free room. No copy takes a tenant over its quota.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber, Place, Slot, TenantNumber};
-use kvkeep_namespace::{Namespaces, Visibility};
+use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber, Slot, TenantNumber, Verdict};
+use kvkeep_namespace::{Hold, Namespaces, Proposed, Visibility};
 use kvkeep_protocol::{
-    ConnectionId, ObjectId, Time,
+    ConnectionId, Time,
     admin::Problem,
     mount::{CopyId, NodeOrder},
     objects::Reserved,
@@ -44,21 +44,23 @@ struct Failure {
     why: String,
 }
 
-struct Copying {
-    object: ObjectId,
-    home: NamespaceNumber,
+/// A copy that a node has been ordered to make.
+struct Ordered {
+    hold: Hold,
     /// The order or its answer may be lost with this connection.
     link: ConnectionId,
-    place: Place,
-    /// The quota that it counts against, and its footprint.
-    charged: Option<(TenantNumber, u64)>,
+    charged: Charge,
     deadline: Time,
-    proposed: bool,
 }
+
+/// The quota that a copy counts against, and its footprint.
+type Charge = Option<(TenantNumber, u64)>;
 
 pub(super) struct Copies {
     pub heat: Heat,
-    under_way: BTreeMap<Name, Copying>,
+    ordered: BTreeMap<Name, Ordered>,
+    /// Made, and waiting for the log's verdict.
+    in_log: BTreeMap<Name, (Proposed, Charge)>,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -71,7 +73,8 @@ impl Copies {
     pub fn new(now: Time) -> Self {
         Self {
             heat: Heat::new(now),
-            under_way: BTreeMap::new(),
+            ordered: BTreeMap::new(),
+            in_log: BTreeMap::new(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             audit_due: true,
@@ -93,13 +96,13 @@ impl Copies {
     }
 
     pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, evictions: &mut Evictions) {
-        let is_over = |copying: &Copying| {
-            copying.deadline <= cx.now
-                || namespaces.get(copying.home).is_none_or(|home| home.silent || home.link != Some(copying.link))
+        let is_over = |ordered: &Ordered| {
+            let home = ordered.hold.home(cx.catalog).map(|home| &namespaces[home]);
+            ordered.deadline <= cx.now || home.is_none_or(|home| home.silent || home.link != Some(ordered.link))
         };
-        let failed = self.under_way.iter().filter(|(_, copying)| !copying.proposed && is_over(copying));
-        for name in failed.map(|(&name, _)| name).collect::<Vec<_>>() {
-            self.end(namespaces, evictions, name, false);
+        let failed: Vec<_> = self.ordered.extract_if(.., |_, ordered| is_over(ordered)).collect();
+        for (name, ordered) in failed {
+            ordered.cancel(namespaces, evictions);
             self.check(name);
         }
         self.unchecked.extend(self.postponed.drain(..));
@@ -124,11 +127,11 @@ impl Copies {
         placement: &mut Placement,
     ) {
         for _ in 0..CHECKS_PER_FLUSH {
-            if self.under_way.len() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
+            if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
             }
             let Some(name) = self.unchecked.pop_front() else { break };
-            if self.under_way.contains_key(&name) {
+            if self.ordered.contains_key(&name) || self.in_log.contains_key(&name) {
                 continue;
             }
             match self.settle(cx, namespaces, evictions, placement, name) {
@@ -182,7 +185,7 @@ impl Copies {
 
         let need = Need { name, bytes, writer: None, beside: &lasting, avoid: &[], prefer: Prefer::Apart(&[]) };
         let (home, charged) = if lasting.len() >= required {
-            if self.under_way.len() >= CONCURRENT_HOT_COPIES {
+            if self.under_way() >= CONCURRENT_HOT_COPIES {
                 return Err(Reserved::Later);
             }
             let is_idle = |mounted: &Mounted| !self.heat.is_busy(&mounted.disk.address);
@@ -204,12 +207,11 @@ impl Copies {
         };
         let Some(link) = namespaces[home].link else { return Ok(()) };
         let identity = record.identity();
-        let (place, grant) = allocate(namespaces, catalog, home, tenant, &identity, bytes, u8::MAX);
-        cx.out.order(link, place.namespace, NodeOrder::Copy { tenant, identity, sources, grant });
+        let (hold, grant) = allocate(namespaces, catalog, home, tenant, &identity, bytes);
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         charged.into_iter().for_each(|tenant| evictions.charge(tenant, bytes));
-        let (charged, deadline) = (charged.map(|tenant| (tenant, bytes)), cx.now + COPY_DEADLINE);
-        self.under_way
-            .insert(name, Copying { object: identity.object, home, link, place, charged, deadline, proposed: false });
+        let charged = charged.map(|tenant| (tenant, bytes));
+        self.ordered.insert(name, Ordered { hold, link, charged, deadline: cx.now + COPY_DEADLINE });
         Ok(())
     }
 
@@ -223,16 +225,18 @@ impl Copies {
         copy: CopyId,
         durable: bool,
     ) {
-        let Some(copying) = self.under_way.get_mut(&name) else { return };
-        let ours = CopyId { generation: copying.place.generation, object: copying.object };
-        if copying.proposed || copying.home != home || ours != copy {
+        let Entry::Occupied(entry) = self.ordered.entry(name) else { return };
+        if entry.get().hold.home(cx.catalog) != Some(home) || entry.get().hold.copy_id() != copy {
             return;
         }
+        let ordered = entry.remove();
         if !durable {
-            return self.stored(cx, namespaces, evictions, name, false);
+            ordered.cancel(namespaces, evictions);
+            return self.not_made(cx.now);
         }
-        copying.proposed = true;
-        cx.out.propose(&Command::AddCopy { name, object: copy.object, place: copying.place.clone() });
+        let (proposed, place) = ordered.hold.propose();
+        self.in_log.insert(name, (proposed, ordered.charged));
+        cx.out.propose(&Command::AddCopy { name, object: copy.object, place });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         draining_copy(cx, name).into_iter().for_each(|slot| propose_surplus(cx, name, slot));
     }
@@ -243,24 +247,40 @@ impl Copies {
         cx: &mut Context,
         namespaces: &mut Namespaces,
         evictions: &mut Evictions,
-        name: Name,
-        accepted: bool,
+        verdict: &Verdict,
     ) {
-        self.end(namespaces, evictions, name, accepted);
-        if accepted {
+        let (proposed, charged) = self.in_log.remove(&verdict.name).expect("a copy is kept until its verdict");
+        namespaces.settle(proposed, verdict);
+        refund(evictions, charged);
+        if verdict.accepted {
             probe::reached("master: made a further copy");
             cx.out.totals.copied += 1;
-            self.unchecked.push_front(name);
+            self.unchecked.push_front(verdict.name);
         } else {
-            self.failed(cx.now, "the nodes fail to copy the object between them".into());
-            self.audit_soon();
+            self.not_made(cx.now);
         }
     }
 
-    fn end(&mut self, namespaces: &mut Namespaces, evictions: &mut Evictions, name: Name, recorded: bool) {
-        let copying = self.under_way.remove(&name).expect("a copy stays under way until its verdict");
-        namespaces.end_hold(copying.home, &copying.place, recorded);
-        copying.charged.into_iter().for_each(|(tenant, bytes)| evictions.refund(tenant, bytes));
+    fn not_made(&mut self, now: Time) {
+        self.failed(now, "the nodes fail to copy the object between them".into());
+        self.audit_soon();
+    }
+
+    fn under_way(&self) -> usize {
+        self.ordered.len() + self.in_log.len()
+    }
+}
+
+impl Ordered {
+    fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+        namespaces.cancel(self.hold);
+        refund(evictions, self.charged);
+    }
+}
+
+fn refund(evictions: &mut Evictions, charged: Charge) {
+    if let Some((tenant, bytes)) = charged {
+        evictions.refund(tenant, bytes);
     }
 }
 

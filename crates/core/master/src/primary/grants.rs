@@ -5,9 +5,9 @@ mod declined;
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, Place, PolicyHint, Save, Terms};
+use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, Terms};
 use kvkeep_eviction::{Hint, Rank, Used};
-use kvkeep_namespace::Namespaces;
+use kvkeep_namespace::{Hold, Namespaces};
 use kvkeep_protocol::{
     ConnectionId, Few, Identity, KeyDigest, ObjectId, TenantId, Time,
     data::Grant,
@@ -173,7 +173,7 @@ impl Granting<'_> {
         // It may be held by an earlier sending of this very request.
         self.reservations.get(name).is_some()
             && (self.reservations.take_aborted(name, wanted.identity.object))
-                .map(|earlier| end(&earlier, self.namespaces, self.evictions, false))
+                .map(|earlier| earlier.cancel(self.namespaces, self.evictions))
                 .is_none()
     }
 
@@ -226,14 +226,14 @@ impl Granting<'_> {
             return Err(Reserved::Declined);
         }
 
-        let (mut places, mut grants) = (Few::new(), Few::new());
+        let (mut holds, mut grants) = (Few::new(), Few::new());
         for (copy, &home) in homes.iter().enumerate() {
             self.placement.release_claim(name, copy);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
-            let (place, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes, priority);
-            places.push(place);
-            grants.push(grant);
+            let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes);
+            holds.push(hold);
+            grants.push(Grant { priority, ..grant });
         }
         self.declined.granted(name);
         if let Some(tenant) = charged {
@@ -243,21 +243,21 @@ impl Granting<'_> {
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
-        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places, hint, terms };
+        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places: Few::new(), hint, terms };
         self.reservations.insert(Reservation {
             save,
-            homes,
+            holds,
+            proposed: Few::new(),
             connection: self.writer,
             charged,
             deadline,
             next: block.next,
-            proposed: false,
         });
         Ok(Reserved::Granted(grants))
     }
 }
 
-/// Takes ranges of a disk that has just been found to have room, and seals the permission to write them.
+/// Takes ranges of a disk that has just been found to have room.
 pub(super) fn allocate(
     namespaces: &mut Namespaces,
     catalog: &Catalog,
@@ -265,23 +265,7 @@ pub(super) fn allocate(
     tenant: TenantId,
     identity: &Identity,
     bytes: u64,
-    priority: u8,
-) -> (Place, Grant) {
-    let (logged, serving) = (catalog.namespace(home), namespaces.serving(home).expect("it was chosen"));
-    let place = serving.allocate(logged, bytes).expect("it has room");
-    let (&Place { namespace, mount, generation, .. }, address) = (&place, logged.mounted.disk.address.clone());
-    let mut grant =
-        Grant { namespace, address, mount, generation, extents: place.extents.clone(), seal: [0; 16], priority };
-    grant.seal = serving.key().seal(tenant, identity, &grant);
-    (place, grant)
-}
-
-/// Gives back what a reservation holds, now that it has become a record or never will.
-pub(super) fn end(reservation: &Reservation, namespaces: &mut Namespaces, evictions: &mut Evictions, recorded: bool) {
-    if let Some(tenant) = reservation.charged {
-        evictions.refund(tenant, reservation.bytes());
-    }
-    for (home, place) in reservation.holds() {
-        namespaces.end_hold(home, place, recorded);
-    }
+) -> (Hold, Grant) {
+    let serving = namespaces.serving(home).expect("it was chosen");
+    serving.allocate(catalog.namespace(home), tenant, identity, bytes).expect("it has room")
 }

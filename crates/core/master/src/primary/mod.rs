@@ -21,7 +21,9 @@ mod sweeps;
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, CopyName, Mounted, Move, Name, NamespaceNumber, Removal};
+use kvkeep_catalog::{
+    Catalog, Cause, Change, Command, CopyName, Mounted, Move, Name, NamespaceNumber, Removal, Verdict,
+};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -163,6 +165,11 @@ impl Primary {
     /// It is `confirmed` if this master is known to have led since the request came.
     fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
         let Reserving { caller, tenant, ref request } = asked;
+        if claims_anothers_disk(cx.catalog, tenant, request) {
+            return cx
+                .out
+                .reply(caller, Reply::Invalid("this tenant does not lend the disk that it calls its own".into()));
+        }
         let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if !held.all().is_empty() && !confirmed {
@@ -196,18 +203,18 @@ impl Primary {
     fn abort(&mut self, tenant: TenantId, objects: &[(KeyDigest, ObjectId)]) {
         for &(key, object) in objects {
             if let Some(reservation) = self.reservations.take_aborted(Name { tenant, key }, object) {
-                self.abandon(&reservation);
+                self.abandon(*reservation);
             }
         }
     }
 
     fn cancel_reservations(&mut self, over: impl Fn(&Reservation) -> bool) {
-        self.reservations.take_lapsed(over).iter().for_each(|reservation| self.abandon(reservation));
+        self.reservations.take_lapsed(over).into_iter().for_each(|reservation| self.abandon(reservation));
     }
 
-    fn abandon(&mut self, reservation: &Reservation) {
-        self.declined.abandoned(reservation);
-        grants::end(reservation, &mut self.namespaces, &mut self.evictions, false);
+    fn abandon(&mut self, reservation: Reservation) {
+        self.declined.abandoned(&reservation);
+        reservation.cancel(&mut self.namespaces, &mut self.evictions);
     }
 
     /// For commands that are about to be applied, and the ranges that they will free.
@@ -381,7 +388,9 @@ impl Primary {
                 self.placement.reachability.forget(number);
                 self.mounts.mounted(cx, &mut self.namespaces, number);
             }
-            Change::Reported(number) => {
+            Change::Reported(ref confirmed) => {
+                let number = confirmed.namespace;
+                self.namespaces.confirmed(confirmed);
                 let key = self.mounts.grant_key(&cx.catalog.namespace(number).mounted);
                 self.openings.reported(cx, &mut self.namespaces, number, key);
             }
@@ -392,7 +401,7 @@ impl Primary {
                 self.namespaces.forget(number);
             }
             Change::Removed(ref removal) => self.removed(cx, removal),
-            Change::Stored { name, object, accepted } => self.stored(cx, name, object, accepted),
+            Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
             Change::Promoted { .. } | Change::Inserted { .. } => {}
         }
@@ -422,20 +431,22 @@ impl Primary {
     }
 
     /// The log's verdict on a put or a further copy.
-    fn stored(&mut self, cx: &mut Context, name: Name, object: ObjectId, accepted: bool) {
-        let Some(reservation) = self.reservations.take_decided(name, object) else {
-            return self.copies.stored(cx, &mut self.namespaces, &mut self.evictions, name, accepted);
+    fn stored(&mut self, cx: &mut Context, verdict: &Verdict) {
+        let Some(reservation) = self.reservations.take_decided(verdict) else {
+            return self.copies.stored(cx, &mut self.namespaces, &mut self.evictions, verdict);
         };
-        cx.out.totals.saved += u64::from(accepted);
-        // Its disk may have begun to drain, and been scanned, since the grant.
-        if accepted && reservation.homes.iter().any(|&home| cx.catalog.namespace(home).mounted.draining) {
-            self.copies.check(name);
+        for home in reservation.homes(cx.catalog) {
+            self.placement.reachability.committed(cx.now, home);
+            // Its disk may have begun to drain, and been scanned, since the grant.
+            if verdict.accepted && cx.catalog.namespace(home).mounted.draining {
+                self.copies.check(verdict.name);
+            }
         }
-        reservation.homes.iter().for_each(|&home| self.placement.reachability.committed(cx.now, home));
-        if accepted {
+        if verdict.accepted {
+            cx.out.totals.saved += 1;
             self.evictions.growing.stored(cx.catalog, &reservation);
         }
-        grants::end(&reservation, &mut self.namespaces, &mut self.evictions, accepted);
+        reservation.settle(&mut self.namespaces, &mut self.evictions, verdict);
     }
 
     fn passed(&mut self, cx: &mut Context, token: u64) {
@@ -478,6 +489,12 @@ impl Primary {
         self.openings.problems(self.last_round, &self.namespaces, problems);
         self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
     }
+}
+
+/// A client's own disk evicts for it whatever room the others have, so it must hold only that tenant's objects.
+fn claims_anothers_disk(catalog: &Catalog, tenant: TenantId, request: &Reserve) -> bool {
+    let named = request.own_disk.and_then(|id| catalog.namespace_number(id));
+    named.is_some_and(|number| catalog.namespace(number).mounted.owner != Some(tenant))
 }
 
 fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {

@@ -216,7 +216,7 @@ impl Openings {
 }
 
 fn rebuild(cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
-    if let Some(rebuild) = namespaces.begin_rebuild(cx.catalog, number, key) {
+    if let Some(rebuild) = namespaces.begin_rebuild(number, key) {
         cx.out.run(Work::Rebuild(rebuild));
     }
 }

@@ -3,37 +3,37 @@
 //! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
 //! or the range: no abort, disconnect or deadline does.
 
-use std::{
-    collections::{HashMap, hash_map::Entry},
-    mem,
-};
+use std::collections::{HashMap, hash_map::Entry};
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Name, NamespaceNumber, Place, Save, TenantNumber};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, TenantNumber, Verdict};
+use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Few, KeyDigest, ObjectId, TenantId, Time,
+    mount::CopyId,
     objects::{Committed, Reply, Written},
     prefetch_whole, probe,
 };
 
-use super::barriers::Barriers;
+use super::{barriers::Barriers, eviction::Evictions};
 use crate::{
     context::{Caller, Context},
     saving::Saving,
 };
 
 pub(super) struct Reservation {
-    /// What its commit will propose.
+    /// What its commit will propose. It has no places until then.
     pub save: Save,
-    /// The namespace of each of the save's places.
-    pub homes: Few<NamespaceNumber>,
+    /// One for each copy, until its commit is proposed.
+    pub holds: Few<Hold>,
+    /// The same, from then on.
+    pub proposed: Few<Proposed>,
     pub connection: ConnectionId,
     /// The tenant whose quota it counts against.
     pub charged: Option<TenantNumber>,
     pub deadline: Time,
     /// The block after it in its request, unless that commits along with it.
     pub next: Option<KeyDigest>,
-    pub proposed: bool,
 }
 
 impl Reservation {
@@ -41,17 +41,59 @@ impl Reservation {
         Name { tenant: self.save.tenant, key: self.save.identity.key }
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.save.footprint() * self.homes.len() as u64
+    fn copies(&self) -> impl Iterator<Item = &Hold> {
+        self.holds.iter().chain(self.proposed.iter().map(Proposed::hold))
     }
 
-    pub fn holds(&self) -> impl Iterator<Item = (NamespaceNumber, &Place)> {
-        self.homes.iter().copied().zip(&self.save.places)
+    fn first_copy(&self) -> &Hold {
+        self.copies().next().expect("a put has a copy")
+    }
+
+    /// Bytes of disk for each copy.
+    pub fn footprint(&self) -> u64 {
+        self.first_copy().footprint()
+    }
+
+    /// The disks of its copies, less any that has since been mounted again or forgotten.
+    pub fn homes(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceNumber> {
+        self.copies().filter_map(|hold| hold.home(catalog))
+    }
+
+    fn is_proposed(&self) -> bool {
+        !self.proposed.is_empty()
     }
 
     fn is_for(&self, written: &Written) -> bool {
-        let Place { namespace, generation, .. } = self.save.places[0];
-        (self.save.identity.object, namespace, generation) == (written.object, written.namespace, written.generation)
+        let first = self.first_copy();
+        first.namespace() == written.namespace
+            && first.copy_id() == CopyId { generation: written.generation, object: written.object }
+    }
+
+    fn propose(&mut self, cx: &mut Context) {
+        for hold in self.holds.drain(..) {
+            let (proposed, place) = hold.propose();
+            self.proposed.push(proposed);
+            self.save.places.push(place);
+        }
+        self.save.append_to(cx.out.open_entry());
+    }
+
+    /// Gives back what it holds, since it will never be committed.
+    pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+        self.refund(evictions);
+        self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
+    }
+
+    /// Ends it as the log has decided.
+    pub fn settle(self, namespaces: &mut Namespaces, evictions: &mut Evictions, verdict: &Verdict) {
+        self.refund(evictions);
+        self.proposed.into_iter().for_each(|proposed| namespaces.settle(proposed, verdict));
+    }
+
+    fn refund(&self, evictions: &mut Evictions) {
+        if let Some(tenant) = self.charged {
+            evictions.refund(tenant, self.copies().map(Hold::footprint).sum());
+        }
     }
 }
 
@@ -61,7 +103,7 @@ struct Commit {
     objects: Vec<Written>,
 }
 
-/// Whoever takes a reservation out must end its holds.
+/// Whoever takes a reservation out must cancel or settle it.
 pub(super) struct Reservations {
     pub saving: Saving,
     by_name: HashMap<Name, Box<Reservation>, FixedState>,
@@ -103,8 +145,8 @@ impl Reservations {
             };
             in_log = true;
             reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
-            if !mem::replace(&mut reservation.proposed, true) {
-                reservation.save.append_to(cx.out.open_entry());
+            if !reservation.is_proposed() {
+                reservation.propose(cx);
             }
         }
         let commit = Commit { caller, tenant, objects };
@@ -117,9 +159,8 @@ impl Reservations {
         }
     }
 
-    /// The log has given its verdict on this object.
-    pub fn take_decided(&mut self, name: Name, object: ObjectId) -> Option<Box<Reservation>> {
-        self.take(name, object, true)
+    pub fn take_decided(&mut self, verdict: &Verdict) -> Option<Box<Reservation>> {
+        self.take(verdict.name, verdict.object, true)
     }
 
     pub fn take_aborted(&mut self, name: Name, object: ObjectId) -> Option<Box<Reservation>> {
@@ -128,7 +169,7 @@ impl Reservations {
 
     fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
-        (held.get().save.identity.object == object && held.get().proposed == proposed).then(|| {
+        (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
             self.saving.set(name, false);
             held.remove()
         })
@@ -137,7 +178,7 @@ impl Reservations {
     /// Those that are `over`, and whose commit has not been proposed.
     pub fn take_lapsed(&mut self, over: impl Fn(&Reservation) -> bool) -> Vec<Reservation> {
         self.by_name.shrink_to(4 * self.by_name.len() + 4096);
-        let lapsed = self.by_name.extract_if(|_, held| !held.proposed && over(held));
+        let lapsed = self.by_name.extract_if(|_, held| !held.is_proposed() && over(held));
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
             self.saving.set(name, false);

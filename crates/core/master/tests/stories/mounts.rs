@@ -40,8 +40,10 @@ fn a_held_rebuild_neither_allocates_nor_serves_while_others_do() {
     stage.release_jobs();
     assert_eq!(stage.hits(0..30), 29);
     let mut all_the_rest = stage.wanted(200, (BLOCKS + 1 - waiting.len() as u64) * 4096 - 8);
-    all_the_rest.own_disk = Some(0.into());
-    assert!(matches!(stage.reserve(CLIENT, &all_the_rest), Reserved::Granted(_)));
+    all_the_rest.avoid = vec![1.into()];
+    assert!(
+        matches!(stage.reserve(CLIENT, &all_the_rest), Reserved::Granted(grants) if grants[0].namespace == 0.into())
+    );
 }
 
 #[test]

@@ -244,3 +244,49 @@ fn late_reads_earn_a_copy_only_on_a_node_that_is_not_late_itself() {
         assert_eq!(stage.master.catalog().records(), records);
     }
 }
+
+#[test]
+fn a_block_may_follow_one_that_is_reserved_on_a_disk_since_forgotten() {
+    for commit_is_in_log in [false, true] {
+        let mut stage = fleet(3, 1, 64 << 30, |_| {});
+        let mut head = Reserve { hold_ms: 60_000, ..stage.wanted(0, 64 * MIB) };
+        head.objects[0].link = Some(Link { parent: None, depth: 0, is_last: false });
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &head) else { panic!() };
+        let gone = grants[0].namespace;
+        let node = stage.nodes.remove(&gone).unwrap();
+        stage.master.closed(node.link);
+        stage.settle();
+
+        // The commit goes into a later entry than the forgetting, and that entry is kept from the log's disk.
+        stage.hold_log = true;
+        stage.send(OPERATOR, control::ToMaster::Admin(RequestId(1), AdminRequest::Forget(gone)));
+        stage.hold_log = false;
+        if commit_is_in_log {
+            stage.post(CLIENT, Request::Commit(vec![Written::new(head.objects[0].identity, &grants[0])]));
+        }
+        stage.turn();
+        stage.hold_log = true;
+        stage.settle();
+        assert_eq!(stage.master.status().namespaces.len(), 2);
+
+        let mut child = stage.wanted(1, 64 * MIB);
+        child.objects[0].link = Some(Link { parent: Some(0.into()), depth: 1, is_last: true });
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &child) else { panic!() };
+        assert_ne!(grants[0].namespace, gone);
+    }
+}
+
+#[test]
+fn a_client_that_names_a_disk_it_does_not_lend_is_refused_and_evicts_nothing() {
+    let (mut stage, rival) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(rival, Principal::Tenant(TenantId::of("rival")));
+    (0..60).for_each(|key| _ = stage.put(key));
+    (1..4).for_each(|disk: u128| stage.add_node(disk.into()));
+    stage.lent.push(4.into());
+    stage.add_node(4.into());
+    for (client, disk) in [(rival, 0), (CLIENT, 0), (rival, 4)] {
+        let reserve = Reserve { own_disk: Some(disk.into()), ..stage.wanted(100, 30 * SMALL) };
+        assert!(matches!(stage.try_ask(client, Request::Reserve(reserve)), Some(Reply::Invalid(_))));
+    }
+    assert_eq!(stage.hits(0..60), 60);
+}

@@ -111,7 +111,7 @@ fn ancestors(
     let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
     keys.flat_map(move |key| {
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
-        let reserved = reservations.get(name).map(|held| (held.homes[0], held.save.footprint()));
+        let reserved = reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint())));
         let first_stored = catalog.copies(name).next().filter(|_| reserved.is_none());
         let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.policy.branch(slot));
         let stored = stored.map(|slot| (catalog.namespace_of(slot), catalog.record(slot).footprint()));
