@@ -14,6 +14,7 @@ mod failover;
 mod fences;
 mod hot;
 mod lenders;
+mod lost_history;
 mod master_disks;
 mod membership;
 mod node_disks;

@@ -123,20 +123,30 @@ fn standbys_whose_names_led_to_each_other_for_a_while_can_fail_over() -> Result<
 }
 
 #[test]
-fn a_demoted_master_that_returns_takes_the_place_of_a_dead_voter() -> Result<()> {
-    let mut rig = Rig::new(1)?;
-    for primary_dies in [true, false] {
-        let [primary, demoted, standby] = rig.roles()?;
-        rig.masters[demoted].kill();
-        eventually("the demotion", || Ok(voters(&rig)? == 2))?;
-        let saved = rig.put(&format!("before-{primary_dies}"), 100, &[KB])?;
-        let warns = |status: &ClusterStatus| status.problems.iter().any(|problem| problem.kind == "no_failover");
-        rig.wait_for("the warning", warns)?;
-        rig.masters[if primary_dies { primary } else { standby }].kill();
-        rig.masters[demoted].start()?;
-        rig.all_hit(&saved)?;
-        rig.put(&format!("after-{primary_dies}"), 100, &[KB])?;
-        rig.revive()?;
-    }
+fn a_master_that_was_only_paused_still_votes_when_another_dies() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let [primary, paused, _] = rig.roles()?;
+    rig.masters[paused].freeze();
+    let saved = rig.put("before", 100, &[KB])?;
+    let warns = |status: &ClusterStatus| status.problems.iter().any(|problem| problem.kind == "no_failover");
+    rig.wait_for("the warning", warns)?;
+    thread::sleep(Duration::from_secs(6));
+    rig.masters[primary].kill();
+    rig.masters[paused].wake();
+    rig.all_hit(&saved)?;
+    rig.put("after", 100, &[KB])?;
+    rig.finish()
+}
+
+#[test]
+fn five_masters_go_on_when_one_dies_while_another_is_demoted() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(5, 1))?;
+    let primary = rig.primary()?;
+    rig.masters[(primary + 1) % 5].kill();
+    eventually("the demotion", || Ok(voters(&rig)? == 4))?;
+    let saved = rig.put("before", 100, &[KB])?;
+    rig.masters[primary].kill();
+    rig.all_hit(&saved)?;
+    rig.put("after", 100, &[KB])?;
     rig.finish()
 }

@@ -47,14 +47,23 @@ pub struct Timings {
     pub election: Duration,
     /// How long a master whose link closed stays a voter. It will come back recovering, so its vote is worth little.
     pub demote_closed: Duration,
-    /// How long a silent master stays a voter. Longer, since one that was only cut off can vote when it returns.
+    /// How long a silent master stays a voter. Much longer: one that was only paused or cut off can vote when it
+    /// returns, and as a learner it could not.
     pub demote_silent: Duration,
+    /// How long a write to the log or a snapshot's transfer may stand still before it is given up.
+    pub stuck: Duration,
 }
 
 impl Default for Timings {
     fn default() -> Self {
         let ms = Duration::from_millis;
-        Self { heartbeat: ms(30), election: ms(300), demote_closed: ms(500), demote_silent: ms(5000) }
+        Self {
+            heartbeat: ms(30),
+            election: ms(300),
+            demote_closed: ms(500),
+            demote_silent: ms(30_000),
+            stuck: ms(5000),
+        }
     }
 }
 

@@ -60,12 +60,6 @@ impl Membership {
         Self { voters, outgoing: self.voters.clone(), learners, ..*self }
     }
 
-    /// Every member votes, with no joint step.
-    pub fn with_all_voting(&self) -> Self {
-        let voters = self.members().into_iter().cloned().collect();
-        Self { voters, outgoing: BTreeSet::new(), learners: BTreeSet::new(), ..*self }
-    }
-
     pub fn is_valid(&self) -> bool {
         !self.voters.is_empty() && self.voters.is_disjoint(&self.learners) && self.members().len() <= MAX_MASTERS
     }

@@ -2,7 +2,7 @@
 //!
 //! A request for votes can arrive at any later time, and so can the votes. A restart may bring back any prefix of the
 //! log with any earlier term, on one master at a time: the next disk may go bad once that master has recovered.
-//! Once a learner has voted to replace a voter, that voter counts as the bad disk until it holds the replacement.
+//! Only a disk that really went back counts as bad.
 //! Replication is atomic, and copies either the leader's whole log or a snapshot of its committed part.
 
 use stateright::{Checker, Model, Property};
@@ -25,14 +25,8 @@ enum Shortcut {
     RepeatVotes,
     /// A membership takes effect when it is applied, as the library would have it.
     MembershipOnApply,
-    /// A voter that is recovering may replace the other of two.
-    ColdReplacement,
-    /// Any one learner is enough for a replacement, without a majority of all members.
-    AnyLearnerReplaces,
-    /// After a replacement, only those that backed it are voters.
-    OnlyBackersVote,
-    /// A disk goes bad while a replaced voter still knows nothing of its replacement.
-    BadDiskDuringReplacement,
+    /// One of two voters, with the votes of a majority of all members, makes every member a voter in one step.
+    LearnerReplacesVoter,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -99,8 +93,6 @@ struct State {
     masters: Vec<Master>,
     ballots: Vec<Ballot>,
     bad_disk: Option<usize>,
-    /// Voters that a learner has voted to replace, with the term of that vote. Each stays until its log reaches it.
-    replaced: [u8; ALL],
     left: Budget,
     committed: Log,
     /// The term in which the last of `committed` was committed.
@@ -162,9 +154,10 @@ impl Rule {
     /// The other voter, if this master is one of two and may replace it.
     fn partner(&self, state: &State, master: usize) -> Option<usize> {
         let (new, old) = self.voters(&state.masters[master]);
-        let knows_history = !state.masters[master].recovering || self.takes(Shortcut::ColdReplacement);
+        let knows_history = !state.masters[master].recovering;
         let is_in_pair = old == 0 && new.count_ones() == 2 && new & 1 << master != 0;
-        (is_in_pair && knows_history).then(|| (new ^ 1 << master).trailing_zeros() as usize)
+        (self.takes(Shortcut::LearnerReplacesVoter) && is_in_pair && knows_history)
+            .then(|| (new ^ 1 << master).trailing_zeros() as usize)
     }
 
     fn outcome(&self, state: &State, ballot: &Ballot) -> Option<Won> {
@@ -182,7 +175,7 @@ impl Rule {
             true => is_quorum(ballot.votes, (new, old)),
             false => !candidate.recovering && is_quorum(ballot.recovered_votes, (new, old)),
         };
-        let needed = if self.takes(Shortcut::AnyLearnerReplaces) { 2 } else { self.masters as u32 / 2 + 1 };
+        let needed = self.masters as u32 / 2 + 1;
         let is_absent = |partner: usize| ballot.votes & 1 << partner == 0;
         let replaces = self.partner(state, ballot.candidate).is_some_and(is_absent)
             && ballot.late_boots == 0
@@ -283,7 +276,7 @@ impl Rule {
         state.terms_led |= 1 << me.term;
         (me.recovering, me.acknowledged) = (false, Some([0; ALL]));
         if won == Some(Won::Replacement) {
-            let new = if self.takes(Shortcut::OnlyBackersVote) { ballot.votes } else { (1 << self.masters) - 1 };
+            let new = (1 << self.masters) - 1;
             me.log.push((me.term, Payload::Voters { new, old: 0 }));
         }
         me.log.push((me.term, Payload::Opening { voted, boots }));
@@ -307,7 +300,6 @@ impl Model for Rule {
             masters,
             ballots: vec![],
             bad_disk: None,
-            replaced: [0; ALL],
             left,
             committed,
             committed_in,
@@ -333,8 +325,7 @@ impl Model for Rule {
                 self.leader_actions(state, master, actions);
             }
             if state.left.restarts > 0 {
-                let may_lose = state.bad_disk.is_none_or(|bad| bad == master)
-                    && (state.replaced == [0; ALL] || self.takes(Shortcut::BadDiskDuringReplacement));
+                let may_lose = state.bad_disk.is_none_or(|bad| bad == master);
                 for keep in if may_lose { 0 } else { it.log.len() }..=it.log.len() {
                     let oldest = if may_lose { it.log[..keep].last().map_or(0, |(term, _)| *term) } else { it.term };
                     actions.extend((oldest..=it.term).map(|term| Action::Restart { master, keep, term }));
@@ -366,10 +357,6 @@ impl Model for Rule {
                 state.left.elections -= 1;
             }
             Action::Vote { master, ballot } => {
-                let Ballot { candidate, term, .. } = state.ballots[ballot];
-                if let Some(partner) = self.partner(&state, candidate).filter(|partner| *partner != master) {
-                    state.replaced[partner] = state.replaced[partner].max(term);
-                }
                 let (me, ballot) = (&mut state.masters[master], &mut state.ballots[ballot]);
                 (me.term, me.voted_for, me.acknowledged) = (ballot.term, Some(ballot.candidate as u8), None);
                 ballot.votes |= 1 << master;
@@ -401,9 +388,6 @@ impl Model for Rule {
             }
         }
         state.bad_disk.take_if(|bad| !state.masters[*bad].recovering);
-        for (master, term) in state.masters.iter().zip(&mut state.replaced) {
-            *term *= u8::from(last(&master.log).0 < *term);
-        }
         Some(state)
     }
 
@@ -469,12 +453,8 @@ fn every_shortcut_fails() {
         (Shortcut::LateBootsVote, THREE, [2, 1, 0, 0]),
         (Shortcut::RepeatVotes, THREE, [2, 1, 0, 0]),
         (Shortcut::MembershipOnApply, TWO_AND_A_LEARNER, [1, 1, 1, 1]),
-        (Shortcut::ColdReplacement, TWO_AND_A_LEARNER, [1, 1, 1, 0]),
-        (Shortcut::BadDiskDuringReplacement, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
+        (Shortcut::LearnerReplacesVoter, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
     ];
-    for shortcut in [Shortcut::AnyLearnerReplaces, Shortcut::OnlyBackersVote] {
-        assert!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], Some(shortcut)).is_some(), "{shortcut:?}");
-    }
     let survivors: Vec<_> =
         cases.iter().filter(|(it, start, budget)| search(3, *start, *budget, Some(*it)).is_none()).collect();
     assert!(survivors.is_empty(), "{survivors:?}");

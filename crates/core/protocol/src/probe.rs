@@ -77,11 +77,6 @@ mod hooks {
         REACHED.with_borrow_mut(|counts| *counts.entry(path).or_default() += 1);
     }
 
-    /// How often this path has run on this thread.
-    pub fn count(path: &str) -> u64 {
-        REACHED.with_borrow(|counts| counts.get(path).copied().unwrap_or(0))
-    }
-
     /// Breaks exactly these guards on this thread.
     pub fn set_broken(guards: &[Guard]) {
         BROKEN.set(guards.to_vec());

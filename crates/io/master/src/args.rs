@@ -94,13 +94,15 @@ impl Args {
 }
 
 /// Keeps the proportions, except that heartbeats never slow down: their tick also paces leases and eviction.
+/// Nor is a silent master demoted any sooner.
 fn scaled(timings: Timings, election: Duration) -> Timings {
     let scale = |span: Duration| span.mul_f64(election.div_duration_f64(timings.election));
     Timings {
         heartbeat: scale(timings.heartbeat).min(timings.heartbeat),
         election,
         demote_closed: scale(timings.demote_closed),
-        demote_silent: scale(timings.demote_silent),
+        demote_silent: scale(timings.demote_silent).max(timings.demote_silent),
+        stuck: scale(timings.stuck),
     }
 }
 

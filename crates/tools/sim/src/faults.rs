@@ -76,7 +76,6 @@ impl World {
                 self.bad_master.take_if(|bad| *bad == host);
             }
         }
-        self.has_replaced_voter &= self.master_hosts().any(|host| self.voters_known_to(host).is_none_or(|it| it == 2));
         if let Some(&fault) = self.plan.faults.choose(&mut self.rng) {
             tracing::info!(?fault);
             if fault != Fault::ClonedDisk {
@@ -223,11 +222,7 @@ impl World {
     /// Until the cluster is created and each master has joined it, their disks are all still empty or old.
     pub fn masters_are_sound(&self) -> bool {
         let founded = self.oracle.catalog.epoch().0 > 0 && self.master_hosts().all(|host| self.masters[&host].joined);
-        founded
-            && self.plan.masters > 1
-            && self.bad_master.is_none()
-            && !self.has_replaced_voter
-            && self.hosts.iter().all(|host| !host.lost)
+        founded && self.plan.masters > 1 && self.bad_master.is_none() && self.hosts.iter().all(|host| !host.lost)
     }
 
     fn spoil_master(&mut self, fault: Fault) -> Option<()> {

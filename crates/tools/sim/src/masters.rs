@@ -16,7 +16,6 @@ use kvkeep_protocol::{
     data::Grant,
     mount::NodeOrder,
     objects::{Found, RaftStatus, Reply, Reserved, View},
-    probe,
 };
 use rand::Rng;
 
@@ -25,8 +24,6 @@ use crate::{
     operator::OPERATOR,
     world::{HostId, World, address, host_at},
 };
-
-const REPLACED: &str = "consensus: a learner replaced a voter";
 
 #[derive(Default)]
 pub struct MasterHost {
@@ -52,6 +49,7 @@ impl World {
     pub fn start_master(&mut self, host: HostId) {
         let mut consensus = kvkeep_consensus::Config::new(address(host), self.master_hosts().map(address).collect());
         consensus.snapshot_after_bytes = self.plan.snapshot_after_bytes;
+        consensus.timings.demote_silent = self.plan.demote_silent;
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
@@ -110,11 +108,6 @@ impl World {
         masters.any(|master| master.address == address(host) && master.voter && master.role != Role::Recovering)
     }
 
-    pub fn voters_known_to(&self, host: HostId) -> Option<usize> {
-        let masters = self.masters[&host].running.as_ref()?.master.consensus().status().masters;
-        Some(masters.iter().filter(|master| master.voter).count())
-    }
-
     fn tick_master(&mut self, host: HostId) {
         let unix_s = self.wall_clock(host);
         self.step(host, Timings::default().tick(), move |world| world.tick_master(host));
@@ -125,9 +118,7 @@ impl World {
         let now = self.clock(host);
         let master =
             &mut self.masters.get_mut(&host).and_then(|master| master.running.as_mut()).expect("it is up").master;
-        let replacements = probe::count(REPLACED);
         act(master, now);
-        self.has_replaced_voter |= probe::count(REPLACED) > replacements;
         // The real server flushes once for a batch of events. A tick follows within 10 ms.
         if self.rng.random_ratio(1, 16) {
             return;

@@ -27,6 +27,8 @@ pub struct Plan {
     pub max_object_bytes: u64,
     pub keys: usize,
     pub lease: Duration,
+    /// Mostly far shorter than the default, which no fault here would outlast.
+    pub demote_silent: Duration,
     /// The mean time between one client's calls.
     pub call_gap: Duration,
     /// The mean one-way delay of the network.
@@ -81,6 +83,7 @@ impl Plan {
             wall_skew_s: any(rng, &[0, 2, 60]),
             report_page: any(rng, &[2, 8, 16_384]),
             local_cache: rng.random_ratio(1, 4),
+            demote_silent: ms(any(rng, &[700, 1500, 30_000])),
         };
         Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
     }

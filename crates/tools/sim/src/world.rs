@@ -72,8 +72,6 @@ pub struct World {
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
     pub bad_master: Option<HostId>,
-    /// One of two voters was replaced and has not heard of it, so its disk counts as the bad one.
-    pub has_replaced_voter: bool,
     queue: BTreeMap<(Duration, u64), Event>,
     waiting: Vec<Event>,
     scheduled: u64,
@@ -106,7 +104,6 @@ impl World {
             oracle: Oracle::new(),
             stormy: true,
             bad_master: None,
-            has_replaced_voter: false,
             queue: BTreeMap::new(),
             waiting: Vec::new(),
             scheduled: 0,

@@ -30,6 +30,11 @@ pub fn spec(nodes: usize) -> Spec {
     Spec { nodes, disk_size: 96 << 20, master_args, ..Spec::default() }
 }
 
+/// Masters with no setting changed.
+pub fn as_shipped(masters: usize, nodes: usize) -> Spec {
+    Spec { masters, master_args: Vec::new(), ..spec(nodes) }
+}
+
 pub struct Rig {
     pub client: Client,
     cluster: Cluster,

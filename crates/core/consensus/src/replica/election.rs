@@ -1,5 +1,4 @@
 //! Who may become leader: one that is not recovering, with a majority that is not recovering, or one with every voter.
-//! Where there are two voters, one that is not recovering may also replace the other with learners.
 //!
 //! A poll (Raft's pre-vote) comes first, so a master that can't win changes no one's term.
 
@@ -184,7 +183,7 @@ impl Consensus {
                 self.may_stand().then_some(Poll { granted, highest_term: 0, ask_again: self.clock, stand_at: None });
         }
         let Some(mut poll) = self.election.poll.take() else { return };
-        let won = self.is_majority(&poll.granted) || self.is_every_voter(&poll.granted) || self.replaces(&poll.granted);
+        let won = self.is_majority(&poll.granted) || self.is_every_voter(&poll.granted);
         if won && poll.stand_at.is_none() {
             let pause = self.pause_before_standing();
             (poll.stand_at, self.election.due) = (Some(self.clock + pause), self.election.due + pause);
@@ -197,7 +196,7 @@ impl Consensus {
         }
         if self.clock >= poll.ask_again {
             poll.ask_again = self.clock + self.config.timings.tick();
-            let unheard = self.members.members().into_iter().filter(|who| !poll.granted.contains_key(who));
+            let unheard = self.members.all_voters().filter(|who| !poll.granted.contains_key(who));
             for who in unheard.cloned().collect::<Vec<_>>() {
                 self.send(&who, Body::Poll { round: self.election.rounds, last: self.log().last() });
             }
@@ -223,19 +222,7 @@ impl Consensus {
     fn is_every_voter(&self, votes: &Votes) -> bool {
         let disk = |who: &Address| votes.get(who).map(|vote| vote.disk);
         self.members.all_voters().all(|who| votes.contains_key(who))
-            && (self.election.forced.is_some() || !(self.too_many_disks_lost(disk) || self.may_be_replaced(votes)))
-    }
-
-    /// Whether these votes let one of two voters go on without the other. A majority of all members can be had by only
-    /// one of the two. A learner that lost its disk may have forgotten that it backed the other.
-    fn replaces(&self, votes: &Votes) -> bool {
-        let members = self.members.members();
-        let backs = |who: &&&Address| votes.get(who).is_some_and(|vote| vote.disk == DiskState::Intact);
-        self.members.is_pair()
-            && self.members.is_voter(&self.config.me)
-            && !self.me.recovering
-            && self.members.voters.iter().any(|who| !self.is_reachable(who))
-            && members.iter().filter(backs).count() > members.len() / 2
+            && (self.election.forced.is_some() || !(self.too_many_disks_lost(disk) || self.may_have_grown()))
     }
 
     /// Whether every quorum of the logged membership has one of these masters, on a disk that it has not lost.
@@ -248,22 +235,18 @@ impl Consensus {
         })
     }
 
-    /// Whether the group may have gone on to other voters, and these have lost that with a disk. Joint consensus leaves
-    /// a witness among three voters or more, but not in a sole voter, nor in two of which one was replaced.
-    fn may_be_replaced(&self, votes: &Votes) -> bool {
-        let has_just_started = self.clock < self.config.timings.election;
-        let lost_a_disk = self.members.voters.iter().any(|who| votes[who].disk != DiskState::Intact);
-        let no_witness = votes.values().all(|vote| vote.recovering)
-            && (has_just_started || lost_a_disk && self.members.is_pair())
-            && self.members.learners.iter().any(|who| !self.is_reachable(who));
-        self.members.all_voters().count() <= 2 && (no_witness || self.hears_of_later_voter(self.log().last()))
-    }
-
-    /// Whether a master that is no voter here says that it became one, in an entry beyond `last`.
-    fn hears_of_later_voter(&self, last: Position) -> bool {
-        self.peers
-            .iter()
-            .any(|(who, peer)| !self.members.is_voter(who) && self.is_reachable(who) && peer.voter_since > last)
+    /// Whether this master's disk may be from a time when it was the sole voter, of a group that has since grown.
+    /// Joint consensus leaves a witness of each change among two voters or more, but a sole voter has none.
+    fn may_have_grown(&self) -> bool {
+        if self.members.all_voters().count() > 1 {
+            return false;
+        }
+        let has_just_started = self.me.recovering && self.clock < self.config.timings.election;
+        let awaits_learner = has_just_started && self.members.learners.iter().any(|who| !self.is_reachable(who));
+        let hears_later_voter = self.peers.iter().any(|(who, peer)| {
+            !self.members.is_voter(who) && self.is_reachable(who) && peer.voter_since > self.log().last()
+        });
+        awaits_learner || hears_later_voter
     }
 
     /// Whether some majority, which alone may have stored an entry, is known to have lost its history.
@@ -288,18 +271,7 @@ impl Consensus {
         let led =
             self.election.leader.as_ref().is_some_and(|(_, spoke)| self.clock - *spoke < timings.election * 3 / 4);
         let would_create = self.config.join && last.index == 0;
-        // This master may have replaced the candidate and forgotten, and be the only one that hears the witness.
-        let may_have_replaced = self.me.recovering
-            && self.members.is_pair()
-            && self.election.forced.is_none()
-            && self.hears_of_later_voter(last);
-        if led
-            || self.lead.is_some()
-            || self.is_quiet()
-            || last < self.log().last()
-            || would_create
-            || may_have_replaced
-        {
+        if led || self.lead.is_some() || self.is_quiet() || last < self.log().last() || would_create {
             return;
         }
         self.send(from, Body::PollGranted { round });
@@ -328,18 +300,12 @@ impl Consensus {
     fn stand(&mut self, polled: Votes) {
         let timings = self.config.timings;
         let votes = Votes::from([(self.config.me.clone(), self.me)]);
-        let needed = |who: &&Address| self.replaces(&polled) && polled.contains_key(who);
-        let learners: Vec<_> = self.members.learners.iter().filter(needed).cloned().collect();
         (self.election.leader, self.election.poll) = (None, None);
         self.election.due = self.clock + self.rng.random_range(timings.election / 4..=timings.election * 3 / 4);
         self.election.ballot = Some(Ballot { term: self.raft.term + 1, polled, votes });
         self.election.ballots_seen = self.election.ballots_seen.saturating_add(1);
         metrics::counter!("kvkeep_consensus_elections_total").increment(1);
         self.raft.campaign(raft::CAMPAIGN_ELECTION);
-        // The library asks only voters.
-        for who in learners {
-            self.send(&who, Body::Vote { last: self.log().last() });
-        }
         self.count_votes();
         self.settle();
     }
@@ -373,20 +339,14 @@ impl Consensus {
         // A voter that restarted after another had voted may have backed a later leader meanwhile, and forgotten.
         let polled = |(who, vote): (&Address, &Standing)| ballot.polled.get(who).is_some_and(|at| at.boot == vote.boot);
         let every_voter = self.is_every_voter(&ballot.votes) && ballot.votes.iter().all(polled);
-        let by_voters = every_voter || self.is_majority(&ballot.votes);
-        let replaces = !by_voters && self.replaces(&ballot.votes) && ballot.votes.iter().all(polled);
-        if !by_voters && !replaces {
+        if !every_voter && !self.is_majority(&ballot.votes) {
             self.election.ballot = Some(ballot);
             return;
-        }
-        if replaces {
-            probe::reached("consensus: a learner replaced a voter");
-            self.raft.become_leader();
         }
         for who in ballot.votes.keys() {
             self.step(message(MessageType::MsgRequestVoteResponse, who, ballot.term));
         }
-        let recovering = ballot.votes.iter().filter(|(_, vote)| (every_voter || replaces) && vote.recovering);
+        let recovering = ballot.votes.iter().filter(|(_, vote)| every_voter && vote.recovering);
         let voted: BTreeMap<_, _> = recovering.map(|(who, vote)| (who.clone(), vote.boot)).collect();
         if every_voter && !voted.is_empty() {
             probe::reached("consensus: every-voter election");
@@ -394,10 +354,7 @@ impl Consensus {
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
         self.election.forced_without_loss = survivors.is_some() && self.hold_every_commit(&ballot.votes);
-        let opening = match replaces {
-            true => Some(self.members.with_all_voting()),
-            false => self.opening_membership(survivors),
-        };
+        let opening = self.opening_membership(survivors);
         self.begin_leading(voted, opening);
     }
 }

@@ -208,7 +208,7 @@ impl Consensus {
         lead.next_heartbeat = self.clock + timings.heartbeat - timings.tick() / 2;
         lead.recent_commit = committed;
         let gave_up = lead.hand_over.take_if(|hand_over| self.clock >= hand_over.until).is_some();
-        let disk_stuck = self.durable.waiting_since().is_some_and(|since| self.clock - since > timings.demote_silent);
+        let disk_stuck = self.durable.waiting_since().is_some_and(|since| self.clock - since > timings.stuck);
         let dropped = self.membership_index() <= committed && !self.members.is_voter(&self.config.me);
         if !self.can_commit() || (dropped && gave_up) {
             probe::reached("consensus: leader stepped down");

@@ -122,8 +122,8 @@ impl Consensus {
 
     fn stays_dead(&self, who: &Address) -> bool {
         let timings = &self.config.timings;
-        let closed = self.peers.get(who).is_some_and(|peer| peer.closed);
-        let patience = if closed { timings.demote_closed } else { timings.demote_silent };
+        let hung_up = self.peers.get(who).is_some_and(|peer| peer.hung_up);
+        let patience = if hung_up { timings.demote_closed } else { timings.demote_silent };
         self.follower(who).is_some_and(|follower| self.clock - follower.heard >= patience)
     }
 }

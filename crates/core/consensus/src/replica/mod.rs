@@ -81,6 +81,8 @@ struct Peer {
     heard: Option<Duration>,
     /// Its link closed, and nothing has come since.
     closed: bool,
+    /// It was still answering when its link closed, as when a process ends. A link also closes after long silence.
+    hung_up: bool,
     /// From its last `Hello`. Until the first, it may have been a voter in any term.
     unheard: BTreeSet<Address>,
     voter_since: Position,
@@ -90,7 +92,7 @@ impl Peer {
     fn new(address: &Address) -> Self {
         let (standing, unheard) = Default::default();
         let voter_since = Position { term: u64::MAX, index: u64::MAX };
-        Self { id: raft_id(address), standing, heard: None, closed: false, unheard, voter_since }
+        Self { id: raft_id(address), standing, heard: None, closed: false, hung_up: false, unheard, voter_since }
     }
 }
 
@@ -182,8 +184,10 @@ impl Consensus {
     /// The link that this peer sends on has closed. If it was the primary, an election starts at once.
     pub fn peer_closed(&mut self, now: Time, peer: &Address) {
         self.advance(now);
+        let was_answering = self.is_reachable(peer);
         if let Some(known) = self.peers.get_mut(peer) {
             known.closed = true;
+            known.hung_up |= was_answering;
             self.leader_gone(peer);
         }
     }
@@ -241,6 +245,7 @@ impl Consensus {
         let peer = self.peers.entry(from.clone()).or_insert_with(|| Peer::new(from));
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
+        peer.hung_up = false;
         if restarted {
             self.leader_gone(from);
         }
@@ -248,7 +253,7 @@ impl Consensus {
     }
 
     fn greet(&mut self) {
-        let (clock, memory) = (self.clock, self.config.timings.demote_silent);
+        let (clock, memory) = (self.clock, self.config.timings.stuck);
         self.foreigner.take_if(|(_, heard)| clock - *heard > memory);
         self.peers
             .retain(|who, peer| self.members.is_member(who) || peer.heard.is_some_and(|heard| clock - heard < memory));

@@ -145,11 +145,7 @@ impl Consensus {
             let linked = who == candidate || hears(candidate, who) && hears(who, candidate);
             who != me && linked && self.standing(who).is_some_and(|standing| !standing.recovering)
         };
-        let could_win = |candidate: &&Address| {
-            let backers = members.iter().filter(|who| backs(candidate, who)).count();
-            self.members.has_quorum(|who| backs(candidate, who))
-                || self.members.is_pair() && backers > members.len() / 2
-        };
+        let could_win = |candidate: &&Address| self.members.has_quorum(|who| backs(candidate, who));
         if self.primary() != Some(me) || standbys.len() < 2 || standbys.iter().any(could_win) {
             return None;
         }

@@ -102,7 +102,7 @@ impl Consensus {
         for (to, heard) in sending.map(|(to, follower)| (to.clone(), follower.heard)).collect::<Vec<_>>() {
             if self.progress(&to).is_some_and(|progress| progress.state != ProgressState::Snapshot) {
                 self.follower_mut(&to).expect("listed above").transfer = None;
-            } else if clock - heard > timings.demote_silent {
+            } else if clock - heard > timings.stuck {
                 self.abandon_transfer(&to);
             } else if let Some(it) = self.outgoing(&to)
                 && it.reads_pending == 0

@@ -1,6 +1,6 @@
 //! Seeded runs with every fault that the rule claims to survive. `KVKEEP_SEEDS=2000` runs more of them.
 
-use std::{collections::BTreeMap, panic::catch_unwind};
+use std::{collections::BTreeMap, panic::catch_unwind, time::Duration};
 
 use kvkeep_protocol::probe::{self, Guard};
 use rand::Rng;
@@ -33,6 +33,9 @@ fn run(seed: u64) -> u64 {
     world.delay_ms = 1..=[1, 5, 40][world.rng.random_range(0..3)];
     world.load = [0.02, 0.2][world.rng.random_range(0..2)];
     world.snapshot_after_bytes = [2_000, 30_000][world.rng.random_range(0..2)];
+    // No fault here lasts as long as the default, and safety must hold for any.
+    world.timings.demote_silent = Duration::from_millis([700, 30_000][world.rng.random_range(0..2)]);
+    (0..count).for_each(|master| world.restart_with(master, Files::new()));
     let mut copies = vec![vec![Files::new()]; count];
     // One bad disk at a time: the next may go once this master has recovered.
     let mut bad = None;
@@ -42,7 +45,7 @@ fn run(seed: u64) -> u64 {
         let master = world.primary().filter(|_| world.rng.random()).unwrap_or(world.rng.random_range(0..count));
         let other = world.rng.random_range(0..count);
         let up = world.masters[master].process.is_some();
-        match world.rng.random_range(0..16) {
+        match world.rng.random_range(0..18) {
             0 => world.kill(master),
             1 => world.cut_power(master),
             2 if world.rng.random_bool(0.3) => (0..count).for_each(|master| world.cut_power(master)),
@@ -67,6 +70,8 @@ fn run(seed: u64) -> u64 {
                     false => consensus.add_master(&address(other)),
                 };
             }
+            // Only one comes back, so that groups also run with their masters gone in turn.
+            13 | 14 => bring_back(&mut world, other),
             _ => mend(&mut world),
         }
         let pause = [5, 50, 400, 1500][world.rng.random_range(0..4)];
@@ -94,14 +99,16 @@ fn run(seed: u64) -> u64 {
     world.trace
 }
 
-fn mend(world: &mut World) {
-    world.cut.clear();
-    for master in 0..world.masters.len() {
-        world.masters[master].frozen = false;
-        if world.masters[master].process.is_none() {
-            world.start(master);
-        }
+fn bring_back(world: &mut World, master: usize) {
+    world.cut.retain(|&(from, to)| from != master && to != master);
+    world.masters[master].frozen = false;
+    if world.masters[master].process.is_none() {
+        world.start(master);
     }
+}
+
+fn mend(world: &mut World) {
+    (0..world.masters.len()).for_each(|master| bring_back(world, master));
 }
 
 #[test]

@@ -162,77 +162,70 @@ fn with_one_master_dead_for_good_the_others_can_still_restart() {
     world.wait_until_healthy();
 }
 
-/// A world in which one master was stopped and demoted. Gives it, and the primary or else the standby that stayed.
-fn after_a_demotion(seed: u64, stop: fn(&mut World, usize)) -> (World, usize, usize) {
-    let mut world = World::new(3, seed);
+#[test]
+fn a_silent_master_keeps_its_vote_for_30_seconds_even_if_its_link_times_out() {
+    for seed in 0..8 {
+        let mut world = World::new(3, seed);
+        world.wait_until_healthy();
+        let (primary, silent) = (world.primary().unwrap(), world.standby());
+        world.masters[silent].frozen = true;
+        world.run(4000);
+        let now = world.now();
+        world.consensus(primary).peer_closed(now, &address(silent));
+        world.run(25_900);
+        assert_eq!(voters(&mut world).len(), 3);
+        if seed % 2 == 0 {
+            assert!(world.wait_until("demotion", |world| voters(world).len() == 2) < 500);
+        } else {
+            world.kill(primary);
+            world.masters[silent].frozen = false;
+            assert!(world.wait_for_progress() < 2000);
+        }
+    }
+}
+
+/// One master dies and is demoted. Another is cut off, and the first returns. Gives those two, and a third voter.
+fn after_a_demotion_and_a_partition(masters: usize, seed: u64) -> (World, [usize; 3]) {
+    let mut world = World::new(masters, seed);
     world.wait_until_healthy();
     let (primary, demoted) = (world.primary().unwrap(), world.standby());
-    stop(&mut world, demoted);
-    world.wait_until("demotion", |world| voters(world).len() == 2);
+    let standby = (0..masters).find(|master| ![primary, demoted].contains(master)).unwrap();
+    let (cut_off, other) = if seed.is_multiple_of(2) { (primary, standby) } else { (standby, primary) };
+    world.kill(demoted);
+    world.wait_until("demotion", |world| voters(world).len() == masters - 1);
     world.run(1000);
-    (world, demoted, if seed.is_multiple_of(2) { primary } else { 3 - primary - demoted })
-}
-
-#[test]
-fn a_demoted_master_that_returns_replaces_a_voter_that_died() {
-    let freeze: fn(&mut World, usize) = |world, master| world.masters[master].frozen = true;
-    for seed in 0..40 {
-        let [first, second] = [2, 4].map(|bit| if seed & bit == 0 { World::kill } else { freeze });
-        let (mut world, demoted, dead) = after_a_demotion(seed, first);
-        second(&mut world, dead);
-        world.run(2000);
-        let come_back = |world: &mut World, master: usize| match world.masters[master].process {
-            Some(_) => world.masters[master].frozen = false,
-            None => world.start(master),
-        };
-        come_back(&mut world, demoted);
-        assert!(world.wait_for_progress() < 2000, "seed {seed}");
-        come_back(&mut world, dead);
-        world.wait_until_healthy();
-    }
-}
-
-/// A demoted master has taken a dead voter's place. Gives those two and their partner, and the partner's disk from before.
-fn after_a_replacement(seed: u64) -> (World, [usize; 3], BTreeMap<String, Vec<u8>>) {
-    let (mut world, demoted, replaced) = after_a_demotion(seed, World::kill);
-    let partner = 3 - demoted - replaced;
-    let old_disk = world.masters[partner].folder.files();
-    world.kill(replaced);
+    world.isolate(cut_off);
+    world.run(2000);
     world.start(demoted);
-    world.wait_for_progress();
-    world.run(500);
-    (world, [demoted, replaced, partner], old_disk)
+    (world, [demoted, cut_off, other])
 }
 
 #[test]
-fn a_replaced_voter_cannot_bring_back_its_history() {
-    for seed in 0..40 {
-        let (mut world, [demoted, replaced, partner], old_disk) = after_a_replacement(seed);
-        // The only master that knows of the replacement is either gone while an empty disk votes, or heard.
-        let is_wiped = seed & 2 == 0;
-        if is_wiped {
-            world.kill(demoted);
-        }
-        world.restart_with(partner, if is_wiped { BTreeMap::new() } else { old_disk });
-        world.start(replaced);
+fn a_learner_takes_no_voters_place_so_one_bad_disk_loses_nothing() {
+    for seed in 0..24 {
+        let (mut world, [demoted, _, other]) = after_a_demotion_and_a_partition(3, seed);
+        let (old_disk, committed) = (world.masters[other].folder.files(), world.committed());
         world.run(5000);
-        if is_wiped {
-            assert_eq!(world.primary(), None);
-            world.start(demoted);
-        }
+        assert_eq!((world.primary(), world.committed()), (None, committed));
+
+        world.kill(demoted);
+        world.restart_with(other, if seed & 2 == 0 { BTreeMap::new() } else { old_disk });
+        world.cut.clear();
+        world.wait_for_progress();
+        world.start(demoted);
         world.wait_until_healthy();
     }
 }
 
 #[test]
-fn nor_can_it_if_only_its_partner_hears_the_witness() {
-    for seed in 0..40 {
-        let (mut world, [demoted, replaced, partner], old_disk) = after_a_replacement(seed);
-        world.cut.extend([(demoted, replaced), (replaced, demoted)]);
-        world.restart_with(partner, old_disk);
-        world.run(100);
-        world.start(replaced);
-        world.run(5000);
+fn five_masters_go_on_where_three_wait() {
+    for seed in 0..24 {
+        let (mut world, [_, _, other]) = after_a_demotion_and_a_partition(5, seed);
+        assert!(world.wait_for_progress() < 2000);
+        world.run(1000);
+        world.restart_with(other, BTreeMap::new());
+        world.run(20);
+        assert!(world.wait_for_progress() < 2000);
         world.cut.clear();
         world.wait_until_healthy();
     }

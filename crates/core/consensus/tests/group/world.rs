@@ -64,6 +64,7 @@ pub struct World {
     /// The share of messages that are lost, that are repeated, and that are held for seconds.
     pub mischief: f64,
     pub snapshot_after_bytes: u64,
+    pub timings: Timings,
     pub snapshot_padding: usize,
     pub proposal_bytes: usize,
     /// The chance each millisecond that a primary proposes and reads.
@@ -90,6 +91,7 @@ impl World {
             delay_ms: 1..=1,
             mischief: 0.0,
             snapshot_after_bytes: 20_000,
+            timings: Timings::default(),
             snapshot_padding: 0,
             proposal_bytes: 16,
             load: 0.2,
@@ -120,6 +122,7 @@ impl World {
         let Opened { log, snapshots, restored } = open(Arc::new(self.masters[master].folder.clone())).unwrap();
         let mut config = Config::new(address(master), self.listed.clone());
         (config.join, config.snapshot_after_bytes) = (self.masters[master].joins, self.snapshot_after_bytes);
+        config.timings = self.timings;
         config.log_memory_bytes = self.snapshot_after_bytes / 4;
         self.masters[master].frozen = false;
         self.masters[master].process = Some(Process {
