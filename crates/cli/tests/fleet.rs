@@ -309,6 +309,16 @@ fn the_benchmark_with_one_master_skips_only_what_needs_a_standby() -> Result<()>
 }
 
 #[test]
+fn a_crowd_gives_figures_for_each_step_of_load() -> Result<()> {
+    let small = "--clients 8 --nodes 2 --records 10000 --duration 2s --lead 10s";
+    let dir = std::env::temp_dir();
+    let (figures, succeeded) = bench(&format!("crowd {small} --steps 0.002,0.002:kill --dir {}", dir.display()))?;
+    assert!(succeeded && figures["step_1_packets_per_s"][0].as_u64() > Some(0), "{figures}");
+    assert!(figures["step_2_worst_second"].is_number() && figures["step_3_worst_second"].is_null(), "{figures}");
+    Ok(())
+}
+
+#[test]
 fn workers_load_a_running_cluster_and_notice_a_lost_disk() -> Result<()> {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
     let mut cluster = Cluster::start(Spec { nodes: 2, disk_size: disk_bytes(5000), ..Spec::default() })?;

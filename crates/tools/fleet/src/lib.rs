@@ -3,6 +3,7 @@
 //! Petabytes don't fit in a test, so each body is 512 bytes. Nothing else stands in, unless ballast is asked for.
 
 mod ballast;
+mod crowd;
 mod fleet;
 mod ledger;
 mod phases;
@@ -21,7 +22,7 @@ use clap::{
 pub use fleet::{Findings, Fleet, Shape, disk_bytes};
 use kvkeep_units::{parse_duration, parse_size};
 pub use tally::{Kind, Tally};
-pub use traffic::{Stream, Traffic};
+pub use traffic::{Steps, Stream, Traffic};
 pub use worker::Worker;
 
 use crate::{
@@ -93,6 +94,8 @@ enum Remote {
     Load(Box<remote::LoadArgs>),
     /// Add up the figures of such workers
     Merge(remote::MergeArgs),
+    /// Take masters with few cores through overloads and failovers, under thousands of clients
+    Crowd(crowd::CrowdArgs),
 }
 
 fn count() -> RangedU64ValueParser<usize> {
@@ -108,6 +111,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     match args.remote.take().map(|remote| *remote) {
         Some(Remote::Load(args)) => return remote::load(*args),
         Some(Remote::Merge(args)) => return remote::merge(args),
+        Some(Remote::Crowd(args)) => return crowd::run(args),
         None => {}
     }
     anyhow::ensure!((1e-4..=100.0).contains(&args.load), "--load must be from 0.0001 to 100");

@@ -24,8 +24,8 @@ use crate::{
     report::Report,
 };
 
-const PEAK_PUTS: f64 = 80_000.0;
-const PEAK_GETS: f64 = 300_000.0;
+pub const PEAK_PUTS: f64 = 80_000.0;
+pub const PEAK_GETS: f64 = 300_000.0;
 /// Faults and chores run under this share of the peak. At a machine's limit a queue would hide the pauses that they cause.
 const FAULT_SHARE: f64 = 0.5;
 const LOOKUPS_BESIDE_PUTS: f64 = 900_000.0;

@@ -14,7 +14,7 @@ use kvkeep_protocol::Address;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
 
-use crate::{Kind, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
+use crate::{Kind, Steps, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
 
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]
@@ -49,6 +49,9 @@ pub struct LoadArgs {
     /// Offer traffic for this long.
     #[arg(long, value_parser = parse_duration)]
     duration: Option<Duration>,
+    /// Offer each of these multiples of the rates in turn, for --duration each, and give figures for each.
+    #[arg(long, value_name = "FACTOR,...", value_delimiter = ',', value_parser = load_factor, requires = "duration")]
+    steps: Vec<f64>,
     /// Begin the traffic at this Unix time, so that the workers' seconds line up.
     #[arg(long, value_name = "SECONDS", requires = "duration")]
     start_at: Option<u32>,
@@ -101,6 +104,10 @@ pub struct MergeArgs {
 const SUMS: [&str; 4] = ["filled_keys", "fill_keys_per_s", "verified_keys", "lost"];
 const LATEST_START_S: u64 = 86_400;
 
+pub fn load_factor(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|factor| (1e-4..=100.0).contains(factor)).ok_or("a step is from 0.0001 to 100")
+}
+
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
     ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
@@ -136,17 +143,22 @@ pub fn load(args: LoadArgs) -> Result<()> {
             |(kind, rate)| [Stream::lone(kind, rate * args.lone), Stream::prefixes(kind, rate * (1.0 - args.lone))];
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
         streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
-        let offer = |duration| {
+        let step_s = duration.as_secs();
+        ensure!(args.steps.is_empty() || duration == Duration::from_secs(step_s.max(1)), "steps last whole seconds");
+        let mut offer = |duration, steps: &[f64]| {
+            worker.steps = Steps { factors: steps.to_vec(), each: duration };
+            let duration = duration * steps.len().max(1) as u32;
             let offered = worker.offer_for(&streams, duration);
             worker.ledger.lock().write(&args.ledger).and(offered)
         };
-        let warmup = args.warmup.map(offer).transpose()?;
+        let warmup = args.warmup.map(|warmup| offer(warmup, args.steps.get(..1).unwrap_or_default())).transpose()?;
         if let Some(at) = args.start_at {
             report.attach("start_at", at.into());
             let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
             sleep(at.duration_since(SystemTime::now()).context("the clients were not ready by --start-at")?);
         }
-        tally = offer(duration)?;
+        tally = offer(duration, &args.steps)?;
+        tally.step_s = if args.steps.is_empty() { 0 } else { step_s as usize };
         tally.wrong_bytes += warmup.map_or(0, |warmup| warmup.wrong_bytes);
     }
     if args.verify {
@@ -159,8 +171,12 @@ pub fn load(args: LoadArgs) -> Result<()> {
 }
 
 pub fn merge(args: MergeArgs) -> Result<()> {
-    let (mut report, mut tallies, mut workers) = (Report::new(args.json), Vec::<Tally>::new(), Vec::new());
-    for file in &args.files {
+    merge_into(Report::new(args.json), &args.files)
+}
+
+pub fn merge_into(mut report: Report, files: &[PathBuf]) -> Result<()> {
+    let (mut tallies, mut workers) = (Vec::<Tally>::new(), Vec::new());
+    for file in files {
         let mut read = || {
             for line in fs::read_to_string(file)?.lines().filter(|line| !line.trim().is_empty()) {
                 let mut figures: Value = serde_json::from_str(line)?;
@@ -186,6 +202,7 @@ pub fn merge(args: MergeArgs) -> Result<()> {
 
 fn finish(mut report: Report, tally: &Tally, lost: u64) -> Result<()> {
     report.traffic("", tally)?;
+    report.steps(tally)?;
     report.set("wrong_bytes", tally.wrong_bytes)?;
     report.attach("tally", serde_json::to_value(tally)?);
     report.finish()?;

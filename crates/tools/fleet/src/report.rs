@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde_json::{Map, Value};
 
-use crate::{Kind, Tally};
+use crate::{Kind, Tally, tally::Keys};
 
 /// Prints each figure as it comes: on standard output, or on standard error when that is kept for the JSON line.
 pub struct Report {
@@ -55,8 +55,25 @@ impl Report {
                 self.measured(&key("on_time_share_of_stored"), total.on_time_share_of_stored())?;
                 let whole_seconds = outcomes.seconds.iter().take(tally.elapsed_s.max(1.0) as usize);
                 let shares = whole_seconds.map(|second| (second.on_time_share() * 1e3).round() / 1e3);
+                self.measured(&key("worst_second"), shares.clone().fold(1.0, f64::min))?;
                 self.set(&key("on_time_share_by_second"), Vec::from_iter(shares))?;
             }
+        }
+        Ok(())
+    }
+
+    /// The figures of each step of load. Keys count in the step in which they were due.
+    pub fn steps(&mut self, tally: &Tally) -> io::Result<()> {
+        let steps = (tally.elapsed_s as usize).checked_div(tally.step_s).unwrap_or(0);
+        for step in 0..steps {
+            let key = |figure: &str| format!("step_{}_{figure}", step + 1);
+            let seconds = |kind| tally.of(kind).seconds.iter().copied().skip(step * tally.step_s).take(tally.step_s);
+            let gets = seconds(Kind::Get).fold(Keys::default(), Keys::plus);
+            let puts = seconds(Kind::Put).fold(Keys::default(), Keys::plus);
+            self.measured(&key("on_time_gets_per_s"), gets.on_time as f64 / tally.step_s as f64)?;
+            self.measured(&key("puts_per_s"), puts.done() as f64 / tally.step_s as f64)?;
+            self.measured(&key("on_time_share"), gets.on_time_share())?;
+            self.measured(&key("worst_second"), seconds(Kind::Get).map(Keys::on_time_share).fold(1.0, f64::min))?;
         }
         Ok(())
     }

@@ -43,6 +43,9 @@ pub struct Tally {
     pub wrong_bytes: u64,
     /// How long requests were made for.
     pub elapsed_s: f64,
+    /// How long each step of load lasted, or zero if there were none.
+    #[serde(default)]
+    pub step_s: usize,
 }
 
 impl Keys {
@@ -60,7 +63,7 @@ impl Keys {
         Self { missed: 0, ..self }.on_time_share()
     }
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         Self {
             on_time: self.on_time + other.on_time,
             late: self.late + other.late,
@@ -128,6 +131,7 @@ impl Tally {
     pub fn add(&mut self, other: &Self) {
         self.wrong_bytes += other.wrong_bytes;
         self.elapsed_s = self.elapsed_s.max(other.elapsed_s);
+        self.step_s = other.step_s;
         for (&kind, theirs) in &other.kinds {
             let ours = self.kinds.entry(kind).or_default();
             ours.after_stop += theirs.after_stop;

@@ -57,6 +57,20 @@ impl Stream {
     }
 }
 
+/// Factors on every open-loop rate, each for the same length of time. With none, the rates hold as they are.
+#[derive(Clone, Debug, Default)]
+pub struct Steps {
+    pub factors: Vec<f64>,
+    pub each: Duration,
+}
+
+impl Steps {
+    fn factor(&self, since_start: Duration) -> f64 {
+        let step = since_start.div_duration_f64(self.each) as usize;
+        self.factors.get(step).or(self.factors.last()).copied().unwrap_or(1.0)
+    }
+}
+
 /// Traffic under way. Dropping it stops it.
 pub struct Traffic {
     shared: Arc<Shared>,
@@ -67,6 +81,7 @@ struct Shared {
     clients: Vec<Client>,
     ledger: Arc<Mutex<Ledger>>,
     working_set: u64,
+    steps: Steps,
     /// Each with its requests in flight.
     streams: Vec<(Stream, AtomicUsize)>,
     /// Keys that may still be put.
@@ -87,6 +102,7 @@ impl Traffic {
             clients: worker.clients.clone(),
             ledger: worker.ledger.clone(),
             working_set: worker.working_set,
+            steps: worker.steps.clone(),
             streams: streams.iter().map(|&stream| (stream, AtomicUsize::new(0))).collect(),
             puts_left: AtomicI64::new(puts.try_into().unwrap_or(i64::MAX)),
             began: Instant::now(),
@@ -157,7 +173,9 @@ impl Shared {
             Duration::from_secs_f64((-mean_s * (1.0 - rand::random::<f64>()).ln()).min(1e6))
         };
         let first = |(stream, _): &(Stream, _)| match stream.pace {
-            Pace::KeysPerSecond(rate) if thread > 0 || rate == 0.0 => self.began + gap(*stream, rate),
+            Pace::KeysPerSecond(rate) if thread > 0 || rate == 0.0 => {
+                self.began + gap(*stream, rate * self.steps.factor(Duration::ZERO))
+            }
             // Each stream begins with a request, so that however short a phase is, it has figures.
             _ => self.began,
         };
@@ -170,7 +188,7 @@ impl Shared {
                 let (due, skew) = match stream.pace {
                     Pace::KeysPerSecond(rate) if next[at] <= now => {
                         let due = next[at];
-                        next[at] += gap(*stream, rate);
+                        next[at] += gap(*stream, rate * self.steps.factor(due - self.began));
                         (due, 2)
                     }
                     Pace::InFlight(most) if stopped.is_none() && in_flight.load(Relaxed) < most => (now, 1),

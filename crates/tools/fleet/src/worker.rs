@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::{
-    Kind, Stream, Tally, Traffic,
+    Kind, Steps, Stream, Tally, Traffic,
     ledger::{self, BODY_BYTES, Ledger, PREFIX},
     traffic::wrong_bytes,
 };
@@ -31,6 +31,7 @@ pub struct Worker {
     pub working_set: u64,
     /// Prefixes that a fill keeps under way.
     pub in_flight: usize,
+    pub steps: Steps,
     configs: Vec<Config>,
 }
 
@@ -54,6 +55,7 @@ impl Worker {
             ledger: Arc::new(Mutex::new(ledger)),
             working_set: u64::MAX,
             in_flight: 256,
+            steps: Steps::default(),
             configs,
         };
         worker.restart()?;
