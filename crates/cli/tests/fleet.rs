@@ -25,9 +25,7 @@ const LEASE: Duration = Duration::from_secs(3);
 /// Each disk has room for `objects`.
 fn shape(nodes: usize, objects: u64) -> Shape {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
-    // The long election timeout keeps a starved test machine from causing failovers that the tests would blame on load.
-    let master_args =
-        ["--lease", "3s", "--snapshot-after", "256KiB", "--election-timeout", "2s"].map(Into::into).into();
+    let master_args = ["--lease", "3s", "--snapshot-after", "256KiB"].map(Into::into).into();
     Shape {
         records: RECORDS,
         ballast: 0,

@@ -13,14 +13,6 @@ use kvkeep_protocol::Address;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 
-/// For tests that count on having no failover but those that they cause. By default a primary that a busy machine
-/// starves for 300 ms is replaced, and its counters and unanswered commits go with it. One that dies is still replaced
-/// at once.
-pub fn steady(mut spec: Spec) -> Spec {
-    spec.master_args.push("--election-timeout=3s".into());
-    spec
-}
-
 /// For tests that count on every disk answering throughout. One that a shared drive holds up for 0.7 s rightly leaves
 /// lookups and placement.
 pub fn in_ram(spec: Spec) -> Spec {

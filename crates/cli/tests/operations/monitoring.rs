@@ -72,7 +72,7 @@ fn counters_follow_what_clients_see() {
 
 #[test]
 fn the_hit_rate_counts_each_block_of_each_prompt_once() {
-    let site = Site::open(steady(spec(3, 1)));
+    let site = Site::open(spec(3, 1));
     let (scheduler, worker) = (site.client("acme"), site.client("acme"));
     let totals = || site.cluster.status().map(|status| (status.totals.hits, status.totals.misses)).unwrap();
     let load = |client: &kvkeep::Client, keys: &[String]| {
@@ -100,7 +100,7 @@ fn the_hit_rate_counts_each_block_of_each_prompt_once() {
 
 #[test]
 fn tenants_go_by_name_even_after_every_master_has_restarted() {
-    let mut site = Site::open(steady(spec(3, 1)));
+    let mut site = Site::open(spec(3, 1));
     save(&site.client("a \"b\""), "key");
     assert!(!holds(&site.client("stores nothing"), "key"));
     site.run(&["quota", "globex", "1GiB"]).succeeds();

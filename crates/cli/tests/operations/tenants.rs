@@ -15,7 +15,7 @@ fn used(site: &Site, tenant: &str) -> u64 {
 
 #[test]
 fn a_flood_under_a_quota_evicts_only_its_own_objects_even_after_a_failover() {
-    let mut site = Site::open(steady(spec(3, 1)));
+    let mut site = Site::open(spec(3, 1));
     let (quiet, noisy) = (site.client("quiet"), site.client("noisy"));
     let keys: Vec<_> = (0..50).map(|key| format!("quiet {key}")).collect();
     keys.iter().for_each(|key| save(&quiet, key));
@@ -74,7 +74,7 @@ fn traces(site: &Site, node: usize, keys: Range<u64>) -> usize {
 
 #[test]
 fn a_begun_purge_finishes_through_a_failover_and_erases_every_disk() {
-    let mut site = Site::open(steady(Spec { disk_size: 8 << 20, ..spec(3, 2) }));
+    let mut site = Site::open(Spec { disk_size: 8 << 20, ..spec(3, 2) });
     let (kept, gone) = (site.client("kept"), site.client("gone"));
     for key in 0..200u64 {
         assert_eq!(gone.put(key.to_string(), secret(key)).unwrap().status, Status::Saved);
@@ -118,7 +118,7 @@ fn a_begun_purge_finishes_through_a_failover_and_erases_every_disk() {
 
 #[test]
 fn the_purge_command_waits_through_a_failover() {
-    let mut site = Site::open(steady(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(3, 1) }));
+    let mut site = Site::open(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(3, 1) });
     let client = site.client("gone");
     assert_eq!(client.put("key", secret(0)).unwrap().status, Status::Saved);
     std::thread::scope(|scope| {

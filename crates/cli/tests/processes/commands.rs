@@ -9,7 +9,7 @@ use crate::support::*;
 
 #[test]
 fn put_get_and_remove_tell_their_outcomes_apart() -> Result<()> {
-    let rig = Rig::with(steady(spec(1)))?;
+    let rig = Rig::with(spec(1))?;
     let [source, target] = ["source", "target"].map(|name| rig.path(name).to_str().unwrap().to_owned());
     let body = Value::new(b"body", 0).to_vec(3 * MB + 1);
     fs::write(&source, &body)?;

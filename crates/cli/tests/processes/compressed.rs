@@ -53,7 +53,7 @@ fn check(client: &Client, objects: &[(String, Vec<u8>)], shift: usize) -> Result
 
 #[test]
 fn compressible_bodies_of_awkward_sizes_survive_restarts_copies_and_drains() -> Result<()> {
-    let mut rig = Rig::with(steady(Spec { disk_size: 160 << 20, ..spec(2) }))?;
+    let mut rig = Rig::with(Spec { disk_size: 160 << 20, ..spec(2) })?;
     let client = rig.client.with_timeout(PATIENCE);
     // Holes in the disks, for bodies to be scattered over.
     let filler = rig.put("filler", 400, &[12 * KB, 70 * KB, 33 * KB])?;

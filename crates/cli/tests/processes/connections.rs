@@ -50,7 +50,7 @@ fn a_warm_client_opens_no_connection() -> Result<()> {
 
 #[test]
 fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<()> {
-    let (rig, firewalls) = behind_firewalls(Cluster::plan(steady(spec(1)))?)?;
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
     let (firewall, objects) = (&firewalls[0], rig.put("large", 8, &[2 * MB])?);
     for is_put in [false, true] {
         read_at_once(&rig, &objects, 2)?;
@@ -68,7 +68,7 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 
 #[test]
 fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_can() -> Result<()> {
-    let (rig, firewalls) = behind_firewalls(Cluster::plan(steady(in_ram(spec(3))))?)?;
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(in_ram(spec(3)))?)?;
     let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[20 * KB]));
     let mut numbers = 0..;
     let mut save = || {

@@ -63,7 +63,7 @@ fn large_pins_keep_a_quarter_of_the_space_however_few_they_are() -> Result<()> {
 
 #[test]
 fn a_prompt_larger_than_the_cluster_keeps_its_head() -> Result<()> {
-    let rig = Rig::with(steady(small()))?;
+    let rig = Rig::with(small())?;
     scan(&rig, "earlier", 600)?;
     let client = rig.client.with_timeout(kvkeep_cluster::PATIENCE);
     let keys: Vec<_> = (0..1500).map(|depth| format!("long{depth}")).collect();
@@ -81,7 +81,7 @@ fn a_prompt_larger_than_the_cluster_keeps_its_head() -> Result<()> {
 fn a_spent_write_budget_declines_saves_and_stores_none_of_them() -> Result<()> {
     // Its burst is 2 MB, and it earns a block every three seconds.
     let node_args = ["--write-budget", "100"].map(Into::into).into();
-    let rig = Rig::with(steady(Spec { nodes: 1, node_args, ..small() }))?;
+    let rig = Rig::with(Spec { nodes: 1, node_args, ..small() })?;
     let client = rig.client.with_timeout(kvkeep_cluster::PATIENCE);
     let blocks = Objects::new("block", 150, &[BLOCK]);
     let answers = blocks.try_put(&client)?;
@@ -95,7 +95,7 @@ fn a_spent_write_budget_declines_saves_and_stores_none_of_them() -> Result<()> {
 
 #[test]
 fn mixed_sizes_keep_a_disk_full_and_no_put_is_refused() -> Result<()> {
-    let rig = Rig::with(steady(Spec { disk_size: 64 << 20, ..spec(1) }))?;
+    let rig = Rig::with(Spec { disk_size: 64 << 20, ..spec(1) })?;
     let client = rig.client.with_timeout(kvkeep_cluster::PATIENCE);
     let sizes: Vec<_> = (0..37).map(|step| (100 + step * 733 % 1900) * KB).collect();
     let objects = Objects::new("object", 250, &sizes);

@@ -248,3 +248,27 @@ fn five_masters_survive_two_that_fail_together_and_return_empty() -> Result<()> 
     load.end_intact(&rig)?;
     rig.finish()
 }
+
+#[test]
+fn a_primary_that_only_small_packets_reach_is_replaced_and_named() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(2))?;
+    let path = NarrowPath::install(&mut cluster)?;
+    let mut rig = Rig::start(cluster)?;
+    let old = rig.put("old", 8, &[KB])?;
+    let primary = rig.primary()?;
+    path.narrow_to(Some(primary));
+
+    let keys = Vec::from_iter((0..64).map(|number| format!("block-{number}")));
+    let saving = kvkeep::Operation::save_prefix(&keys, vec![vec![7; KB]; keys.len()]);
+    let answers = rig.client.with_timeout(kvkeep_cluster::PATIENCE).run(saving)?.answers?;
+    assert_eq!(count(&answers, Status::Saved), keys.len());
+    rig.all_hit(&old)?;
+    let narrow = rig.masters[primary].address.to_string();
+    rig.wait_for("the master to be named", |status| {
+        status.problems.iter().any(|problem| problem.message.contains(&narrow))
+    })?;
+
+    path.narrow_to(None);
+    rig.wait_ready()?;
+    rig.finish()
+}

@@ -15,7 +15,7 @@ use crate::support::*;
 
 /// Reads the object from several clients until it has a second copy. Then that copy must serve alone, and must go.
 fn gains_a_copy_and_drops_it(spec: Spec, size: usize) -> Result<()> {
-    let mut rig = Rig::with(steady(spec))?;
+    let mut rig = Rig::with(spec)?;
     let (hot, cold) = (rig.put("hot", 1, &[size])?, rig.put("cold", 1, &[size])?);
     let copies = |rig: &Rig, objects: &Objects| Ok::<_, anyhow::Error>(rig.locate(&objects.keys()[0])?.copies);
     let first = copies(&rig, &hot)?.remove(0);

@@ -12,6 +12,7 @@ mod eviction;
 mod failing_disks;
 mod failover;
 mod fences;
+mod held_up;
 mod hot;
 mod lenders;
 mod lost_history;

@@ -229,7 +229,7 @@ fn a_file_in_an_empty_mount_point_does_not_replace_its_drive() -> Result<()> {
 
 #[test]
 fn a_drain_waits_for_a_put_that_is_under_way() -> Result<()> {
-    let mut cluster = Cluster::plan(steady(spec(1)))?;
+    let mut cluster = Cluster::plan(spec(1))?;
     cluster.nodes[0].argv.extend(["--bandwidth", "20MB"].map(Into::into));
     let mut rig = Rig::start(cluster)?;
     let (disk, client) = (rig.disk_of(0)?.id.to_string(), rig.client.with_timeout(PATIENCE));

@@ -81,7 +81,7 @@ fn copies_of_hot_objects_take_only_free_room() -> Result<()> {
 /// Fills the disks with small objects, a third of them hot, and puts one a thousand times their size.
 fn large_put_among_small(with_pins: bool, expected: Status) -> Result<()> {
     const LARGE: usize = 16 * MIB;
-    let rig = Rig::with(steady(Spec { disk_size: 64 << 20, ..spec(2) }))?;
+    let rig = Rig::with(Spec { disk_size: 64 << 20, ..spec(2) })?;
     let capacity = 2 * rig.disk_of(0)?.capacity as usize;
     let small = Objects::new("small", capacity * 94 / 100 / (16 * KIB), &[16 * KIB - 8]);
     small.put(&rig.client)?;
@@ -122,7 +122,7 @@ fn pins_outlast_writers_whose_saves_hold_most_of_the_cache() -> Result<()> {
 
 #[test]
 fn a_chain_is_as_long_as_its_bytes_and_nothing_is_saved_behind_a_declined_block() -> Result<()> {
-    let rig = Rig::with(steady(Spec { disk_size: 64 << 20, ..spec(1) }))?;
+    let rig = Rig::with(Spec { disk_size: 64 << 20, ..spec(1) })?;
     let keys = chain("mixed", 130);
     assert_eq!(count(&save(&rig.client, &keys[..100], 100, 4 * KIB)?, Status::Saved), 100);
     for length in [101, 102] {
@@ -155,7 +155,7 @@ fn probes_and_held_locations_keep_nothing_and_a_put_that_pins_shut_out_is_refuse
 
 #[test]
 fn with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable() -> Result<()> {
-    let mut rig = Rig::with(steady(Spec { disks_per_node: 2, disk_size: 16 << 20, ..spec(4) }))?;
+    let mut rig = Rig::with(Spec { disks_per_node: 2, disk_size: 16 << 20, ..spec(4) })?;
     let chains: Vec<_> = (0..40).map(|number| chain(number, 32)).collect();
     for length in (4..=32).step_by(4) {
         for keys in &chains {

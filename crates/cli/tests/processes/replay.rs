@@ -16,7 +16,7 @@ fn the_demo_survives_its_failover_and_cleans_up() -> Result<()> {
 
 #[test]
 fn a_trace_hits_what_it_should_on_a_running_cluster() -> Result<()> {
-    let rig = Rig::with(steady(spec(2)))?;
+    let rig = Rig::with(spec(2))?;
     let trace = rig.path("trace.jsonl").to_str().unwrap().to_owned();
     let replay =
         |more: &[&str]| rig.run(&[&["bench", "replay", "--trace", &trace, "--workers", "1", "--json"], more].concat());

@@ -33,7 +33,7 @@ fn as_root_a_stalled_disk_costs_only_its_own_keys_and_only_while_it_stalls() -> 
     run("mount", &[&"-oloop", &image, &drive])?;
     let _unmount = Undo("umount", "--lazy", drive.clone());
 
-    let mut cluster = Cluster::plan(steady(Spec { disks_per_node: 2, ..spec(2) }))?;
+    let mut cluster = Cluster::plan(Spec { disks_per_node: 2, ..spec(2) })?;
     let node = &mut cluster.nodes[0];
     *node.argv.iter_mut().find(|word| **word == *node.data).unwrap() = drive.join("disk").into();
     let rig = Rig::start(cluster)?;

@@ -102,6 +102,11 @@ pub(crate) enum Body {
 }
 
 impl PeerMessage {
+    /// Whether it only shows that a leader, or its follower, is still there. Repeating it puts off an election.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Heartbeat { .. } | Body::HeartbeatReply)
+    }
+
     /// Whether an honest master could have sent it.
     pub(crate) fn is_valid(&self) -> bool {
         let within_term = |position: &Position| position.is_valid() && position.term <= self.term;

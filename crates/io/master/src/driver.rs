@@ -18,6 +18,7 @@ use crate::{
     background::{Background, SnapshotTask},
     event::{Event, Events},
     peers::Peers,
+    pulse::Progress,
 };
 
 /// A batch costs a log entry, messages to the standbys and several wake-ups, however small it is. So when one has more
@@ -37,6 +38,7 @@ pub struct Driver {
     /// To the task that sends to clients, nodes and operators.
     pub replies: UnboundedSender<Vec<Effect>>,
     pub peers: Peers,
+    pub progress: Progress,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
     pub peer_connections: BTreeMap<Address, ConnectionId>,
@@ -57,11 +59,15 @@ impl Driver {
             let now = Time(began - self.started);
             let count = events.len();
             events.drain(..).for_each(|event| self.handle(now, event));
-            if began >= next_tick {
+            let is_tick_due = began >= next_tick;
+            if is_tick_due {
                 next_tick = began + self.tick;
                 self.on_tick(now);
             }
             self.flush(now)?;
+            if is_tick_due {
+                self.progress.note_tick(began);
+            }
             if self.master.consensus().has_backlog() {
                 next_tick = began;
             }

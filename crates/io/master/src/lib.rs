@@ -17,6 +17,7 @@ mod inbox;
 mod listener;
 mod memory;
 mod peers;
+mod pulse;
 mod threads;
 
 use std::{
@@ -53,6 +54,7 @@ use crate::{
     inbox::Inbox,
     listener::{Listener, SPARE_CONNECTIONS},
     peers::Peers,
+    pulse::Progress,
     threads::Threads,
 };
 
@@ -110,6 +112,7 @@ async fn serve(
 
     memory::start(&threads)?;
     let (replies, turns) = unbounded_channel();
+    let progress = Progress::new(config.consensus.timings);
     let driver = Driver {
         tick: config.consensus.timings.tick(),
         master: Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds()),
@@ -117,7 +120,8 @@ async fn serve(
         events: events.clone(),
         endpoint: endpoint.clone(),
         replies,
-        peers: Peers::new(endpoint.clone(), peer.clone()),
+        peers: Peers::new(endpoint.clone(), peer.clone(), progress.clone()),
+        progress,
         background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
     };

@@ -8,14 +8,14 @@ mod rig;
 
 use std::time::Duration;
 
-pub use crate::common::{Ran, command, in_ram, kvkeep, metric, steady};
+pub use crate::common::{Ran, command, in_ram, kvkeep, metric};
 pub use anyhow::Result;
 pub use firewall::Firewall;
 pub use kvkeep::Status;
 pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};
 pub use load::Load;
-pub use relay::{DataRelay, Switchboard};
+pub use relay::{DataRelay, NarrowPath, Switchboard};
 pub use rig::{LEASE, Rig, TENANT, as_shipped, spec};
 
 pub const KB: usize = 1000;

@@ -183,3 +183,42 @@ fn read_frame(socket: &mut TcpStream) -> io::Result<Vec<u8>> {
     let length = u32::from_le_bytes(prefix[..].try_into().unwrap());
     Ok([prefix, read_bytes(socket, length as usize)?].concat())
 }
+
+/// Stands in front of every master, and can drop the large packets on their way to one. As with TCP, a connection that
+/// has lost one carries nothing more that way.
+#[derive(Clone, Default)]
+pub struct NarrowPath(Arc<Mutex<Option<usize>>>);
+
+impl NarrowPath {
+    const PACKET_BYTES: usize = 1400;
+
+    /// For a cluster that has not started.
+    pub fn install(cluster: &mut Cluster) -> Result<Self> {
+        let path = Self::default();
+        before_masters(cluster, |index, master| {
+            let path = path.clone();
+            interpose(master, move |dialler, master| {
+                thread::scope(|scope| {
+                    scope.spawn(|| pump(&master, &dialler, |_| false));
+                    path.carry(index, &dialler, &master)
+                })
+            })
+        })?;
+        Ok(path)
+    }
+
+    pub fn narrow_to(&self, master: Option<usize>) {
+        *self.0.lock().unwrap() = master;
+    }
+
+    fn carry(&self, index: usize, mut dialler: &TcpStream, mut master: &TcpStream) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        while let length @ 1.. = dialler.read(&mut buffer).unwrap_or(0) {
+            while length > Self::PACKET_BYTES && *self.0.lock().unwrap() == Some(index) {
+                thread::sleep(POLL);
+            }
+            master.write_all(&buffer[..length])?;
+        }
+        master.shutdown(Shutdown::Write)
+    }
+}
