@@ -3,10 +3,11 @@
 //! A chain comes back as a whole, so one key can speak for many: only tips and a sample of other keys are kept.
 //! Invariant: the table takes about four bytes for each record. A false match only misjudges a block.
 
-use kvkeep_catalog::Paged;
-use kvkeep_protocol::KeyDigest;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::history::History;
+use kvkeep_protocol::{KeyDigest, prefetch};
+
+use crate::{history::History, shared::Shared};
 
 const WAYS: usize = 8;
 const RECORDS_PER_GHOST: usize = 2;
@@ -28,26 +29,42 @@ impl Ghost {
 }
 
 /// A cache line of words: the tick of last use, a fingerprint that is never zero, and the history.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 #[repr(align(64))]
-struct Set([u64; WAYS]);
+struct Set([AtomicU64; WAYS]);
 
 impl Set {
     fn way(&self, key: &KeyDigest) -> Option<usize> {
         let fingerprint = fingerprint(key);
-        self.0.iter().position(|&word| word as u32 >> History::BITS == fingerprint)
+        self.0.iter().position(|word| word.load(Relaxed) as u32 >> History::BITS == fingerprint)
+    }
+
+    fn ghost(&self, way: usize) -> Option<Ghost> {
+        Ghost::unpack(self.0[way].load(Relaxed))
     }
 }
 
-#[derive(Default)]
+/// A clone shares the sets, and may read them on another thread.
+#[derive(Clone, Default)]
 pub struct Ghosts {
-    sets: Paged<Set>,
+    sets: Shared<Set>,
     /// Keys are spread over this many sets, of which only the first are in use yet.
     planned: usize,
     ready: usize,
 }
 
 impl Ghosts {
+    /// See [`Shared::follow`].
+    pub fn follow(&mut self, original: &Self) {
+        self.sets.follow(&original.sets);
+        (self.planned, self.ready) = (original.planned, original.ready);
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: &KeyDigest) {
+        self.set(key).into_iter().for_each(|set| prefetch(&self.sets[set]));
+    }
+
     pub fn len(&self) -> usize {
         self.ready * WAYS
     }
@@ -57,18 +74,17 @@ impl Ghosts {
     }
 
     pub fn at(&self, index: usize) -> Option<Ghost> {
-        Ghost::unpack(self.sets[index / WAYS].0[index % WAYS])
+        self.sets[index / WAYS].ghost(index % WAYS)
     }
 
     pub fn find(&self, key: &KeyDigest) -> Option<Ghost> {
         let set = &self.sets[self.set(key)?];
-        Ghost::unpack(set.0[set.way(key)?])
+        set.ghost(set.way(key)?)
     }
 
     pub fn take(&mut self, key: &KeyDigest) -> Option<Ghost> {
-        let index = self.set(key)?;
-        let set = &mut self.sets[index];
-        Ghost::unpack(std::mem::take(&mut set.0[set.way(key)?]))
+        let set = &self.sets[self.set(key)?];
+        Ghost::unpack(set.0[set.way(key)?].swap(0, Relaxed))
     }
 
     /// Displaces the ghost of least `value` in the key's set.
@@ -77,10 +93,11 @@ impl Ghosts {
         let Some(index) = self.set(key).filter(|_| ghost.history.tip || key.0[15].is_multiple_of(SAMPLE)) else {
             return;
         };
-        let set = &mut self.sets[index];
-        let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| Ghost::unpack(set.0[way]).map(&value)));
-        set.0[way.expect("a set has ways")] =
+        let set = &self.sets[index];
+        let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| set.ghost(way).map(&value)));
+        let word =
             u64::from(ghost.used) << 32 | u64::from(fingerprint(key) << History::BITS | ghost.history.pack());
+        set.0[way.expect("a set has ways")].store(word, Relaxed);
     }
 
     /// Fingerprints cannot be rehashed, so growth forgets. It is rare, as eviction begins when the disks are full.
@@ -90,11 +107,8 @@ impl Ghosts {
             (self.planned, self.ready) = (wanted, 0);
         }
         for set in self.ready..self.planned.min(self.ready + SETS_AT_ONCE) {
-            if set < self.sets.len() {
-                self.sets[set] = Set::default();
-            } else {
-                self.sets.push(Set::default());
-            }
+            self.sets.grow_to(set + 1);
+            self.sets[set].0.iter().for_each(|word| word.store(0, Relaxed));
             self.ready += 1;
         }
     }

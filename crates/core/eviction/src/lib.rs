@@ -16,7 +16,9 @@ mod model;
 mod pins;
 mod policy;
 mod shadow;
+mod shared;
 mod table;
+mod view;
 
 use kvkeep_catalog::Catalog;
 use kvkeep_protocol::KeyDigest;
@@ -26,6 +28,7 @@ pub use history::Rank;
 pub use kvkeep_catalog::Slot;
 pub use pins::PIN_LIFETIME;
 pub use policy::{End, Policy, Victims};
+pub use view::View;
 
 /// The master's dense number, below [`Queue::LIMIT`], for a set of copies that compete for the same space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,6 +5,8 @@
 //! Where a cell has seen little, it leans on a shared curve by age, times a factor for each feature of its class.
 //! Invariant: with no reuse seen, older is worth less, as in LRU.
 
+use std::sync::Arc;
+
 use crate::{
     age::{BANDS, band, through_band, width},
     history::{CLASSES, History, POPULAR, features},
@@ -46,8 +48,18 @@ pub struct Model {
     levels: Vec<[f32; BANDS]>,
     /// Blocks offered for saving, by class.
     offered: Vec<f64>,
-    /// For each class, the share of offered blocks that are no less likely to be read.
-    standing: Vec<f64>,
+    standings: Standings,
+}
+
+/// For each class, the share of offered blocks that are no less likely to be read.
+#[derive(Clone)]
+pub struct Standings(Arc<[f64; CLASSES]>);
+
+impl Standings {
+    /// From 0 for the saves likeliest to be read, to 1 for the least likely.
+    pub fn of(&self, history: History) -> f64 {
+        if history.pinned { 0.0 } else { self.0[history.class()] }
+    }
 }
 
 impl Model {
@@ -56,7 +68,7 @@ impl Model {
             tallies: vec![[Tally::default(); BANDS]; CLASSES],
             levels: vec![[0.0; BANDS]; CLASSES],
             offered: vec![0.0; CLASSES],
-            standing: vec![0.0; CLASSES],
+            standings: Standings(Arc::new([0.0; CLASSES])),
         };
         model.refit(1.0, 0);
         model
@@ -82,9 +94,8 @@ impl Model {
         (from + (to - from) * through_band(age)).to_bits()
     }
 
-    /// From near 0 for the saves likeliest to be read, to 1 for the least likely.
-    pub fn standing(&self, history: History) -> f64 {
-        self.standing[history.class()]
+    pub fn standings(&self) -> &Standings {
+        &self.standings
     }
 
     /// Works out every level anew, then scales what was seen by `keep`. A save counts as read if that happens by the
@@ -108,9 +119,10 @@ impl Model {
         let mut order: Vec<_> = (0..CLASSES).collect();
         order.sort_by(|&a, &b| chances[b].total_cmp(&chances[a]));
         let all = self.offered.iter().sum::<f64>().max(1.0);
+        let standings = Arc::make_mut(&mut self.standings.0);
         let mut ahead = 0.0;
         for class in order {
-            self.standing[class] = (ahead + self.offered[class] / 2.0) / all;
+            standings[class] = (ahead + self.offered[class] / 2.0) / all;
             ahead += self.offered[class];
             self.offered[class] *= keep;
         }

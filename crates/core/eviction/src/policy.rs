@@ -14,17 +14,14 @@ use crate::{
     Hint, Queue, Rank, Save, Slot, Used,
     age::MAX_AGE,
     ghosts::{Ghost, Ghosts},
-    history::{History, growth},
+    history::History,
     model::Model,
     pins::{PinClock, Size},
     shadow::ShadowLru,
-    table::{Entry, State, Table},
+    table::{Entry, MAX_WALK, State, Table},
+    view::{self, View},
 };
 
-/// The most links followed at once. The rest of a longer chain follows as these blocks go.
-const MAX_WALK: usize = 512;
-/// A conversation leaves a partial block behind at each turn that is too short to fill one.
-const MAX_DEAD_ENDS: usize = 3;
 /// A chain comes back as a whole, so it is one piece of evidence however long it is, and its tip and last block speak
 /// for it. Other blocks count this much, which is enough to learn the classes that hold neither.
 const BLOCK_WEIGHT: f64 = 1.0 / 128.0;
@@ -72,40 +69,25 @@ impl Policy {
 
     /// One rank for each key of a save. Primary only, when the save is reserved.
     pub fn assess(&self, save: &Save) -> Vec<Rank> {
-        let parent = save.parent.and_then(|parent| self.table.stored(parent));
-        let deepest =
-            save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, self.ghosts.find(key)?)));
-        let returning = deepest.map_or(0, |(count, _)| count);
-        // New blocks carry on the count of the conversation that they extend, but not of a prompt that they branch off.
-        let extended = match deepest {
-            Some((_, ghost)) => ghost.history.tip.then(|| ghost.history.reused()),
-            None => parent.filter(|_| save.parent.is_some_and(|slot| self.is_chain_end(slot))).map(Entry::history),
-        };
-        let extended = extended.unwrap_or_default();
-        let mut history = History { uses: extended.uses, fresh: true, ..History::default() };
-        // A save may come in parts, and the part before this one is then fresh, or not stored yet.
-        let growth = match (deepest, parent) {
-            (None, None) => growth(save.depth as usize + save.keys.len()),
-            (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
-            _ => growth(save.keys.len() - returning),
-        };
-        let mut ranks = vec![Rank::default(); save.keys.len()];
-        for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
-            let ghost = save.keys[..returning].get(index).and_then(|key| self.ghosts.find(key));
-            if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
-                history = ghost.history.reused();
-            }
-            let is_head = index == 0 && save.depth == 0;
-            let last = save.ends_chain && from_end == 0 && !is_head && history.fresh;
-            let tip = if save.ends_chain && !(is_head && from_end == 0) { from_end == 1 } else { from_end == 0 };
-            ranks[index] = Rank::new(History { growth, last, tip, pinned: save.pinned, ..history }, 0);
-        }
-        ranks
+        view::assess(&self.table, &self.ghosts, save)
+    }
+
+    /// For reading on another thread while this goes on changing.
+    pub fn view(&self) -> View {
+        View { entries: self.table.clone(), ghosts: self.ghosts.clone(), standings: self.model.standings().clone(), tick: self.tick }
+    }
+
+    /// Brings a view of this policy up to date.
+    pub fn refresh(&self, view: &mut View) {
+        view.entries.follow(&self.table);
+        view.ghosts.follow(&self.ghosts);
+        view.standings.clone_from(self.model.standings());
+        view.tick = self.tick;
     }
 
     /// From 0 for the saves likeliest to be read, to 1 for the least likely.
     pub fn standing(&self, rank: Rank) -> f64 {
-        if rank.history().pinned { 0.0 } else { self.model.standing(rank.history()) }
+        self.model.standings().of(rank.history())
     }
 
     /// Remembers a block that is not saved, so that it stands better if it is offered again. Nobody could reach the
@@ -145,31 +127,19 @@ impl Policy {
         }
     }
 
-    /// Whether a new block after this one carries its chain on, and does not branch off a prompt that others share.
-    fn is_chain_end(&self, slot: Slot) -> bool {
-        self.table.get(slot).child().is_none_or(|child| self.is_dead_end(child))
-    }
-
-    /// Whether other chains go on from this block, or more than a few requests have ended just after it.
+    /// See [`View::is_shared`].
     pub fn is_shared(&self, slot: Slot) -> bool {
-        let older = |&child: &Slot| self.table.older_sibling(self.table.get(child));
-        let mut children = std::iter::successors(self.table.get(slot).child(), older).enumerate();
-        children.any(|(count, child)| count == MAX_DEAD_ENDS || !self.is_dead_end(child))
+        self.table.is_shared(slot)
     }
 
-    /// Whether a block ended its request, and nothing came of it. It was probably partial.
-    fn is_dead_end(&self, slot: Slot) -> bool {
-        let entry = self.table.get(slot);
-        entry.history().last && entry.child().is_none()
-    }
-
-    /// This block and those before it, back to where its chain branched off another. It may stop sooner.
+    /// See [`View::branch`].
     pub fn branch(&self, slot: Slot) -> impl Iterator<Item = Slot> {
-        let is_only_branch = |&slot: &Slot| {
-            self.table.older_sibling(self.table.get(slot)).is_none_or(|sibling| self.is_dead_end(sibling))
-        };
-        std::iter::successors(Some(slot), move |slot| self.table.parent(*slot).filter(|_| is_only_branch(slot)))
-            .take(MAX_WALK)
+        self.table.branch(slot)
+    }
+
+    /// Within 13%, and zero for an unknown slot.
+    pub fn size(&self, slot: Slot) -> u64 {
+        self.table.stored(slot).map_or(0, |entry| entry.size().bytes())
     }
 
     /// What to store for this slot in a snapshot.
@@ -214,7 +184,12 @@ impl Policy {
 
     /// Reads ahead for [`Self::touch_chain`], so that the cache misses overlap.
     pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
-        slots.for_each(|slot| _ = std::hint::black_box(self.table.get(slot)));
+        slots.for_each(|slot| self.table.prefetch(slot));
+    }
+
+    /// Reads ahead for [`Self::evicted`].
+    pub fn prefetch_ghost(&self, key: &KeyDigest) {
+        self.ghosts.prefetch(key);
     }
 
     /// Whether a block is read so often that further reads are not counted, and only keep it recent.

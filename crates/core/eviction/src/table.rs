@@ -2,10 +2,14 @@
 //!
 //! Invariant: a slot that is live or expendable is in exactly one list of its queue, at the position that it records.
 
+mod entries;
 mod links;
 
-use kvkeep_catalog::Paged;
-use kvkeep_protocol::Geometry;
+use std::{ops::Deref, sync::atomic::Ordering::Relaxed};
+
+use entries::Cell;
+pub use entries::{Entries, MAX_WALK};
+use kvkeep_protocol::{Geometry, prefetch};
 pub use links::Descendant;
 use links::{FORKED, Fork};
 
@@ -76,18 +80,12 @@ impl Entry {
     fn position(self) -> usize {
         (self.state_size_position & POSITION) as usize
     }
-
-    fn set_position(&mut self, position: usize) {
-        assert!(position <= POSITION as usize, "a queue is full");
-        self.state_size_position = self.state_size_position & !POSITION | position as u32;
-    }
 }
 
 #[derive(Default)]
 pub struct Table {
-    entries: Paged<Entry>,
+    entries: Entries,
     queues: Vec<Members>,
-    forks: Paged<Fork>,
     vacant_fork: Option<u32>,
     records: usize,
     pinned_bytes: u64,
@@ -99,10 +97,18 @@ struct Members {
     pinned_bytes: u64,
 }
 
+impl Deref for Table {
+    type Target = Entries;
+
+    fn deref(&self) -> &Entries {
+        &self.entries
+    }
+}
+
 impl Table {
     /// One more than the highest slot ever stored.
     pub fn span(&self) -> u32 {
-        self.entries.len() as u32
+        self.cells.len() as u32
     }
 
     pub fn records(&self) -> usize {
@@ -119,16 +125,18 @@ impl Table {
 
     pub fn memory_bytes(&self) -> usize {
         let listed: usize = self.queues.iter().flat_map(|members| &members.lists).map(Vec::capacity).sum();
-        self.entries.len() * size_of::<Entry>() + listed * size_of::<Slot>() + self.forks.len() * size_of::<Fork>()
+        self.cells.len() * size_of::<Entry>() + listed * size_of::<Slot>() + self.forks.len() * size_of::<Fork>()
     }
 
-    /// A vacant entry for any slot that is not stored.
-    pub fn get(&self, slot: Slot) -> Entry {
-        *self.entries.get(slot.0 as usize).unwrap_or(&Entry::VACANT)
-    }
-
-    pub fn stored(&self, slot: Slot) -> Option<Entry> {
-        Some(self.get(slot)).filter(|entry| entry.state() != State::Vacant)
+    /// Reads ahead for taking these slots out of their lists, so that the cache misses overlap.
+    pub fn prefetch_removals(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.prefetch(slot));
+        for entry in slots.iter().map(|&slot| self.get(slot)) {
+            let Some(list) = entry.list() else { continue };
+            let members = &self.queues[entry.queue()].lists[list as usize];
+            prefetch(&members[entry.position()]);
+            self.prefetch(members[members.len() - 1]);
+        }
     }
 
     pub fn list(&self, queue: Queue, list: List) -> &[Slot] {
@@ -151,7 +159,7 @@ impl Table {
 
     fn grow_to(&mut self, slot: Slot) {
         assert!(slot.0 < NO_SLOT, "{slot:?} is out of range");
-        (self.span()..=slot.0).for_each(|_| self.entries.push(Entry::VACANT));
+        self.entries.cells.grow_to(slot.0 as usize + 1);
     }
 
     pub fn rename(&mut self, from: Slot, to: Slot) {
@@ -162,7 +170,7 @@ impl Table {
         if let Some(list) = entry.list() {
             self.queues[entry.queue()].lists[list as usize][entry.position()] = to;
         }
-        *self.entry(to) = std::mem::replace(self.entry(from), Entry::VACANT);
+        self.cell(to).replace(self.cell(from).replace(Entry::VACANT));
     }
 
     pub fn remove(&mut self, slot: Slot) {
@@ -190,7 +198,7 @@ impl Table {
     /// Overwrites an entry, and moves its slot to the list that it now belongs in.
     #[inline]
     fn replace(&mut self, slot: Slot, new: Entry) {
-        let old = std::mem::replace(self.entry(slot), new);
+        let old = self.cell(slot).replace(new);
         if old.list() != new.list() {
             old.list().into_iter().for_each(|list| self.unlist(old, list));
             new.list().into_iter().for_each(|list| self.enlist(slot, new, list));
@@ -208,7 +216,7 @@ impl Table {
             // Doubling would waste up to four bytes a record.
             slots.reserve_exact(slots.len() / 8 + 16);
         }
-        self.entries[slot.0 as usize].set_position(slots.len());
+        set_position(&self.entries, slot, slots.len());
         slots.push(slot);
     }
 
@@ -220,15 +228,21 @@ impl Table {
         }
         let slots = &mut members.lists[list as usize];
         slots.swap_remove(entry.position());
-        if let Some(moved) = slots.get(entry.position()) {
-            self.entries[moved.0 as usize].set_position(entry.position());
+        if let Some(&moved) = slots.get(entry.position()) {
+            set_position(&self.entries, moved, entry.position());
         }
         if slots.capacity() > 2 * slots.len() + 512 {
             slots.shrink_to(slots.len() * 9 / 8);
         }
     }
 
-    fn entry(&mut self, slot: Slot) -> &mut Entry {
-        &mut self.entries[slot.0 as usize]
+    fn cell(&self, slot: Slot) -> &Cell {
+        &self.cells[slot.0 as usize]
     }
+}
+
+fn set_position(entries: &Entries, slot: Slot, position: usize) {
+    assert!(position <= POSITION as usize, "a queue is full");
+    let word = &entries.cells[slot.0 as usize].state_size_position;
+    word.store(word.load(Relaxed) & !POSITION | position as u32, Relaxed);
 }

@@ -48,7 +48,7 @@ pub(super) struct Shortlist {
 }
 
 /// Where the links of a chain stop.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum End {
     Head(Slot),
     Tail(Slot),
@@ -96,6 +96,11 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
 }
 
 impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
+    /// See [`Policy::size`].
+    pub fn size(&self, slot: Slot) -> u64 {
+        self.policy.size(slot)
+    }
+
     fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {
         let table = &mut self.policy.table;
         let onward = || descendants.iter().map(|descendant| descendant.slot).chain([slot]);
@@ -133,6 +138,13 @@ impl Policy {
     pub fn restore(&mut self, slot: Slot) {
         if self.table.get(slot).state() == State::Victim {
             self.table.set_state(slot, State::Live);
+        }
+    }
+
+    /// Takes back a victim that was not needed yet. It will be the next to be given.
+    pub fn put_back(&mut self, slot: Slot) {
+        if self.table.get(slot).state() == State::Victim {
+            self.table.set_state(slot, State::Expendable);
         }
     }
 
@@ -195,6 +207,7 @@ impl Policy {
             sample.truncate(victims_left);
         }
         sample.sort_unstable();
+        self.table.prefetch_removals(&Vec::from_iter(sample.iter().map(|&(_, slot, _)| slot)));
         let blocks = sample.iter().skip(1).rev().map(|&(_, slot, used)| (slot, used)).collect();
         self.shortlists.insert(queues[0], Shortlist { blocks, victims_left });
         sample.first().map(|&(_, slot, _)| slot)
@@ -261,6 +274,7 @@ impl Policy {
         }
         // Each step has a loop of its own, so that its cache misses overlap.
         let slots: Vec<_> = slots.into_iter().copied().collect();
+        slots.iter().for_each(|&slot| self.table.prefetch(slot));
         slots.into_iter().map(|slot| (slot, self.table.get(slot))).collect()
     }
 

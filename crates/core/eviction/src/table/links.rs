@@ -3,7 +3,9 @@
 //! Invariants: links are mutual, and only between stored slots. Few blocks have an older sibling, so only those pay for
 //! the third link, in a [`Fork`].
 
-use super::{Entry, NO_SLOT, State, Table};
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Entries, Entry, NO_SLOT, State, Table};
 use crate::Slot;
 
 /// In an entry's `before`, marks the number of a fork.
@@ -12,8 +14,12 @@ pub(super) const FORKED: u32 = 1 << 31;
 #[derive(Clone, Copy)]
 pub(super) struct Fork {
     /// The next newer sibling, or for the newest the parent. In a vacant fork, the next vacant one.
-    before: u32,
-    older: u32,
+    pub before: u32,
+    pub older: u32,
+}
+
+impl Fork {
+    pub const NONE: Self = Self { before: NO_SLOT, older: NO_SLOT };
 }
 
 pub struct Descendant {
@@ -38,12 +44,12 @@ impl Entry {
         self.before == NO_SLOT
     }
 
-    fn fork(self) -> Option<usize> {
+    pub(super) fn fork(self) -> Option<usize> {
         (self.before & FORKED != 0).then_some((self.before ^ FORKED) as usize)
     }
 }
 
-impl Table {
+impl Entries {
     /// Only a block's newest child knows it.
     pub fn parent(&self, slot: Slot) -> Option<Slot> {
         linked(self.links(self.get(slot)).before).filter(|&before| self.get(before).child == slot.0)
@@ -52,7 +58,9 @@ impl Table {
     pub fn older_sibling(&self, entry: Entry) -> Option<Slot> {
         linked(self.links(entry).older)
     }
+}
 
+impl Table {
     /// The live blocks that follow this one on any branch, each after its parent, from at most `limit` looks.
     pub fn descendants(&self, root: Slot, limit: usize) -> Vec<Descendant> {
         let (mut found, mut branches) = (Vec::new(), Vec::new());
@@ -75,7 +83,7 @@ impl Table {
     /// Makes `child` the newest of `parent`, which must be another slot.
     pub fn link(&mut self, parent: Slot, child: Slot) {
         self.leave_siblings(child);
-        let older = std::mem::replace(&mut self.entry(parent).child, child.0);
+        let older = self.cell(parent).replace_child(child.0);
         self.set_links(child, Fork { before: parent.0, older });
         self.set_before(older, child.0);
     }
@@ -90,13 +98,13 @@ impl Table {
             self.redirect(before, slot, heir.0);
             self.set_before(older, heir.0);
             self.set_links(heir, Fork { before, older });
-            self.set_links(slot, Fork { before: NO_SLOT, older: NO_SLOT });
+            self.set_links(slot, Fork::NONE);
         } else {
             self.leave_siblings(slot);
         }
         let child = self.leave_children(slot);
         if child != heir.0 && self.get(heir).child == NO_SLOT {
-            self.entry(heir).child = child;
+            self.cell(heir).replace_child(child);
             self.set_before(child, heir.0);
         }
     }
@@ -114,12 +122,12 @@ impl Table {
         let Fork { before, older } = self.links(self.get(slot));
         self.redirect(before, slot, older);
         self.set_before(older, before);
-        self.set_links(slot, Fork { before: NO_SLOT, older: NO_SLOT });
+        self.set_links(slot, Fork::NONE);
     }
 
     /// Returns the newest. They stay linked to each other, as there may be millions.
     pub(super) fn leave_children(&mut self, slot: Slot) -> u32 {
-        let child = std::mem::replace(&mut self.entry(slot).child, NO_SLOT);
+        let child = self.cell(slot).replace_child(NO_SLOT);
         self.set_before(child, NO_SLOT);
         child
     }
@@ -128,7 +136,7 @@ impl Table {
     fn redirect(&mut self, before: u32, slot: Slot, to: u32) {
         let Some(before) = linked(before) else { return };
         if self.get(before).child == slot.0 {
-            self.entry(before).child = to;
+            self.cell(before).replace_child(to);
         } else {
             self.set_links(before, Fork { older: to, ..self.links(self.get(before)) });
         }
@@ -140,24 +148,24 @@ impl Table {
         }
     }
 
-    fn links(&self, entry: Entry) -> Fork {
-        entry.fork().map_or(Fork { before: entry.before, older: NO_SLOT }, |fork| self.forks[fork])
-    }
-
     fn set_links(&mut self, slot: Slot, links: Fork) {
         if let Some(fork) = self.get(slot).fork() {
-            self.forks[fork].before = self.vacant_fork.replace(fork as u32).unwrap_or(NO_SLOT);
+            let next_vacant = self.vacant_fork.replace(fork as u32).unwrap_or(NO_SLOT);
+            self.forks[fork].store(Fork { before: next_vacant, older: NO_SLOT });
         }
-        self.entry(slot).before = if links.older == NO_SLOT {
-            links.before
-        } else if let Some(fork) = self.vacant_fork {
-            let vacant = std::mem::replace(&mut self.forks[fork as usize], links);
-            self.vacant_fork = Some(vacant.before).filter(|&next| next != NO_SLOT);
-            FORKED | fork
-        } else {
-            self.forks.push(links);
-            FORKED | (self.forks.len() - 1) as u32
-        };
+        let before = if links.older == NO_SLOT { links.before } else { FORKED | self.add_fork(links) };
+        self.cell(slot).before.store(before, Relaxed);
+    }
+
+    /// Gives its number.
+    fn add_fork(&mut self, links: Fork) -> u32 {
+        let fork = self.vacant_fork.unwrap_or(self.forks.len() as u32);
+        if self.vacant_fork.is_some() {
+            self.vacant_fork = linked(self.forks[fork as usize].load().before).map(|next| next.0);
+        }
+        self.entries.forks.grow_to(fork as usize + 1);
+        self.forks[fork as usize].store(links);
+        fork
     }
 }
 
