@@ -275,6 +275,12 @@ impl Catalog {
         self.pages.record(slot)
     }
 
+    /// Whether a record is in this slot. Any number may be asked about.
+    #[inline]
+    pub fn is_occupied(&self, slot: Slot) -> bool {
+        self.pages.is_occupied(slot)
+    }
+
     #[inline]
     pub fn extents(&self, slot: Slot) -> impl Iterator<Item = Extent> {
         self.pages.extents(slot)

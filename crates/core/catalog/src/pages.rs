@@ -124,6 +124,11 @@ impl Pages {
     }
 
     #[inline]
+    pub fn is_occupied(&self, slot: Slot) -> bool {
+        self.live.get(slot.page()).is_some_and(|live| live.has(slot.row()))
+    }
+
+    #[inline]
     pub fn record(&self, slot: Slot) -> &Record {
         self.pages[slot.page()].rows.get(slot.row())
     }

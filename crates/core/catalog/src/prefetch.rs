@@ -50,8 +50,7 @@ impl Catalog {
             slots.extend(self.index.candidates(hash));
             *end = slots.len();
         }
-        slots.iter().for_each(|&slot| self.pages.prefetch_page(slot));
-        slots.iter().for_each(|&slot| self.record(slot).prefetch());
+        self.prefetch_records(slots.iter().copied());
         // Drops the rare candidate that only shares a hash with its key.
         let (mut checked, mut kept) = (0, 0);
         for (&(tenant, key), end) in keys.iter().zip(&mut bounds[1..]) {
@@ -64,6 +63,12 @@ impl Catalog {
         }
         slots.truncate(kept);
         Held { slots, bounds }
+    }
+
+    #[inline]
+    pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        slots.clone().for_each(|slot| self.pages.prefetch_page(slot));
+        slots.for_each(|slot| self.record(slot).prefetch());
     }
 
     /// For commands that are about to be applied.

@@ -95,8 +95,7 @@ impl Ghosts {
         };
         let set = &self.sets[index];
         let way = set.way(key).or_else(|| (0..WAYS).min_by_key(|&way| set.ghost(way).map(&value)));
-        let word =
-            u64::from(ghost.used) << 32 | u64::from(fingerprint(key) << History::BITS | ghost.history.pack());
+        let word = u64::from(ghost.used) << 32 | u64::from(fingerprint(key) << History::BITS | ghost.history.pack());
         set.0[way.expect("a set has ways")].store(word, Relaxed);
     }
 

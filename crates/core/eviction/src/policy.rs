@@ -74,7 +74,12 @@ impl Policy {
 
     /// For reading on another thread while this goes on changing.
     pub fn view(&self) -> View {
-        View { entries: self.table.clone(), ghosts: self.ghosts.clone(), standings: self.model.standings().clone(), tick: self.tick }
+        View {
+            entries: self.table.clone(),
+            ghosts: self.ghosts.clone(),
+            standings: self.model.standings().clone(),
+            tick: self.tick,
+        }
     }
 
     /// Brings a view of this policy up to date.
@@ -135,11 +140,6 @@ impl Policy {
     /// See [`View::branch`].
     pub fn branch(&self, slot: Slot) -> impl Iterator<Item = Slot> {
         self.table.branch(slot)
-    }
-
-    /// Within 13%, and zero for an unknown slot.
-    pub fn size(&self, slot: Slot) -> u64 {
-        self.table.stored(slot).map_or(0, |entry| entry.size().bytes())
     }
 
     /// What to store for this slot in a snapshot.

@@ -6,6 +6,7 @@ use kvkeep_protocol::KeyDigest;
 
 use crate::{
     Rank, Save, Slot,
+    age::MAX_AGE,
     ghosts::Ghosts,
     history::{History, growth},
     model::Standings,
@@ -52,40 +53,38 @@ impl View {
     #[inline]
     pub fn rank(&self, slot: Slot) -> Rank {
         let Some(entry) = self.entries.stored(slot) else { return Rank::default() };
-        // A block that has been used since has a negative age.
-        let age = self.tick.wrapping_sub(entry.used).cast_signed().max(0);
-        Rank::new(entry.history(), age.cast_unsigned())
+        let is_used_since = entry.used.wrapping_sub(self.tick) < MAX_AGE / 2;
+        Rank::new(entry.history(), if is_used_since { 0 } else { self.tick.wrapping_sub(entry.used) })
     }
 }
 
 pub(crate) fn assess(entries: &Entries, ghosts: &Ghosts, save: &Save) -> Vec<Rank> {
-        let parent = save.parent.and_then(|parent| entries.stored(parent));
-        let deepest =
-            save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, ghosts.find(key)?)));
-        let returning = deepest.map_or(0, |(count, _)| count);
-        // New blocks carry on the count of the conversation that they extend, but not of a prompt that they branch off.
-        let extended = match deepest {
-            Some((_, ghost)) => ghost.history.tip.then(|| ghost.history.reused()),
-            None => parent.filter(|_| save.parent.is_some_and(|slot| entries.is_chain_end(slot))).map(Entry::history),
-        };
-        let extended = extended.unwrap_or_default();
-        let mut history = History { uses: extended.uses, fresh: true, ..History::default() };
-        // A save may come in parts, and the part before this one is then fresh, or not stored yet.
-        let growth = match (deepest, parent) {
-            (None, None) => growth(save.depth as usize + save.keys.len()),
-            (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
-            _ => growth(save.keys.len() - returning),
-        };
-        let mut ranks = vec![Rank::default(); save.keys.len()];
-        for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
-            let ghost = save.keys[..returning].get(index).and_then(|key| ghosts.find(key));
-            if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
-                history = ghost.history.reused();
-            }
-            let is_head = index == 0 && save.depth == 0;
-            let last = save.ends_chain && from_end == 0 && !is_head && history.fresh;
-            let tip = if save.ends_chain && !(is_head && from_end == 0) { from_end == 1 } else { from_end == 0 };
-            ranks[index] = Rank::new(History { growth, last, tip, pinned: save.pinned, ..history }, 0);
+    let parent = save.parent.and_then(|parent| entries.stored(parent));
+    let deepest = save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, ghosts.find(key)?)));
+    let returning = deepest.map_or(0, |(count, _)| count);
+    // New blocks carry on the count of the conversation that they extend, but not of a prompt that they branch off.
+    let extended = match deepest {
+        Some((_, ghost)) => ghost.history.tip.then(|| ghost.history.reused()),
+        None => parent.filter(|_| save.parent.is_some_and(|slot| entries.is_chain_end(slot))).map(Entry::history),
+    };
+    let extended = extended.unwrap_or_default();
+    let mut history = History { uses: extended.uses, fresh: true, ..History::default() };
+    // A save may come in parts, and the part before this one is then fresh, or not stored yet.
+    let growth = match (deepest, parent) {
+        (None, None) => growth(save.depth as usize + save.keys.len()),
+        (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
+        _ => growth(save.keys.len() - returning),
+    };
+    let mut ranks = vec![Rank::default(); save.keys.len()];
+    for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
+        let ghost = save.keys[..returning].get(index).and_then(|key| ghosts.find(key));
+        if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {
+            history = ghost.history.reused();
         }
-        ranks
+        let is_head = index == 0 && save.depth == 0;
+        let last = save.ends_chain && from_end == 0 && !is_head && history.fresh;
+        let tip = if save.ends_chain && !(is_head && from_end == 0) { from_end == 1 } else { from_end == 0 };
+        ranks[index] = Rank::new(History { growth, last, tip, pinned: save.pinned, ..history }, 0);
     }
+    ranks
+}

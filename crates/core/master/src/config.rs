@@ -20,6 +20,8 @@ pub struct Config {
     pub spread: usize,
     /// An object gets one more copy when, for two seconds running, each copy is read faster than this.
     pub hot_bytes_per_s: u64,
+    /// The eviction policy leaves the master's thread only for a turn of this many notes or more.
+    pub least_policy_turn: usize,
     /// For loading a snapshot, and freezing the records for one.
     pub run_all: RunAll,
 }
@@ -34,6 +36,8 @@ impl Config {
             retention: limits::RETENTION,
             spread: kvkeep_space::SPREAD,
             hot_bytes_per_s: 256 << 20,
+            // Some 20 µs of work, which is what waking another thread and hearing back costs.
+            least_policy_turn: 64,
             run_all: run_in_turn,
         }
     }

@@ -4,7 +4,7 @@ use kvkeep_catalog::Image;
 use kvkeep_consensus::{PeerMessage, StoreBatch, TransferJob};
 use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster};
 
-use crate::{Job, LoadJob, SnapshotJob};
+use crate::{Job, LoadJob, PolicyTurn, SnapshotJob};
 
 /// What a driver must do for a [`Master`](crate::Master).
 pub enum Effect {
@@ -18,6 +18,8 @@ pub enum Effect {
     Transfer(TransferJob),
     /// Run it on any thread, then call `finished`.
     Run(Job),
+    /// Run it on any thread, then call `policy_ran`. Eviction waits for it, so give it a thread of its own.
+    RunPolicy(PolicyTurn),
     /// Run it on any thread, then call `snapshot_written`.
     WriteSnapshot(SnapshotJob),
     /// Run it on any thread, then call `snapshot_loaded`. If it fails, end the process.

@@ -39,6 +39,7 @@ pub use effect::Effect;
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use lookups::Lookups;
+pub use ranking::{PolicyTurn, PolicyTurnDone};
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
 use crate::{context::Outbox, ranking::Ranking, role::Role, secrets::derive};
@@ -55,8 +56,6 @@ pub struct Master {
     announced: Announce,
     /// Whether what [`Announce`] says may have changed.
     news: bool,
-    /// A snapshot whose ranks are still being gathered.
-    snapshot: Option<SnapshotJob>,
     /// Room for applying an entry.
     commands: Vec<Command>,
     prefetch: Prefetch,
@@ -87,7 +86,6 @@ impl Master {
             role: Role::Standby,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
-            snapshot: None,
             commands: Vec::new(),
             prefetch: Prefetch::default(),
             changes: Vec::new(),
@@ -150,6 +148,15 @@ impl Master {
         self.as_primary(now, |primary, cx| primary.finished(cx, finished));
     }
 
+    pub fn policy_ran(&mut self, now: Time, done: PolicyTurnDone) {
+        let Some(advice) = self.ranking.end_turn(done) else { return };
+        if let Role::Primary(_) = self.role {
+            self.as_primary(now, |primary, cx| primary.advised(cx, advice));
+        } else {
+            advice.victims.into_iter().flatten().for_each(|slot| self.ranking.restore(slot));
+        }
+    }
+
     /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock serves only for times to live and
     /// the retention of dormant disks.
     pub fn tick(&mut self, now: Time, unix_s: u32) {
@@ -161,7 +168,6 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, cx| primary.tick(cx));
-        self.advance_snapshot(snapshotting::BATCHES_PER_TICK);
         self.slow_disks.tick(now);
         self.log_new_problems(now);
     }
@@ -183,8 +189,9 @@ impl Master {
         let hits = self.lookups.take_hits();
         self.as_primary(now, |primary, cx| primary.used(cx, &hits));
         self.drain_consensus(now, watch)?;
-        self.advance_snapshot(snapshotting::BATCHES_PER_FLUSH);
-        self.as_primary(now, |primary, cx| primary.flush(cx));
+        if self.as_primary(now, |primary, cx| primary.flush(cx)).is_none() {
+            self.ranking.begin_turn(now, self.config.least_policy_turn, &mut self.out.effects);
+        }
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }

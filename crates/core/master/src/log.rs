@@ -103,7 +103,7 @@ impl Master {
         if let (&Command::Used { tenant, ref chain, pin }, Role::Standby | Role::Promoting { .. }) =
             (command, &self.role)
         {
-            self.ranking.told(now, catalog, tenant, chain, pin);
+            self.ranking.told(catalog, tenant, chain, pin);
         }
         let mut changes = mem::take(&mut self.changes);
         catalog.apply(position, command, &mut changes);
@@ -111,7 +111,7 @@ impl Master {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
             }
-            self.ranking.observe(now, catalog, change);
+            self.ranking.observe(catalog, change);
             match (change, &mut self.role) {
                 (&Change::Promoted { nonce }, &mut Role::Promoting { nonce: ours }) if nonce == ours => {
                     tracing::info!(epoch = %catalog.epoch(), "promoted to primary");

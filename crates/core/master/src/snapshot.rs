@@ -4,6 +4,7 @@ use std::io::{self, BufReader};
 
 use kvkeep_catalog::{Catalog, Image, RunAll};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
+use kvkeep_eviction::View;
 
 use crate::{ranking::Ranking, secrets::derive_word};
 
@@ -15,16 +16,18 @@ pub struct State {
 
 impl State {
     pub(crate) fn new(seed: &[u8; 32]) -> Self {
-        Self { catalog: Catalog::new(derive_word(seed, "index")), ranking: Ranking::new(derive_word(seed, "policy")) }
+        Self {
+            catalog: Catalog::new(derive_word(seed, "index")),
+            ranking: Ranking::new(derive_word(seed, "policy"), 0),
+        }
     }
 }
 
 pub struct SnapshotJob {
     pub(crate) meta: SnapshotMeta,
     pub(crate) image: Image,
-    /// By slot. They are gathered until there are `slots` of them.
-    pub(crate) ranks: Vec<u32>,
-    pub(crate) slots: usize,
+    /// Each is read as its record is written, so a few have changed or gone by then, which costs only hits.
+    pub(crate) ranks: View,
 }
 
 pub struct SnapshotWritten {
@@ -35,7 +38,7 @@ pub struct SnapshotWritten {
 impl SnapshotJob {
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
-            self.image.write(&mut writer, |slot| self.ranks[slot.0 as usize])?;
+            self.image.write(&mut writer, |slot| self.ranks.rank(slot).0)?;
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes }
@@ -50,12 +53,13 @@ pub struct LoadJob {
 
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
-        let mut ranking = State::new(&self.seed).ranking;
+        let mut ranking = Ranking::new(derive_word(&self.seed, "policy"), self.meta.index());
         let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
         let catalog =
             Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |home, record, rank| {
                 ranking.load(home, record, rank);
             })?;
+        ranking.refresh_view();
         Ok(State { catalog, ranking })
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use kvkeep_consensus::{LogStore, SnapshotStore, StoreBatch, TransferJob};
-use kvkeep_master::{Job, LoadJob, SnapshotJob, State, Task};
+use kvkeep_master::{Job, LoadJob, PolicyTurn, SnapshotJob, State, Task};
 use rayon::prelude::*;
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
 };
 
 pub enum SnapshotTask {
-    Write(SnapshotJob),
+    Write(Box<SnapshotJob>),
     Load(LoadJob),
     /// Freeing gigabytes takes time.
     Discard(Box<State>),
@@ -30,6 +30,7 @@ pub struct Background {
     pub transfers: Sender<TransferJob>,
     pub snapshots: Sender<SnapshotTask>,
     pub jobs: Sender<Job>,
+    pub policy: Sender<PolicyTurn>,
 }
 
 /// For loading a snapshot and freezing the records for one.
@@ -57,7 +58,15 @@ impl Background {
                 Ok(())
             }
         };
+        let run_policy = {
+            let events = events.clone();
+            move |turn: PolicyTurn| {
+                events.urgent(Event::PolicyRan(turn.run().into()));
+                Ok(())
+            }
+        };
         Ok(Self {
+            policy: threads.pool("policy", 1, run_policy)?,
             log: start_log(threads, events.clone(), log)?,
             transfers: threads.pool("transfer", 1, transfer)?,
             // Two, so that a snapshot from the primary need not wait for one of this master's own.

@@ -102,6 +102,7 @@ impl Driver {
             Event::Stored(stored) => self.master.stored(now, stored),
             Event::Transferred(done) => self.master.transferred(now, *done),
             Event::Finished(finished) => self.master.finished(now, *finished),
+            Event::PolicyRan(done) => self.master.policy_ran(now, *done),
             Event::SnapshotWritten(written) => self.master.snapshot_written(*written),
             Event::SnapshotLoaded(state) => {
                 let replaced = self.master.snapshot_loaded(*state);
@@ -130,7 +131,8 @@ impl Driver {
                 Effect::Store(batch) => _ = background.log.send(batch),
                 Effect::Transfer(job) => _ = background.transfers.send(job),
                 Effect::Run(job) => _ = background.jobs.send(job),
-                Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
+                Effect::RunPolicy(turn) => _ = background.policy.send(turn),
+                Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job.into())),
                 Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc::SyncSender};
 
 use kvkeep_consensus::{PeerMessage, Stored, TransferDone};
-use kvkeep_master::{Finished, SnapshotWritten, State};
+use kvkeep_master::{Finished, PolicyTurnDone, SnapshotWritten, State};
 use kvkeep_protocol::{Address, ConnectionId, Principal, admin::ClusterStatus, control::ToMaster};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -34,6 +34,7 @@ pub enum Event {
     Stored(Stored),
     Transferred(Box<TransferDone>),
     Finished(Box<Finished>),
+    PolicyRan(Box<PolicyTurnDone>),
     SnapshotWritten(Box<SnapshotWritten>),
     SnapshotLoaded(Box<State>),
     SnapshotWanted,

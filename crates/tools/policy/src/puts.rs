@@ -1,16 +1,22 @@
 //! What a put that evicts costs the primary's own thread: one real master with 400 full disks, and no I/O.
 //!
-//! Invariant: only the master's calls are timed, by the CPU time of this thread.
+//! The eviction policy's turns run on a second thread, and are timed apart.
+//!
+//! Invariant: only the master's calls are timed, by the CPU time of their thread.
 
 use std::{
     io::{self, Write},
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{Receiver, Sender, channel},
+    },
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
-use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
-use kvkeep_master::{Config, Effect, Master};
+use kvkeep_consensus::{File, Folder, LogStore, SnapshotStore};
+use kvkeep_master::{Config, Effect, Master, PolicyTurn, PolicyTurnDone, SnapshotWritten};
 use kvkeep_protocol::{
     ConnectionId, Extent, Geometry, Identity, KeyDigest, NamespaceId, Principal, RequestId, TenantId, Time,
     control::{FromMaster, ToMaster},
@@ -36,6 +42,7 @@ const MOST_TIMED_PUTS: u64 = 3_000_000;
 pub struct Row {
     chain: usize,
     put_ns: f64,
+    policy_ns: f64,
     slowest_batch_ms: f64,
     records: u64,
     /// Of the disks' bytes.
@@ -46,6 +53,7 @@ struct Bench {
     master: Master,
     log: LogStore,
     snapshots: SnapshotStore,
+    snapshot: Option<JoinHandle<SnapshotWritten>>,
     rng: SmallRng,
     now: Duration,
     inbox: Vec<(ConnectionId, ToMaster)>,
@@ -55,6 +63,84 @@ struct Bench {
     waiting: Vec<Vec<Wanted>>,
     granted: u64,
     busy: Duration,
+    policy: PolicyThread,
+}
+
+struct PolicyThread {
+    turns: Sender<PolicyTurn>,
+    /// With the CPU time that the thread has used so far.
+    done: Receiver<(PolicyTurnDone, Duration)>,
+    is_running: bool,
+    busy: Duration,
+}
+
+impl PolicyThread {
+    fn start() -> Self {
+        let ((turns, to_run), (ran, done)) = (channel::<PolicyTurn>(), channel());
+        thread::spawn(move || to_run.iter().all(|turn| ran.send((turn.run(), cpu_time())).is_ok()));
+        Self { turns, done, is_running: false, busy: Duration::ZERO }
+    }
+
+    fn begin(&mut self, turn: PolicyTurn) {
+        self.turns.send(turn).expect("the policy's thread runs");
+        self.is_running = true;
+    }
+
+    /// Waits for the turn under way, so that each lasts one step however busy the machine is.
+    fn end(&mut self) -> Option<PolicyTurnDone> {
+        mem::take(&mut self.is_running).then(|| {
+            let (done, busy) = self.done.recv().expect("the policy's thread runs");
+            self.busy = busy;
+            done
+        })
+    }
+}
+
+/// A folder, and any file in it, that keeps nothing.
+struct Discarding;
+
+impl Folder for Discarding {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Self))
+    }
+
+    fn open(&self, _: &str) -> io::Result<Box<dyn File>> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl File for Discarding {
+    fn append(&mut self, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::UnexpectedEof.into())
+    }
 }
 
 fn cpu_time() -> Duration {
@@ -66,12 +152,13 @@ pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
         let mut bench = Bench::new(records.into(), seed)?;
         // A whole turnover after the fill, so that the disks have aged.
         bench.run(2 * u64::from(records), chain)?;
-        let (busy, granted) = (bench.busy, bench.granted);
+        let (busy, policy_busy, granted) = (bench.busy, bench.policy.busy, bench.granted);
         let slowest = bench.run(MOST_TIMED_PUTS.min(records.into()), chain)?;
         let status = bench.master.status();
         Ok(Row {
             chain,
             put_ns: (bench.busy - busy).as_nanos() as f64 / (bench.granted - granted) as f64,
+            policy_ns: (bench.policy.busy - policy_busy).as_nanos() as f64 / (bench.granted - granted) as f64,
             slowest_batch_ms: slowest.as_secs_f64() * 1e3,
             records: status.objects,
             fill: crate::share(status.used, status.namespaces.iter().map(|disk| disk.capacity).sum()),
@@ -82,8 +169,7 @@ pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
 
 impl Bench {
     fn new(records: u64, seed: u64) -> anyhow::Result<Self> {
-        let (opened, mut rng) =
-            (kvkeep_consensus::open(Arc::new(MemoryFolder::default()))?, SmallRng::seed_from_u64(seed));
+        let (opened, mut rng) = (kvkeep_consensus::open(Arc::new(Discarding))?, SmallRng::seed_from_u64(seed));
         let config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
         let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
         master.connected(CLIENT, Principal::Tenant(TenantId::default()));
@@ -93,6 +179,7 @@ impl Bench {
             master,
             log: opened.log,
             snapshots: opened.snapshots,
+            snapshot: None,
             rng,
             now,
             inbox,
@@ -100,6 +187,7 @@ impl Bench {
             waiting,
             granted,
             busy,
+            policy: PolicyThread::start(),
         };
         while bench.master.announced().leads.is_none() {
             bench.step()?;
@@ -179,13 +267,21 @@ impl Bench {
             self.master.tick(now, 1);
         }
         mem::take(&mut self.inbox).into_iter().for_each(|(from, message)| self.master.receive(now, from, message));
+        self.policy.end().into_iter().for_each(|done| self.master.policy_ran(now, done));
         let effects: Vec<_> = self.master.flush(now)?.collect();
         self.busy += cpu_time() - began;
+        if let Some(writer) = self.snapshot.take_if(|writer| writer.is_finished()) {
+            self.master.snapshot_written(writer.join().expect("writing a snapshot does not panic"));
+        }
         for effect in effects {
             match effect {
                 Effect::Store(batch) => self.master.stored(now, self.log.write(&[batch])?),
                 Effect::Run(job) => self.master.finished(now, job.run()),
-                Effect::WriteSnapshot(job) => self.master.snapshot_written(job.run(&self.snapshots)),
+                Effect::WriteSnapshot(job) => {
+                    let store = self.snapshots.clone();
+                    self.snapshot = Some(thread::spawn(move || job.run(&store)));
+                }
+                Effect::RunPolicy(turn) => self.policy.begin(turn),
                 Effect::Send(_, FromMaster::Node(id, order)) => self.obey(id, order),
                 Effect::Send(_, FromMaster::Reply(id, Reply::Reserved(answers))) => self.commit(id, answers),
                 _ => {}
@@ -222,9 +318,13 @@ impl Bench {
 }
 
 pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
-    writeln!(out, "chain  ns a put  slowest batch, ms    records    fill")?;
-    rows.iter().try_for_each(|Row { chain, put_ns, slowest_batch_ms, records, fill }| {
-        writeln!(out, "{chain:>5} {put_ns:>9.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%", 100.0 * fill)
+    writeln!(out, "chain  ns a put  policy, ns  slowest batch, ms    records    fill")?;
+    rows.iter().try_for_each(|Row { chain, put_ns, policy_ns, slowest_batch_ms, records, fill }| {
+        writeln!(
+            out,
+            "{chain:>5} {put_ns:>9.0} {policy_ns:>11.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%",
+            100.0 * fill
+        )
     })
 }
 

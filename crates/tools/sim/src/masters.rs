@@ -53,6 +53,7 @@ impl World {
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
+            least_policy_turn: self.plan.least_policy_turn,
             report_page: self.plan.report_page,
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
@@ -159,6 +160,12 @@ impl World {
                 let delay = delay + self.stall();
                 self.step(host, delay, move |world| {
                     world.drive_master(host, |master, now| master.finished(now, job.run()))
+                });
+            }
+            Effect::RunPolicy(turn) => {
+                let delay = delay + self.stall();
+                self.step(host, delay, move |world| {
+                    world.drive_master(host, |master, now| master.policy_ran(now, turn.run()))
                 });
             }
             Effect::WriteSnapshot(job) => self.step(host, delay * 10, move |world| {

@@ -44,6 +44,8 @@ pub struct Plan {
     /// The chance that any one step of a transfer is held for up to seconds.
     pub stalls: f64,
     pub snapshot_after_bytes: u64,
+    /// Small, so that the eviction policy is often away, and lags by anything up to seconds.
+    pub least_policy_turn: usize,
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     pub faults_for: Duration,
@@ -84,6 +86,7 @@ impl Plan {
             report_page: any(rng, &[2, 8, 16_384]),
             local_cache: rng.random_ratio(1, 4),
             demote_silent: ms(any(rng, &[700, 1500, 30_000])),
+            least_policy_turn: any(rng, &[0, 3, 64]),
         };
         Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
     }

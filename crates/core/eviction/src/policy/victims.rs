@@ -96,9 +96,9 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
 }
 
 impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
-    /// See [`Policy::size`].
-    pub fn size(&self, slot: Slot) -> u64 {
-        self.policy.size(slot)
+    /// No more than a victim's footprint, and at least three quarters of it.
+    pub fn least_bytes(&self, victim: Slot) -> u64 {
+        self.policy.table.get(victim).size().bytes() / 8 * 7
     }
 
     fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {

@@ -1,5 +1,8 @@
 //! Evicting: from a disk, under a tenant's quota, and at the record limit.
 //!
+//! Eviction ahead of need is ordered from the policy, which answers a turn later. Only a put that finds no room asks the
+//! policy directly, and so has to wait until that is at hand.
+//!
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
 //! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
@@ -9,51 +12,25 @@ mod limits;
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Move, NamespaceNumber, Record, Removal, Slot, TenantNumber};
-use kvkeep_eviction::{Policy, Queue};
+use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, Removal, Slot, TenantNumber};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Time,
+    Few, Time,
     probe::{self, Guard},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) use self::contiguous::Cleared;
 use self::growing::Growing;
+pub(super) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
-    ranking::{Ranking, Scope},
+    ranking::{Advice, Goal, Order, PinLimit, Scope},
 };
 
 /// Pins may hold one part in this many of the disks, or of a quota.
 const PINNED_PART: u64 = 4;
 const VICTIMS_PER_COMMAND: usize = 1024;
-
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Amount {
-    pub bytes: u64,
-    /// Entries of a disk's index.
-    pub extents: u64,
-}
-
-impl Amount {
-    pub const NONE: Self = Self { bytes: 0, extents: 0 };
-
-    fn less(self, record: &Record) -> Self {
-        Self {
-            bytes: self.bytes.saturating_sub(record.footprint()),
-            extents: self.extents.saturating_sub(record.extent_count()),
-        }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Effort {
-    /// Passes over the chains that saves are adding to.
-    Usual,
-    /// Cuts those too, and holds each disk to its own share of pins. For when nothing else will ever make room.
-    LastResort,
-}
 
 pub(super) struct Evictions {
     victims: FxHashSet<Slot>,
@@ -64,6 +41,8 @@ pub(super) struct Evictions {
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
     next_scan: Time,
+    /// What the pins on all of the nodes' disks may hold together, as of the last review.
+    nodes_pin_bytes: Option<u64>,
 }
 
 impl Evictions {
@@ -76,6 +55,7 @@ impl Evictions {
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             next_scan: Time::default(),
+            nodes_pin_bytes: None,
         }
     }
 
@@ -84,57 +64,90 @@ impl Evictions {
         self.freeing.get(&scope).copied().unwrap_or_default()
     }
 
-    /// Evicts this much, or as much of it as `most` victims hold.
-    pub fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most: usize, effort: Effort) {
-        let (victims, _) = self.choose(cx, scope, wanted, most, effort);
-        victims.into_iter().for_each(|slot| self.evict(cx.catalog, slot));
+    /// Orders this much to be evicted, or as much of it as `most_victims` hold. Call it only between the policy's turns,
+    /// since [`Self::freeing`] does not count what has been ordered.
+    pub fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
+        if wanted != Amount::NONE {
+            let pins = self.pin_limit(cx.catalog, scope, effort);
+            cx.ranking.order(Order {
+                scopes: Few::from_elem(scope, 1),
+                goal: Goal::Room(wanted),
+                most_victims,
+                effort,
+                pins,
+            });
+        }
     }
 
-    /// Evicts this much and returns true, or else evicts nothing.
+    /// Evicts as many of the policy's victims as each order needs. `reserved` counts the puts under way.
+    pub fn take_advice(&mut self, cx: &mut Context, advice: Advice, reserved: usize) {
+        cx.catalog.prefetch_records(advice.victims.iter().flatten().copied());
+        // One order's victims count for the others too, as a disk's do for their tenant.
+        let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
+        let mut rest = &advice.victims[..];
+        for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
+            let mut victims = rest.split_off(..*count).expect("each order has its victims").iter().flatten();
+            let is_short = |this: &Self| match order.goal {
+                Goal::Room(wanted) => before.plus(wanted).less(this.freeing(order.scopes[0])) != Amount::NONE,
+                Goal::RecordLimit => this.records_over_limit(cx, reserved) > 0,
+            };
+            while is_short(self)
+                && let Some(&slot) = victims.next()
+            {
+                self.evict(cx.catalog, slot);
+            }
+            victims.rev().filter(|slot| !self.victims.contains(slot)).for_each(|&slot| cx.ranking.put_back(slot));
+            if let Scope::Tenant(tenant) = order.scopes[0]
+                && *count == order.most_victims
+            {
+                self.tenants_due.insert(tenant);
+            }
+        }
+    }
+
+    /// Evicts this much and returns true, or else evicts nothing, as it does unless the policy is at hand.
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
-        let (victims, missing) = self.choose(cx, scope, wanted, usize::MAX, effort);
+        if wanted == Amount::NONE {
+            return true;
+        }
+        let pins = self.pin_limit(cx.catalog, scope, effort);
+        let Some(ranker) = cx.ranking.at_hand(cx.now) else { return false };
+        ranker.limit_pins(cx.now, scope, pins);
+        // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
+        let mut victims = ranker.victims(scope, effort).filter(|slot| !self.victims.contains(slot));
+        let (mut chosen, mut missing) = (Vec::new(), wanted);
+        while missing != Amount::NONE
+            && let Some(slot) = victims.next()
+        {
+            missing = missing.less(Amount::of(cx.catalog.record(slot)));
+            chosen.push(slot);
+        }
+        drop(victims);
         match missing {
-            Amount::NONE => victims.into_iter().for_each(|slot| self.evict(cx.catalog, slot)),
-            _ => victims.into_iter().for_each(|slot| cx.ranking.policy.restore(slot)),
+            Amount::NONE => chosen.into_iter().for_each(|slot| self.evict(cx.catalog, slot)),
+            _ => chosen.into_iter().for_each(|slot| cx.ranking.restore(slot)),
         }
         missing == Amount::NONE
     }
 
-    /// Gives the victims, and what they fall short by.
-    fn choose(
-        &self,
-        cx: &mut Context,
-        scope: Scope,
-        mut wanted: Amount,
-        most: usize,
-        effort: Effort,
-    ) -> (Vec<Slot>, Amount) {
-        let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
-        let (queues, mut chosen) = (queues.within(scope), Vec::new());
-        if wanted != Amount::NONE {
-            policy.limit_pins(cx.now, queues, max_pinned_bytes(catalog, policy, scope, effort));
-            let mut victims = self.victims(catalog, policy, queues, effort);
-            while wanted != Amount::NONE
-                && chosen.len() < most
-                && let Some(slot) = victims.next()
-            {
-                wanted = wanted.less(catalog.record(slot));
-                chosen.push(slot);
+    fn pin_limit(&mut self, catalog: &Catalog, scope: Scope, effort: Effort) -> PinLimit {
+        let disk = match scope {
+            Scope::Namespace(number) => &catalog.namespace(number).mounted,
+            Scope::Tenant(number) => {
+                return PinLimit {
+                    bytes: catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART,
+                    cluster_bytes: 0,
+                };
             }
-        }
-        (chosen, wanted)
-    }
-
-    fn victims<'a>(
-        &'a self,
-        catalog: &'a Catalog,
-        policy: &'a mut Policy,
-        queues: &'a [Queue],
-        effort: Effort,
-    ) -> impl Iterator<Item = Slot> {
-        let is_growing = move |end| effort == Effort::Usual && self.growing.at(catalog, end);
-        // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
-        policy.victims(queues, is_growing).filter(|slot| !self.victims.contains(slot))
+        };
+        let share = |disk: &Mounted| disk.disk.geometry.data.length / PINNED_PART;
+        let nodes_disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        // A chain lies on few disks, so one of a node's may hold more than its share while they all together do not.
+        let cluster_bytes = match (effort, disk.owner) {
+            (Effort::Usual, None) => *self.nodes_pin_bytes.get_or_insert_with(|| nodes_disks.map(share).sum()),
+            _ => 0,
+        };
+        PinLimit { bytes: share(disk), cluster_bytes }
     }
 
     /// An object that would be left with fewer copies than were asked for goes whole, or it would only be copied back.
@@ -157,16 +170,14 @@ impl Evictions {
             let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 let freeing = self.freeing.entry(scope).or_default();
-                freeing.bytes += record.footprint();
-                freeing.extents += record.extent_count();
+                *freeing = freeing.plus(Amount::of(record));
             }
             self.unproposed.push((home, CopyName { name: catalog.name_of(slot), copy: record.copy_id() }));
         }
     }
 
-    /// Keeps to the quotas and the record limit, and proposes every victim so far. `reserved` counts the puts under way.
-    pub fn flush(&mut self, cx: &mut Context, namespaces: &mut Namespaces, reserved: usize) {
-        self.keep_to_limits(cx, reserved);
+    /// Proposes every victim so far.
+    pub fn propose(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
         if probe::broken(Guard::FreeAfterCommit) {
             let copies =
                 self.unproposed.iter().flat_map(|(home, it)| cx.catalog.copies(it.name).map(move |slot| (home, slot)));
@@ -185,6 +196,7 @@ impl Evictions {
     }
 
     pub fn review(&mut self, cx: &Context) {
+        self.nodes_pin_bytes = None;
         self.growing.review(cx.now);
         self.review_quotas(cx.catalog);
     }
@@ -194,7 +206,7 @@ impl Evictions {
         let was_victim = self.victims.remove(&removal.slot);
         if was_victim {
             for scope in [Scope::Namespace(removal.namespace), Scope::Tenant(removal.record.tenant)] {
-                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(&removal.record));
+                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(&removal.record)));
             }
         }
         was_victim
@@ -210,25 +222,6 @@ impl Evictions {
 
     /// For a primary that steps down, since its evictions may never commit.
     pub fn restore_victims(&mut self, cx: &mut Context) {
-        self.victims.drain().for_each(|slot| cx.ranking.policy.restore(slot));
+        self.victims.drain().for_each(|slot| cx.ranking.restore(slot));
     }
-}
-
-fn max_pinned_bytes(catalog: &Catalog, policy: &Policy, scope: Scope, effort: Effort) -> u64 {
-    let number = match scope {
-        Scope::Tenant(number) => return catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART,
-        Scope::Namespace(number) => number,
-    };
-    let disk = &catalog.namespace(number).mounted;
-    let share = disk.disk.geometry.data.length / PINNED_PART;
-    // A chain lies on few disks, so one of a node's may hold more than its share while they all together do not.
-    let is_within_total = || {
-        let disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
-        let mut shares = disks.scan(0, |total, it| {
-            *total += it.disk.geometry.data.length / PINNED_PART;
-            Some(*total)
-        });
-        shares.any(|total| total >= policy.all_pinned_bytes())
-    };
-    if effort == Effort::Usual && disk.owner.is_none() && is_within_total() { u64::MAX } else { share }
 }

@@ -6,7 +6,7 @@ mod declined;
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, Terms};
-use kvkeep_eviction::{Hint, Rank, Used};
+use kvkeep_eviction::{Rank, Used};
 use kvkeep_namespace::{Hold, Namespaces};
 use kvkeep_protocol::{
     ConnectionId, Few, Identity, KeyDigest, ObjectId, TenantId, Time,
@@ -89,7 +89,7 @@ pub(super) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
     for (wanted, rank) in blocks.iter().zip(assess(cx, tenant, blocks, false)) {
         let key = wanted.identity.key;
         if cx.catalog.copies(Name { tenant, key }).next().is_none() {
-            cx.ranking.policy.decline(cx.now, &Hint { key, rank, parent: None });
+            cx.ranking.declined(key, rank);
             cx.out.totals.declined += 1;
         }
     }
@@ -100,20 +100,14 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Ve
     let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
     let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
     let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
-    cx.ranking.policy.assess(&kvkeep_eviction::Save {
-        keys: &keys,
-        parent,
-        depth: depth(&blocks[0]),
-        ends_chain,
-        pinned,
-    })
+    cx.ranking.view.assess(&kvkeep_eviction::Save { keys: &keys, parent, depth: depth(&blocks[0]), ends_chain, pinned })
 }
 
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
     pub fn answer(mut self, cx: &mut Context, held: &Held) -> Reply {
         let most = MAX_RESERVATIONS.min((cx.config.max_records / RESERVED_PART) as usize);
-        if cx.out.is_backed_up() || self.reservations.len() > most {
+        if cx.out.is_backed_up() || cx.ranking.is_backed_up() || self.reservations.len() > most {
             return Reply::Overloaded;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
@@ -135,7 +129,7 @@ impl Granting<'_> {
             answers.push(Reserved::Exists);
         }
         let used = Vec::from_iter(readable.iter().map(|&slot| Used::of(cx.catalog, slot)));
-        cx.ranking.used(cx.now, tenant, &used, self.request.pin);
+        cx.ranking.used(tenant, &used, self.request.pin);
         let Some(head) = blocks.get(existing) else { return };
 
         let mut chain = Chain::before(cx, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
@@ -144,7 +138,7 @@ impl Granting<'_> {
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
             is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, copies);
             // A block is of no use without those before it.
-            standing = standing.max(cx.ranking.policy.standing(ranks[at]));
+            standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));
@@ -184,7 +178,7 @@ impl Granting<'_> {
     fn decline(&mut self, cx: &mut Context, block: &Block, ends_request: bool) {
         let name = Name { tenant: self.tenant, key: block.wanted.identity.key };
         (0..self.request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
-        cx.ranking.policy.decline(cx.now, &Hint { key: name.key, rank: block.rank, parent: None });
+        cx.ranking.declined(name.key, block.rank);
         cx.out.totals.declined += 1;
         if ends_request && block.wanted.link.is_some() {
             self.declined.insert(name, self.deadline(cx.now));
@@ -197,7 +191,7 @@ impl Granting<'_> {
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
-            self.evictions.growing.expect(parent, name.key, deadline);
+            self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
         let charged = match self.evictions.quota_room(cx, name.tenant, bytes * u64::from(request.copies)) {
             Err(Reserved::Later) => return Ok(Reserved::Later),

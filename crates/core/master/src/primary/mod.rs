@@ -56,13 +56,12 @@ use crate::{
     effect::Effect,
     job::{Finished, Outcome},
     lookups::{Hits, Source},
+    ranking::Advice,
     secrets::derive_word,
 };
 
 /// How often leases, reservations and placement weights are looked over.
 const ROUND: Duration = Duration::from_millis(50);
-/// Enough that the cache misses of lone keys overlap, and few enough that prefixes stay cached.
-const PREFETCHED_CHAINS: usize = 32;
 
 pub(crate) struct Primary {
     pub reads: Reads,
@@ -80,6 +79,9 @@ pub(crate) struct Primary {
     purges: Purges,
     admin: Admin,
     removals: Barriers<Caller>,
+    /// Reserves that found no room while the policy was away, each with whether it is confirmed. They are tried again
+    /// when it is back, and told to ask again if that takes until the next round.
+    awaiting_policy: Vec<(Reserving, bool)>,
     /// The version of `namespaces` that copies last heard of.
     seen_version: u64,
     /// Connections that closed since the last flush.
@@ -106,6 +108,7 @@ impl Primary {
             purges: Purges::default(),
             admin: Admin::default(),
             removals: Barriers::default(),
+            awaiting_policy: Vec::new(),
             seen_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
@@ -126,9 +129,21 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
-        for chains in Vec::from_iter(hits.chains()).chunks(PREFETCHED_CHAINS) {
-            cx.ranking.policy.prefetch(chains.iter().flat_map(|(_, chain)| *chain).map(|copy| copy.slot));
-            chains.iter().for_each(|&(tenant, chain)| cx.ranking.used(cx.now, tenant, chain, false));
+        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(tenant, chain, false));
+    }
+
+    /// The policy has ended a turn on another thread.
+    pub fn advised(&mut self, cx: &mut Context, advice: Advice) {
+        self.evictions.take_advice(cx, advice, self.reservations.len());
+        for (asked, confirmed) in mem::take(&mut self.awaiting_policy) {
+            self.reserve(cx, asked, confirmed);
+        }
+    }
+
+    /// Tells the reserves that wait for the policy to ask again, if they are `over`.
+    fn end_waits_for_policy(&mut self, cx: &mut Context, over: impl Fn(&Reserving) -> bool) {
+        for (asked, _) in self.awaiting_policy.extract_if(.., |(asked, _)| over(asked)) {
+            cx.out.reply(asked.caller, Reply::Reserved(vec![Reserved::Later; asked.request.objects.len()]));
         }
     }
 
@@ -145,6 +160,7 @@ impl Primary {
             },
             Request::Commit(objects) => self.reservations.commit(cx, caller, tenant, objects),
             Request::Abort(objects) => {
+                self.end_waits_for_policy(cx, |asked| asked.caller.connection == caller.connection);
                 self.abort(tenant, &objects);
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
@@ -186,8 +202,13 @@ impl Primary {
         let writer = caller.connection;
         let granting =
             Granting { writer, tenant, request, own_disk, namespaces, reservations, evictions, placement, declined };
-        let reply = granting.answer(cx, &held);
-        cx.out.reply(caller, reply);
+        match granting.answer(cx, &held) {
+            Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
+                probe::reached("master: a put waited for the policy");
+                self.awaiting_policy.push((asked, confirmed));
+            }
+            reply => cx.out.reply(caller, reply),
+        }
     }
 
     /// A put waits for the disk that its client lends, unless that has failed.
@@ -340,6 +361,7 @@ impl Primary {
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
             self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
+            self.end_waits_for_policy(cx, |_| true);
             self.declined.review(cx);
             self.placement.review(cx.now);
             self.evictions.review(cx);
@@ -361,6 +383,7 @@ impl Primary {
             self.namespaces.unlink(&closed);
             self.mounts.closed(&closed);
             self.reads.withdraw(&closed);
+            self.awaiting_policy.retain(|(asked, _)| !closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
         self.mounts.review_contenders(cx, &self.namespaces);
@@ -368,8 +391,8 @@ impl Primary {
         if !self.admin.is_purge_in_log() {
             self.copies.flush(cx, &mut self.namespaces, &mut self.evictions, &mut self.placement);
         }
-        self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
-        self.evictions.flush(cx, &mut self.namespaces, self.reservations.len());
+        self.evict_ahead(cx);
+        self.evictions.propose(cx, &mut self.namespaces);
         self.sweeps.advance(cx, self.copies.is_idle());
         for used in cx.ranking.take_news() {
             if !cx.out.is_backed_up() {
@@ -379,6 +402,18 @@ impl Primary {
         self.namespaces.send_releases(cx.config.report_page.div_ceil(8) as usize, |link, namespace, order| {
             cx.out.order(link, namespace, order)
         });
+    }
+
+    /// Orders the evictions that are due, and starts the policy's next turn. What falls due during a turn waits.
+    fn evict_ahead(&mut self, cx: &mut Context) {
+        if cx.ranking.is_away() {
+            return;
+        }
+        self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
+        self.evictions.keep_to_limits(cx, self.reservations.len());
+        if let Some(advice) = cx.ranking.begin_turn(cx.now, cx.config.least_policy_turn, &mut cx.out.effects) {
+            self.advised(cx, advice);
+        }
     }
 
     pub fn observe(&mut self, cx: &mut Context, change: &Change) {
@@ -444,7 +479,7 @@ impl Primary {
         }
         if verdict.accepted {
             cx.out.totals.saved += 1;
-            self.evictions.growing.stored(cx.catalog, &reservation);
+            self.evictions.growing.stored(cx, &reservation);
         }
         reservation.settle(&mut self.namespaces, &mut self.evictions, verdict);
     }

@@ -196,7 +196,7 @@ impl Placement {
                 let others = pool.in_turn().take_while(|_| !is_own).filter(|&it| it != first && search.is_welcome(it));
                 let claim = claim.filter(|claim| claim.bytes == need.bytes);
                 let made = make_room(cx, evictions, pools, &search, [first].into_iter().chain(others), claim);
-                if made.is_err() {
+                if made.is_err() && cx.ranking.is_at_hand() {
                     pools.take_turn(first, need, &mut cx.out.rng);
                 }
                 let made = made?;
@@ -301,6 +301,9 @@ fn make_room(
     earlier: Option<Claim>,
 ) -> Result<Claim, Reserved> {
     probe::reached("master: a put waited for an eviction");
+    if !cx.ranking.is_at_hand() {
+        return earlier.ok_or(Reserved::Later);
+    }
     let (bytes, until) = (search.need.bytes, cx.now + CLAIM_LIFETIME);
     // Others' claims give way last, as the later blocks of a chain may hold all the room that an earlier one needs.
     for (effort, heeds_claims) in [(Effort::Usual, true), (Effort::LastResort, true), (Effort::LastResort, false)] {

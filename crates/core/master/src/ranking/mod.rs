@@ -1,72 +1,182 @@
 //! Keeps the eviction policy in step with the catalog, on every master. Nothing here bears on safety.
+//!
+//! The master writes notes of what happens, and the primary adds orders for victims. At a flush they leave, with the
+//! policy itself, as a [`PolicyTurn`] for another thread, and come back with advice. Meanwhile new notes gather, and
+//! grants read the policy through a [`View`].
 
+mod notes;
 mod queues;
+mod ranker;
 mod read_log;
+mod turn;
 
 use std::{collections::HashMap, mem};
 
 use foldhash::fast::FixedState;
 use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, Move, Name, NamespaceNumber, PolicyHint, Record, Removal, Slot, TenantNumber,
+    Catalog, Cause, Change, Command, Move, Name, NamespaceNumber, PolicyHint, Record, Slot, TenantNumber,
 };
-use kvkeep_eviction::{Hint, Policy, Rank, Used};
+use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 
-pub(crate) use self::queues::Scope;
-use self::{queues::Queues, read_log::ReadLog};
+use self::notes::{NewCopy, Note, Notes};
+pub use self::turn::{PolicyTurn, PolicyTurnDone};
+pub(crate) use self::{
+    notes::{Advice, Amount, Effort, Goal, Order, PinLimit},
+    queues::Scope,
+    ranker::Ranker,
+};
+use crate::Effect;
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
 /// An object that is read often enough to be hot is likely to be among the first so many.
 const MAX_COUNTED: usize = 65_536;
+/// The master's own thread takes in this many notes at most, in a few milliseconds, for a put that needs room at once.
+const MAX_CAUGHT_UP: usize = 1 << 13;
+/// With this many notes waiting, the policy does not hear of further reads. That is some 20 ms of its work.
+const MAX_NOTES_FOR_READS: usize = 1 << 16;
+/// With this many, in 16 MB, new puts are turned away.
+const MAX_NOTES_FOR_PUTS: usize = 1 << 18;
 
 pub(crate) struct Ranking {
-    pub policy: Policy,
-    pub queues: Queues,
+    pub view: View,
+    /// `None` during a turn.
+    ranker: Option<Box<Ranker>>,
+    notes: Notes,
+    /// Empty, and kept for its room.
+    spare_notes: Notes,
+    orders: Vec<Order>,
+    /// The log position that this was built at, which tells its turns from those of a ranking that it replaced.
+    origin: u64,
     /// Blocks that committed before their parent, by the parent's key.
     early: HashMap<KeyDigest, KeyDigest, FixedState>,
     /// The last block saved, which is usually the next one's parent.
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
-    read_log: ReadLog,
+    /// The uses that should go into the log.
+    news: Vec<Command>,
     /// The bytes read along with each popular object, since they were last taken.
     demand: HashMap<Name, u64, FixedState>,
 }
 
 impl Ranking {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, origin: u64) -> Self {
+        let ranker = Box::new(Ranker::new(seed));
         Self {
-            policy: Policy::new(seed),
-            queues: Queues::default(),
+            view: ranker.policy.view(),
+            ranker: Some(ranker),
+            notes: Notes::default(),
+            spare_notes: Notes::default(),
+            orders: Vec::new(),
+            origin,
             early: HashMap::with_hasher(FixedState::with_seed(seed)),
             newest: None,
-            read_log: ReadLog::default(),
+            news: Vec::new(),
             demand: HashMap::with_hasher(FixedState::with_seed(seed)),
         }
     }
 
-    /// For a record of a snapshot.
+    /// For a record of a snapshot, before the first turn.
     pub fn load(&mut self, home: NamespaceNumber, (slot, record): (Slot, &Record), rank: u32) {
-        self.policy.load(slot, self.queues.of(home, record.tenant), record.footprint(), Rank(rank));
+        let ranker = self.ranker.as_mut().expect("no turn has begun");
+        ranker.load(NewCopy::of(home, slot, record), Rank(rank));
     }
 
-    /// What a snapshot stores for this slot.
-    pub fn rank(&self, slot: Slot) -> u32 {
-        self.policy.rank(slot).0
+    pub fn refresh_view(&mut self) {
+        if let Some(ranker) = &self.ranker {
+            ranker.policy.refresh(&mut self.view);
+        }
     }
 
-    pub fn observe(&mut self, now: Time, catalog: &Catalog, change: &Change) {
+    /// Whether a turn is under way.
+    pub fn is_away(&self) -> bool {
+        self.ranker.is_none()
+    }
+
+    /// Whether [`Self::at_hand`] would give the policy.
+    pub fn is_at_hand(&self) -> bool {
+        !self.is_away() && self.notes.weight() <= MAX_CAUGHT_UP
+    }
+
+    /// The policy, brought up to date on this thread, unless it is away or far behind.
+    pub fn at_hand(&mut self, now: Time) -> Option<&mut Ranker> {
+        let is_at_hand = self.is_at_hand();
+        let ranker = self.ranker.as_deref_mut().filter(|_| is_at_hand)?;
+        ranker.take_in(now, &mut self.notes);
+        Some(ranker)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.notes.all.len() > MAX_NOTES_FOR_PUTS
+    }
+
+    /// About how many records have changed or been read since the policy last heard.
+    pub fn backlog(&self) -> usize {
+        self.notes.weight()
+    }
+
+    /// The advice comes at the end of the next turn.
+    pub fn order(&mut self, order: Order) {
+        self.orders.push(order);
+    }
+
+    /// Starts a turn, unless one is under way. With less work than `least_handed_off`, it is done here and now.
+    pub fn begin_turn(&mut self, now: Time, least_handed_off: usize, effects: &mut Vec<Effect>) -> Option<Advice> {
+        let ranker = self.ranker.take()?;
+        let work = self.notes.weight() + self.orders.len();
+        let notes = mem::replace(&mut self.notes, mem::take(&mut self.spare_notes));
+        let turn = PolicyTurn { ranker, now, notes, orders: mem::take(&mut self.orders), origin: self.origin };
+        if work == 0 || work < least_handed_off {
+            return self.end_turn(turn.run());
+        }
+        effects.push(Effect::RunPolicy(turn));
+        None
+    }
+
+    /// Each victim of the advice must be evicted, restored or put back.
+    pub fn end_turn(&mut self, PolicyTurnDone { turn, mut advice }: PolicyTurnDone) -> Option<Advice> {
+        let PolicyTurn { mut ranker, notes, origin, .. } = turn;
+        if origin != self.origin || !self.is_away() {
+            return None;
+        }
+        advice.catch_up(&self.notes);
+        self.news.append(&mut ranker.read_log.unlogged);
+        ranker.demand.drain(..).for_each(|(name, bytes)| self.add_demand(name, bytes));
+        self.spare_notes = notes;
+        self.ranker = Some(ranker);
+        self.refresh_view();
+        Some(advice)
+    }
+
+    fn note(&mut self, note: Note) {
+        self.notes.all.push(note);
+    }
+
+    pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
         match *change {
-            Change::Inserted { slot, hint: Some(hint) } => self.saved(now, catalog, slot, hint),
-            Change::Inserted { slot, hint: None } => self.copied(catalog, slot),
-            Change::Removed(ref removal) => self.removed(removal),
+            Change::Inserted { slot, hint: Some(hint) } => self.saved(catalog, slot, hint),
+            Change::Inserted { slot, hint: None } => {
+                let record = catalog.record(slot);
+                let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
+                self.note(Note::Copied { copy: NewCopy::of(catalog.namespace_of(slot), slot, record), original });
+            }
+            Change::Removed(ref removal) => {
+                self.newest = None;
+                let was_evicted = removal.cause == Cause::Evicted;
+                self.note(Note::Removed {
+                    slot: removal.slot,
+                    key: removal.record.key,
+                    heir: removal.heir,
+                    was_evicted,
+                });
+            }
             _ => {}
         }
     }
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
-    fn saved(&mut self, now: Time, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
+    fn saved(&mut self, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
         let record = catalog.record(slot);
-        let queue = self.queues.of(catalog.namespace_of(slot), record.tenant);
         let copies = |key| catalog.copies_in(record.tenant, key);
         let is_replicated = record.terms().copies > 1;
         let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);
@@ -74,16 +184,13 @@ impl Ranking {
             Some((tenant, key, slot)) if (tenant, key) == (record.tenant, parent) && !is_replicated => Some(slot),
             _ => copies(parent).nth(nth),
         });
-        let hint = Hint { key: record.key, rank: Rank(rank), parent };
-        match nth {
-            0 => self.policy.insert(now, slot, queue, record.footprint(), &hint),
-            _ => self.policy.insert_copy(slot, queue, record.footprint(), &hint),
-        }
+        let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
+        self.note(Note::Saved { copy, hint: Hint { key: record.key, rank: Rank(rank), parent }, is_first: nth == 0 });
         self.newest = Some((record.tenant, record.key, slot));
         if !self.early.is_empty()
             && let Some(child) = self.early.remove(&record.key).and_then(|child| copies(child).nth(nth))
         {
-            self.policy.adopt(slot, child);
+            self.note(Note::Adopted { parent: slot, child });
         }
         if let Some(missing) = follows.filter(|_| parent.is_none()) {
             if self.early.len() >= MAX_EARLY {
@@ -93,45 +200,15 @@ impl Ranking {
         }
     }
 
-    fn copied(&mut self, catalog: &Catalog, slot: Slot) {
-        let record = catalog.record(slot);
-        let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
-        self.load(catalog.namespace_of(slot), (slot, record), original.map_or(0, |original| self.rank(original)));
-    }
-
-    fn removed(&mut self, removal: &Removal) {
-        self.newest = None;
-        if let Some(heir) = removal.heir {
-            self.policy.hand_over(removal.slot, heir);
-        }
-        match removal.cause {
-            Cause::Evicted => self.policy.evicted(removal.slot, &removal.record.key),
-            _ => self.policy.remove(removal.slot, &removal.record.key),
-        }
-    }
-
     pub fn moved(&mut self, moves: &[Move]) {
         self.newest = None;
-        moves.iter().for_each(|it| self.policy.rename(it.from, it.to));
+        self.notes.all.extend(moves.iter().copied().map(Note::Moved));
     }
 
     /// A client has used these copies of a chain's leading blocks, head first. A lone key is a chain of one, and a chain
     /// that missed at its head has none.
-    pub fn used(&mut self, now: Time, tenant: TenantId, chain: &[Used], pin: bool) {
-        self.touch(now, chain, pin);
-        self.read_log.consider(now, &self.policy, tenant, chain, pin);
-        let popular = &chain[..chain.iter().take_while(|copy| self.policy.is_popular(copy.slot)).count()];
-        let popular = popular.chunk_by(|a, b| a.key == b.key).map(|copies| (copies[0].key, u64::from(copies[0].size)));
-        // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
-        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(kvkeep_space::RUN_BYTES);
-        popular.for_each(|(key, size)| self.add_demand(Name { tenant, key }, run.max(size)));
-    }
-
-    pub fn add_demand(&mut self, name: Name, bytes: u64) {
-        if self.demand.len() < MAX_COUNTED || self.demand.contains_key(&name) {
-            let demand = self.demand.entry(name).or_default();
-            *demand = demand.saturating_add(bytes);
-        }
+    pub fn used(&mut self, tenant: TenantId, chain: &[Used], pin: bool) {
+        self.read(chain.iter().copied(), pin, Some(tenant));
     }
 
     /// Reads ahead for [`Self::told`].
@@ -140,23 +217,57 @@ impl Ranking {
             &Command::Used { tenant, ref chain, .. } => Some(chain.iter().map(move |&key| Name { tenant, key })),
             _ => None,
         });
-        self.policy.prefetch(catalog.find_all(uses.flatten()).all().iter().copied());
+        catalog.find_all(uses.flatten());
     }
 
     /// On a standby, for a [`Command::Used`].
-    pub fn told(&mut self, now: Time, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
+    pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
         let copies = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
-        self.touch(now, &Vec::from_iter(copies.map(|slot| Used::of(catalog, slot))), pin);
+        self.read(copies.map(|slot| Used::of(catalog, slot)), pin, None);
     }
 
-    fn touch(&mut self, now: Time, chain: &[Used], pin: bool) {
-        self.policy.touch_chain(now, chain);
-        chain.iter().filter(|_| pin).for_each(|copy| self.policy.pin(copy.slot));
+    fn read(&mut self, chain: impl Iterator<Item = Used>, pin: bool, news_of: Option<TenantId>) {
+        if pin || self.notes.weight() < MAX_NOTES_FOR_READS {
+            let before = self.notes.copies_read.len();
+            self.notes.copies_read.extend(chain);
+            self.note(Note::Read { copies: (self.notes.copies_read.len() - before) as u32, pin, news_of });
+        }
+    }
+
+    /// A block was offered and is not stored.
+    pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
+        self.note(Note::Declined(Hint { key, rank, parent: None }));
+    }
+
+    /// Eviction passes over the chain that ends here, until the deadline or [`Self::grown`].
+    pub fn growing(&mut self, end: End, deadline: Time) {
+        self.note(Note::Growing(end, deadline));
+    }
+
+    pub fn grown(&mut self, end: End) {
+        self.note(Note::Grown(end));
+    }
+
+    /// Takes back a victim whose eviction may never commit.
+    pub fn restore(&mut self, slot: Slot) {
+        self.note(Note::Restored(slot));
+    }
+
+    /// Takes back a victim that was not needed yet. The last to be put back is the first to be given again.
+    pub fn put_back(&mut self, slot: Slot) {
+        self.note(Note::PutBack(slot));
     }
 
     /// The uses that should go into the log, for the standbys.
     pub fn take_news(&mut self) -> Vec<Command> {
-        mem::take(&mut self.read_log.unlogged)
+        mem::take(&mut self.news)
+    }
+
+    pub fn add_demand(&mut self, name: Name, bytes: u64) {
+        if self.demand.len() < MAX_COUNTED || self.demand.contains_key(&name) {
+            let demand = self.demand.entry(name).or_default();
+            *demand = demand.saturating_add(bytes);
+        }
     }
 
     /// Gives the demand so far, and starts again with room kept for the `watched` objects.

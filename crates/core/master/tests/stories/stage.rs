@@ -211,6 +211,7 @@ impl Stage {
                 Effect::Store(batch) => self.unstored.push(batch),
                 Effect::Run(job) if self.hold_jobs => self.held.push(job),
                 Effect::Run(job) => self.master.finished(now, job.run()),
+                Effect::RunPolicy(turn) => self.master.policy_ran(now, turn.run()),
                 Effect::WriteSnapshot(job) => match &mut self.slow_snapshots {
                     Some(waiting) => waiting.push(job),
                     None => self.write_snapshot(job),

@@ -13,11 +13,8 @@ use kvkeep_protocol::{
 use kvkeep_space::FreeMap;
 use rand::Rng;
 
-use super::{Effort, Evictions, max_pinned_bytes};
-use crate::{
-    context::Context,
-    ranking::{Ranking, Scope},
-};
+use super::{Effort, Evictions};
+use crate::{context::Context, ranking::Scope};
 
 /// The windows compared, for each that is needed.
 const CHOICES: u64 = 16;
@@ -44,12 +41,12 @@ impl Evictions {
         if cx.now < self.next_scan {
             return Cleared::NotYet;
         }
-        let logged = cx.catalog.namespace(home);
+        let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
+        let pins = self.pin_limit(cx.catalog, scope, Effort::Usual);
+        let Some(ranker) = cx.ranking.at_hand(cx.now) else { return Cleared::NotYet };
         self.next_scan = cx.now + REST_PER_RECORD * logged.usage.records as u32;
-        let (data, scope) = (logged.mounted.disk.geometry.data, Scope::Namespace(home));
-        let Ranking { policy, queues, .. } = &mut *cx.ranking;
-        policy.limit_pins(cx.now, queues.within(scope), max_pinned_bytes(cx.catalog, policy, scope, Effort::Usual));
-        if bytes + policy.pinned_bytes(queues.within(scope)) > data.length {
+        let data = logged.mounted.disk.geometry.data;
+        if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {
             return Cleared::TooMuchPinned;
         }
         let width = bytes.div_ceil(MAX_EXTENTS as u64).next_multiple_of(BLOCK_BYTES);
@@ -70,7 +67,7 @@ impl Evictions {
             }
         }
         let loss = |&slot: &Slot| {
-            let hits = cx.ranking.policy.expected_hits(slot)?;
+            let hits = ranker.policy.expected_hits(slot)?;
             Some(hits * cx.catalog.record(slot).footprint() as f64)
         };
         let mut candidates: Vec<_> = (windows.into_iter())

@@ -12,11 +12,11 @@ use rand::Rng;
 use super::{Amount, Effort, Evictions, PINNED_PART};
 use crate::{
     context::Context,
-    ranking::{Ranking, Scope},
+    ranking::{Goal, Order, PinLimit, Scope},
 };
 
-/// A millisecond or so of work, beside one more victim for each put under way. The rest waits for the next flush.
-const VICTIMS_PER_FLUSH: usize = 1024;
+/// A millisecond or so of work, beside one more victim for each recent put. The rest waits for the policy's next turn.
+const VICTIMS_PER_TURN: usize = 1024;
 /// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
 const QUOTA_HEADROOM: u64 = 32;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
@@ -56,6 +56,9 @@ impl Evictions {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
         }
         self.tenants_due.insert(number);
+        if !cx.ranking.is_at_hand() {
+            return Err(Reserved::Later);
+        }
         let account = self.accounts.entry(number).or_default();
         let is_stuck = account.reserved + account.waiting + freeing == 0;
         account.waiting += bytes;
@@ -86,41 +89,44 @@ impl Evictions {
         self.tenants_due.extend(over.map(|(number, _)| number));
     }
 
-    pub(super) fn keep_to_limits(&mut self, cx: &mut Context, reserved: usize) {
-        let most = VICTIMS_PER_FLUSH + reserved;
+    /// Orders the evictions that the quotas and the record limit call for. `reserved` counts the puts under way.
+    pub fn keep_to_limits(&mut self, cx: &mut Context, reserved: usize) {
+        let most = VICTIMS_PER_TURN + reserved + cx.ranking.backlog();
         for number in mem::take(&mut self.tenants_due) {
             let (scope, tenant) = (Scope::Tenant(number), cx.catalog.tenant(number));
             let (staying, quota) = (tenant.used - self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
             let account = self.accounts.entry(number).or_default();
             account.waiting = 0;
             let bytes = (staying + account.reserved).saturating_sub(quota - quota / QUOTA_HEADROOM);
-            let before = self.victims.len();
             let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
             self.evict_up_to(cx, scope, Amount { bytes, extents: 0 }, most, effort);
-            if self.victims.len() >= before + most {
-                self.tenants_due.insert(number);
-            }
         }
         self.keep_to_record_limit(cx, reserved, most);
     }
 
+    /// How many more victims it takes for the puts under way to fit the record limit.
+    pub(super) fn records_over_limit(&self, cx: &Context, reserved: usize) -> u64 {
+        let staying = cx.catalog.records() - self.victims.len() as u64;
+        (staying + reserved as u64).saturating_sub(cx.config.max_records).min(staying)
+    }
+
     fn keep_to_record_limit(&mut self, cx: &mut Context, reserved: usize, most: usize) {
-        let (catalog, Ranking { policy, queues, .. }) = (cx.catalog, &mut *cx.ranking);
-        let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH) as usize;
-        for _ in 0..most / batch {
-            let staying = catalog.records() - self.victims.len() as u64;
-            if staying == 0 || staying + reserved as u64 <= cx.config.max_records {
-                break;
-            }
+        let catalog = cx.catalog;
+        let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH);
+        let wanted = self.records_over_limit(cx, reserved).min(most as u64);
+        for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
             disks.sort_unstable();
             disks.dedup();
-            let queues: Vec<_> = disks.iter().flat_map(|&it| queues.within(Scope::Namespace(it))).copied().collect();
             let used: u64 = disks.iter().filter_map(|&it| Some(catalog.get_namespace(it)?.usage.bytes)).sum();
-            policy.limit_pins(cx.now, &queues, used / PINNED_PART);
-            let victims: Vec<_> = self.victims(catalog, policy, &queues, Effort::Usual).take(batch).collect();
-            victims.into_iter().for_each(|slot| self.evict(catalog, slot));
+            cx.ranking.order(Order {
+                scopes: disks.into_iter().map(Scope::Namespace).collect(),
+                goal: Goal::RecordLimit,
+                most_victims: batch as usize,
+                effort: Effort::Usual,
+                pins: PinLimit { bytes: used / PINNED_PART, cluster_bytes: 0 },
+            });
         }
     }
 }

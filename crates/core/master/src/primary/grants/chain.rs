@@ -48,7 +48,7 @@ impl Chain {
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
         let is_branch = parent(head).is_some_and(|key| {
-            let is_shared = |slot| cx.ranking.policy.is_shared(slot);
+            let is_shared = |slot| cx.ranking.view.is_shared(slot);
             cx.catalog.copies(Name { tenant, key }).next().is_some_and(is_shared)
                 || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
         });
@@ -113,7 +113,9 @@ fn ancestors(
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
         let reserved = reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint())));
         let first_stored = catalog.copies(name).next().filter(|_| reserved.is_none());
-        let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.policy.branch(slot));
+        let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
+        // The policy may not have heard of the latest removals.
+        let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
         let stored = stored.map(|slot| (catalog.namespace_of(slot), catalog.record(slot).footprint()));
         reserved.into_iter().chain(stored)
     })

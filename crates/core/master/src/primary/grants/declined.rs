@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
-use kvkeep_eviction::{Hint, Rank};
+use kvkeep_eviction::Rank;
 use kvkeep_protocol::Time;
 
 use super::MAX_RESERVATIONS;
@@ -50,7 +50,7 @@ impl Declined {
     pub fn review(&mut self, cx: &mut Context) {
         self.cut.retain(|_, &mut deadline| cx.now < deadline);
         for (name, (rank, _)) in self.abandoned.extract_if(|_, &mut (_, deadline)| deadline <= cx.now) {
-            cx.ranking.policy.decline(cx.now, &Hint { key: name.key, rank, parent: None });
+            cx.ranking.declined(name.key, rank);
         }
     }
 }

@@ -1,0 +1,144 @@
+//! What the master tells the eviction policy, and what it asks of it.
+
+use kvkeep_catalog::{Move, NamespaceNumber, Record, Slot, TenantNumber};
+use kvkeep_eviction::{End, Hint, Used};
+use kvkeep_protocol::{Few, KeyDigest, TenantId, Time};
+
+use super::Scope;
+
+/// Things that have happened, in order.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub all: Vec<Note>,
+    /// Those of every [`Note::Read`], back to back.
+    pub copies_read: Vec<Used>,
+}
+
+impl Notes {
+    /// About how many records they touch.
+    pub fn weight(&self) -> usize {
+        self.all.len() + self.copies_read.len()
+    }
+}
+
+pub(super) enum Note {
+    /// A copy of a put. Only the first is evidence about the traffic.
+    Saved {
+        copy: NewCopy,
+        hint: Hint,
+        is_first: bool,
+    },
+    /// A copy that was made later, from `original`.
+    Copied {
+        copy: NewCopy,
+        original: Option<Slot>,
+    },
+    /// A block was saved after its child.
+    Adopted {
+        parent: Slot,
+        child: Slot,
+    },
+    Removed {
+        slot: Slot,
+        key: KeyDigest,
+        /// A copy of the same object that stays.
+        heir: Option<Slot>,
+        was_evicted: bool,
+    },
+    Moved(Move),
+    Declined(Hint),
+    /// A chain of so many copies was used. The primary may pass that on to the standbys, and then gives the tenant.
+    Read {
+        copies: u32,
+        pin: bool,
+        news_of: Option<TenantId>,
+    },
+    /// A save is adding to the chain at this end, until its deadline at the latest.
+    Growing(End, Time),
+    Grown(End),
+    /// A victim whose eviction may never commit.
+    Restored(Slot),
+    /// A victim that was not needed yet.
+    PutBack(Slot),
+}
+
+/// A record, as far as the policy cares.
+#[derive(Clone, Copy)]
+pub(super) struct NewCopy {
+    pub slot: Slot,
+    pub home: NamespaceNumber,
+    pub tenant: TenantNumber,
+    pub footprint: u32,
+}
+
+impl NewCopy {
+    pub fn of(home: NamespaceNumber, slot: Slot, record: &Record) -> Self {
+        Self { slot, home, tenant: record.tenant, footprint: record.footprint() as u32 }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Amount {
+    pub bytes: u64,
+    /// Entries of a disk's index.
+    pub extents: u64,
+}
+
+impl Amount {
+    pub const NONE: Self = Self { bytes: 0, extents: 0 };
+
+    pub fn of(record: &Record) -> Self {
+        Self { bytes: record.footprint(), extents: record.extent_count() }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, extents: self.extents + other.extents }
+    }
+
+    pub fn less(self, other: Self) -> Self {
+        Self { bytes: self.bytes.saturating_sub(other.bytes), extents: self.extents.saturating_sub(other.extents) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Effort {
+    /// Passes over the chains that saves are adding to.
+    Usual,
+    /// Cuts those too, and holds each disk to its own share of pins. For when nothing else will ever make room.
+    LastResort,
+}
+
+/// How much of a scope may stay pinned.
+#[derive(Clone, Copy)]
+pub(crate) struct PinLimit {
+    pub bytes: u64,
+    /// The limit holds only once the whole cluster has more than this pinned.
+    pub cluster_bytes: u64,
+}
+
+/// A request for victims.
+pub(crate) struct Order {
+    /// They compete as if they were one.
+    pub scopes: Few<Scope>,
+    pub goal: Goal,
+    pub most_victims: usize,
+    pub effort: Effort,
+    pub pins: PinLimit,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Goal {
+    /// Room in the order's one scope.
+    Room(Amount),
+    /// Fewer records in the cluster.
+    RecordLimit,
+}
+
+/// The policy's answer to some orders.
+#[derive(Default)]
+pub(crate) struct Advice {
+    /// With how many of the victims are for each.
+    pub orders: Vec<(Order, usize)>,
+    /// `None` for one that was removed while the policy was choosing.
+    pub victims: Vec<Option<Slot>>,
+}

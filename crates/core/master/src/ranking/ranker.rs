@@ -1,0 +1,196 @@
+//! The eviction policy, with all that only it needs. It reads nothing of the master, so it can run on any thread.
+
+use std::time::Duration;
+
+use kvkeep_catalog::{Name, Slot};
+use kvkeep_eviction::{End, Policy, Queue, Rank, Used};
+use kvkeep_protocol::{TenantId, Time};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
+    notes::{NewCopy, Note, Notes},
+    queues::Queues,
+    read_log::ReadLog,
+};
+
+/// Enough that the cache misses of lone keys overlap, and few enough that what they fetch stays cached.
+const PREFETCHED_NOTES: usize = 32;
+/// A growing end may outlast its deadline by this much.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
+pub(crate) struct Ranker {
+    pub policy: Policy,
+    queues: Queues,
+    /// The ends of chains that saves are adding to, with their deadlines.
+    growing: FxHashMap<End, Time>,
+    next_review: Time,
+    pub(super) read_log: ReadLog,
+    /// The bytes read along with popular objects.
+    pub(super) demand: Vec<(Name, u64)>,
+}
+
+impl Ranker {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            policy: Policy::new(seed),
+            queues: Queues::default(),
+            growing: FxHashMap::default(),
+            next_review: Time::default(),
+            read_log: ReadLog::default(),
+            demand: Vec::new(),
+        }
+    }
+
+    pub(super) fn load(&mut self, copy: NewCopy, rank: Rank) {
+        self.policy.load(copy.slot, self.queues.of(copy.home, copy.tenant), copy.footprint.into(), rank);
+    }
+
+    /// Leaves the notes empty.
+    pub(super) fn take_in(&mut self, now: Time, notes: &mut Notes) {
+        let mut copies_read = &notes.copies_read[..];
+        for group in notes.all.chunks(PREFETCHED_NOTES) {
+            self.prefetch(group, copies_read);
+            group.iter().for_each(|note| self.take_in_one(now, note, &mut copies_read));
+        }
+        notes.all.clear();
+        notes.copies_read.clear();
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_PERIOD;
+            self.growing.retain(|_, &mut deadline| now < deadline);
+            self.growing.shrink_to(4 * self.growing.len() + 1024);
+        }
+    }
+
+    fn prefetch(&self, notes: &[Note], copies_read: &[Used]) {
+        let mut reads = 0;
+        for note in notes {
+            match *note {
+                Note::Saved { copy, .. } => self.policy.prefetch([copy.slot].into_iter()),
+                Note::Removed { slot, ref key, .. } => {
+                    self.policy.prefetch([slot].into_iter());
+                    self.policy.prefetch_ghost(key);
+                }
+                Note::Read { copies, .. } => reads += copies as usize,
+                _ => {}
+            }
+        }
+        self.policy.prefetch(copies_read[..reads].iter().map(|copy| copy.slot));
+    }
+
+    fn take_in_one(&mut self, now: Time, note: &Note, copies_read: &mut &[Used]) {
+        match *note {
+            Note::Saved { copy, ref hint, is_first } => {
+                let queue = self.queues.of(copy.home, copy.tenant);
+                if is_first {
+                    self.policy.insert(now, copy.slot, queue, copy.footprint.into(), hint);
+                } else {
+                    self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
+                }
+            }
+            Note::Copied { copy, original } => {
+                let rank = original.map(|original| self.policy.rank(original));
+                self.load(copy, rank.unwrap_or_default());
+            }
+            Note::Adopted { parent, child } => {
+                self.policy.adopt(parent, child);
+                self.growing.remove(&End::Head(child));
+            }
+            Note::Removed { slot, ref key, heir, was_evicted } => {
+                if let Some(heir) = heir {
+                    self.policy.hand_over(slot, heir);
+                }
+                if was_evicted {
+                    self.policy.evicted(slot, key);
+                } else {
+                    self.policy.remove(slot, key);
+                }
+                self.move_ends(slot, None);
+            }
+            Note::Moved(moved) => {
+                self.policy.rename(moved.from, moved.to);
+                self.move_ends(moved.from, Some(moved.to));
+            }
+            Note::Declined(ref hint) => self.policy.decline(now, hint),
+            Note::Read { copies, pin, news_of } => {
+                let chain = copies_read.split_off(..copies as usize).expect("each read has its copies");
+                self.read(now, chain, pin, news_of);
+            }
+            Note::Growing(end, deadline) => _ = self.growing.insert(end, deadline),
+            Note::Grown(end) => _ = self.growing.remove(&end),
+            Note::Restored(slot) => self.policy.restore(slot),
+            Note::PutBack(slot) => self.policy.put_back(slot),
+        }
+    }
+
+    fn move_ends(&mut self, from: Slot, to: Option<Slot>) {
+        if self.growing.is_empty() {
+            return;
+        }
+        for end in [End::Head, End::Tail] {
+            let deadline = self.growing.remove(&end(from));
+            self.growing.extend(to.map(end).zip(deadline));
+        }
+    }
+
+    fn read(&mut self, now: Time, chain: &[Used], pin: bool, news_of: Option<TenantId>) {
+        self.policy.touch_chain(now, chain);
+        if pin {
+            chain.iter().for_each(|copy| self.policy.pin(copy.slot));
+        }
+        let Some(tenant) = news_of else { return };
+        self.read_log.consider(now, &self.policy, tenant, chain, pin);
+        let popular = &chain[..chain.iter().take_while(|copy| self.policy.is_popular(copy.slot)).count()];
+        let popular = popular.chunk_by(|a, b| a.key == b.key).map(|copies| (copies[0].key, u64::from(copies[0].size)));
+        // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
+        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(kvkeep_space::RUN_BYTES);
+        self.demand.extend(popular.map(|(key, size)| (Name { tenant, key }, run.max(size))));
+    }
+
+    /// Gives enough victims for each order, if there are that many. The policy knows their sizes only roughly, so it
+    /// may give a few more.
+    pub(super) fn advise(&mut self, now: Time, orders: impl Iterator<Item = Order>) -> Advice {
+        let (mut advice, mut queues) = (Advice::default(), Vec::new());
+        for order in orders {
+            queues.clear();
+            queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
+            limit_pins(&mut self.policy, now, &queues, order.pins);
+            let is_growing = |end| order.effort == Effort::Usual && self.growing.contains_key(&end);
+            let mut victims = self.policy.victims(&queues, is_growing);
+            let mut missing = match order.goal {
+                Goal::Room(amount) => amount,
+                Goal::RecordLimit => Amount { bytes: u64::MAX, extents: 0 },
+            };
+            let mut count = 0;
+            while missing != Amount::NONE
+                && count < order.most_victims
+                && let Some(slot) = victims.next()
+            {
+                missing = missing.less(Amount { bytes: victims.least_bytes(slot), extents: 1 });
+                advice.victims.push(Some(slot));
+                count += 1;
+            }
+            drop(victims);
+            advice.orders.push((order, count));
+        }
+        advice
+    }
+
+    /// Unpins what is over the limit, and gives the bytes that stay pinned.
+    pub fn limit_pins(&mut self, now: Time, scope: Scope, limit: PinLimit) -> u64 {
+        let queues = self.queues.within(scope);
+        limit_pins(&mut self.policy, now, queues, limit);
+        self.policy.pinned_bytes(queues)
+    }
+
+    /// The scope's unpinned copies, in the order to evict them. Each that is taken must be evicted or restored.
+    pub fn victims(&mut self, scope: Scope, effort: Effort) -> impl Iterator<Item = Slot> {
+        let growing = &self.growing;
+        self.policy.victims(self.queues.within(scope), move |end| effort == Effort::Usual && growing.contains_key(&end))
+    }
+}
+
+fn limit_pins(policy: &mut Policy, now: Time, queues: &[Queue], limit: PinLimit) {
+    let applies = policy.all_pinned_bytes() > limit.cluster_bytes;
+    policy.limit_pins(now, queues, if applies { limit.bytes } else { u64::MAX });
+}

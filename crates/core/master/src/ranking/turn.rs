@@ -1,0 +1,56 @@
+//! One batch of work for the eviction policy, which takes the policy along.
+
+use kvkeep_catalog::Slot;
+use kvkeep_protocol::Time;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Advice, Order,
+    notes::{Note, Notes},
+    ranker::Ranker,
+};
+
+/// A master has at most one out at a time, and goes on without it for as long as it takes.
+pub struct PolicyTurn {
+    pub(super) ranker: Box<Ranker>,
+    pub(super) now: Time,
+    pub(super) notes: Notes,
+    pub(super) orders: Vec<Order>,
+    /// The log position that the ranking was built at.
+    pub(super) origin: u64,
+}
+
+pub struct PolicyTurnDone {
+    pub(super) turn: PolicyTurn,
+    pub(super) advice: Advice,
+}
+
+impl PolicyTurn {
+    pub fn run(mut self) -> PolicyTurnDone {
+        self.ranker.take_in(self.now, &mut self.notes);
+        let advice = self.ranker.advise(self.now, self.orders.drain(..));
+        PolicyTurnDone { turn: self, advice }
+    }
+}
+
+impl Advice {
+    /// Follows each victim through the removals and moves that the policy had not heard of. A slot is reused, so
+    /// without this another record would be evicted in a victim's place.
+    pub(super) fn catch_up(&mut self, since: &Notes) {
+        if self.victims.is_empty() || since.all.is_empty() {
+            return;
+        }
+        let mut places: FxHashMap<Slot, usize> = self.victims.iter().flatten().copied().zip(0..).collect();
+        for note in &since.all {
+            let (from, to) = match *note {
+                Note::Removed { slot, .. } => (slot, None),
+                Note::Moved(moved) => (moved.from, Some(moved.to)),
+                _ => continue,
+            };
+            if let Some(place) = places.remove(&from) {
+                self.victims[place] = to;
+                places.extend(to.map(|to| (to, place)));
+            }
+        }
+    }
+}
