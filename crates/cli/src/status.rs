@@ -107,7 +107,8 @@ fn compression(uncompressed: u64, used: u64) -> String {
 
 fn state(disk: &NamespaceStatus) -> String {
     let notes = [
-        (disk.silent, ", silent"),
+        (disk.silent && !disk.departed, ", silent"),
+        (disk.departed, ", departed"),
         (!disk.silent && !disk.writable, ", takes no puts"),
         (disk.draining, ", draining"),
         (disk.ahead, ", needs `kvkeep recover`"),

@@ -179,19 +179,45 @@ fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()
 }
 
 #[test]
-fn a_replaced_disk_is_forgotten_even_across_a_failover_and_an_absent_one_is_kept() -> Result<()> {
+fn a_disk_that_was_away_returns_whole_though_another_served_at_its_path() -> Result<()> {
     let mut rig = Rig::new(2)?;
-    let (replaced, absent) = (rig.disk_of(0)?.id, rig.disk_of(1)?.id);
-    let (_, kept) = rig.split(&rig.put("old", 60, &SIZES)?, replaced)?;
+    let (stood_in_for, absent) = (rig.disk_of(0)?.id, rig.disk_of(1)?.id);
+    let (objects, away) = (rig.put("old", 60, &SIZES)?, rig.path("away.disk"));
     rig.nodes.iter_mut().for_each(Process::kill);
-    rig.nodes[0].wipe()?;
+    std::fs::rename(&rig.nodes[0].data, &away)?;
     rig.nodes[0].start()?;
     rig.wait_ready()?;
     rig.primary_process()?.restart()?;
-    rig.wait_for("the forgetting", |status| status.namespaces.iter().all(|disk| disk.id != replaced))?;
+    assert!(rig.wait_state(stood_in_for, Dormant)?.departed);
     rig.wait_state(absent, Dormant)?;
+    // Time for a forgetting that must not come.
+    std::thread::sleep(Duration::from_secs(2));
+    let status = rig.run(&["status", "--json"]).json();
+    let problems = status["problems"].as_array().unwrap().iter().filter(|problem| problem["kind"] == "disk_dormant");
+    assert_eq!(Vec::from_iter(problems.map(|problem| &problem["subject"])), [&absent.to_string()]);
+
+    rig.nodes[0].kill();
+    std::fs::rename(&away, &rig.nodes[0].data)?;
     rig.revive()?;
-    rig.all_hit(&kept)?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
+fn nodes_that_advertise_one_address_are_named() -> Result<()> {
+    let mut rig = Rig::with(Spec { disks_per_node: 2, ..spec(1) })?;
+    let clashes = |status: &ClusterStatus| status.problems.iter().any(|problem| problem.kind == "address_clash");
+    assert!(!clashes(&rig.status()?));
+    let (address, copied) = (rig.nodes[0].address.to_string(), [rig.plan_node()?, rig.plan_node()?]);
+    for node in copied {
+        rig.nodes[node].argv.extend(["--advertise".into(), address.clone().into()]);
+        rig.nodes[node].start()?;
+    }
+    rig.wait_for("every disk", |status| status.namespaces.iter().filter(|disk| disk.writable).count() == 6)?;
+    assert!(rig.run(&["status"]).succeeds().contains(&format!("problem: 3 nodes advertise {address}")));
+
+    copied.into_iter().for_each(|node| rig.nodes[node].kill());
+    rig.wait_for("the clash to end", |status| !clashes(status))?;
     rig.finish()
 }
 
@@ -249,6 +275,26 @@ fn a_drain_waits_for_a_put_that_is_under_way() -> Result<()> {
     rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|disk| disk.silent))?;
     rig.run(&["forget", &disk]).succeeds();
     assert!(client.get("slow")? == Some(body));
+    rig.finish()
+}
+
+#[test]
+fn a_copy_that_a_drain_has_moved_is_unavailable_and_no_miss_while_the_masters_pause() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let key = &rig.put("moved", 1, &[40 * KB])?.keys()[0];
+    let (location, mut buffer) = (rig.locate(key)?, vec![0; 40 * KB]);
+    let left = &location.copies[0];
+    rig.run(&["drain", &left.namespace.to_string()]).succeeds();
+    eventually("the node to drop its copy", || {
+        assert_eq!(rig.client.read_into(&location, &mut buffer)?.status, Status::Hit);
+        Ok(crate::common::get(&left.address, "/metrics").1.contains("reason=\"absent\""))
+    })?;
+
+    rig.masters.iter_mut().for_each(Process::freeze);
+    assert_eq!(rig.client.with_timeout(BRIEFLY).read_into(&location, &mut buffer)?.status, Status::Unavailable);
+    rig.masters.iter_mut().for_each(Process::wake);
+    rig.wait_ready()?;
+    assert_eq!(rig.client.read_into(&location, &mut buffer)?.status, Status::Hit);
     rig.finish()
 }
 

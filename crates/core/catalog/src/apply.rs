@@ -174,13 +174,13 @@ impl Catalog {
                     self.recover(previous, changes);
                 }
             }
-            Command::SetPath { namespace, instance, ref path } => self.set_path(namespace, instance, path),
-            Command::NotReplaced(namespace) => {
-                if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
-                    mounted.replaced = false;
+            Command::SetPath { namespace, instance, ref path } => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
+                {
+                    mounted.path.clone_from(path);
                 }
             }
-            Command::Used { .. } => {}
+            Command::Used { .. } | Command::NotReplaced(_) => {}
             Command::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }
@@ -224,7 +224,6 @@ impl Catalog {
             draining: false,
             forgetting: false,
             path: String::new(),
-            replaced: false,
             erased_below: ExtentGeneration(0),
         };
         let number = match self.mounted_mut(id, None) {
@@ -253,17 +252,6 @@ impl Catalog {
         let (usage, occupied, list) = Default::default();
         self.namespaces[at] = Some(Namespace { mounted, usage, occupied, list });
         NamespaceNumber(at as u32)
-    }
-
-    fn set_path(&mut self, id: NamespaceId, instance: InstanceId, path: &str) {
-        let Some((_, mounted)) = self.mounted_mut(id, None).filter(|(_, it)| it.instance == instance) else { return };
-        if std::mem::replace(&mut mounted.path, path.into()).is_empty() {
-            let new = mounted.clone();
-            for Namespace { mounted: old, .. } in self.namespaces.iter_mut().flatten() {
-                old.replaced |=
-                    old.id != id && (&old.disk.host, &old.path, old.owner) == (&new.disk.host, &new.path, new.owner);
-            }
-        }
     }
 
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {

@@ -107,13 +107,13 @@ pub enum Command {
         /// The last time is known to have lost nothing.
         without_loss: bool,
     },
-    /// Where this instance has its file. A namespace's first path marks the others at that host and path as replaced.
+    /// Where this instance has its file.
     SetPath {
         namespace: NamespaceId,
         instance: InstanceId,
         path: String,
     },
-    /// The namespace has been heard from, so it was not replaced after all.
+    /// Changes nothing. Version 2 logs hold it.
     NotReplaced(NamespaceId),
 }
 

@@ -69,7 +69,7 @@ pub(crate) struct Additions {
     pub times_forced: Option<u32>,
     /// Name and `purged_below`.
     pub tenants: Vec<(Option<String>, ExtentGeneration)>,
-    /// Path, `replaced` and `erased_below`.
+    /// Path, a flag that is no longer used, and `erased_below`.
     pub namespaces: Vec<(String, bool, ExtentGeneration)>,
 }
 
@@ -166,7 +166,7 @@ impl Catalog {
             clock_unix_s: self.clock_unix_s,
             times_forced: self.times_forced,
             tenants: self.tenants.iter().map(|tenant| (tenant.name.clone(), tenant.purged_below)).collect(),
-            namespaces: mounts.map(|it| (it.path.clone(), it.replaced, it.erased_below)).collect(),
+            namespaces: mounts.map(|it| (it.path.clone(), false, it.erased_below)).collect(),
         };
         Image { header, additions, namespaces }
     }

@@ -69,9 +69,6 @@ pub struct Mounted {
     /// Empty until a node has given it.
     #[borsh(skip)]
     pub path: String,
-    /// A new disk has come up at its host and path, and it has not been heard from since.
-    #[borsh(skip)]
-    pub replaced: bool,
     /// The last purge that is complete here.
     #[borsh(skip)]
     pub erased_below: ExtentGeneration,

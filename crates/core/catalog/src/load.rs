@@ -87,7 +87,7 @@ impl Catalog {
             catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
         }
         for (Namespace { mounted, .. }, added) in catalog.namespaces.iter_mut().flatten().zip(added.namespaces) {
-            (mounted.path, mounted.replaced, mounted.erased_below) = added;
+            (mounted.path, _, mounted.erased_below) = added;
         }
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));

@@ -73,19 +73,27 @@ impl Slot {
         self.location.as_mut().expect("it was found before").copies = copies;
     }
 
-    /// A miss if the node of every copy said that the object is gone, and otherwise unavailable.
+    /// For when a lookup has just listed only copies that had already failed. That is a miss if the node of each said
+    /// that the object is gone.
     pub fn without_copies(&self) -> Answer {
+        self.doubt().map_or(Status::Miss.into(), Answer::from)
+    }
+
+    /// Why a copy that was not read may still exist.
+    fn doubt(&self) -> Option<Cause> {
         let is_gone = |failure: &Failure| matches!(failure, Failure::Refused(Refusal::Absent | Refusal::Corrupt));
         let doubt = self.failed.iter().map(|(_, failure)| *failure).find(|failure| !is_gone(failure));
-        let cause = doubt.map(Cause::from).or(self.has_hidden_copies.then_some(Cause::Offline));
-        cause.map_or(Status::Miss.into(), Answer::from)
+        doubt.map(Cause::from).or(self.has_hidden_copies.then_some(Cause::Offline))
     }
 
     pub fn at_deadline(&self, cx: &Context) -> Answer {
         match self.location {
             _ if self.is_quarantined => Cause::NotReady.into(),
             None => Cause::NoPrimary.into(),
-            Some(_) if self.read.is_none() && self.best_copy(cx, 0).is_none() => self.without_copies(),
+            // Never a miss, since only the masters know whether the object has moved.
+            Some(_) if self.read.is_none() && self.best_copy(cx, 0).is_none() => {
+                self.doubt().unwrap_or(Cause::NoPrimary).into()
+            }
             Some(_) => Cause::Slow.into(),
         }
     }

@@ -9,6 +9,7 @@
 mod clock;
 mod config;
 mod context;
+mod departures;
 mod effect;
 mod job;
 mod log;

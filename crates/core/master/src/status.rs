@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus},
 };
 
-use crate::{Master, role::Role};
+use crate::{Master, departures::departed, role::Role};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -53,9 +53,11 @@ impl Master {
         let (group, catalog) = (self.consensus.status(), &*self.catalog());
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
+        let departed = departed(catalog, self.unix_s);
         let mut namespaces = Vec::new();
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
+            status.departed = departed.contains(&status.id);
             if let Some(primary) = primary {
                 primary.describe(catalog, number, &mut status);
             }

@@ -104,6 +104,8 @@ pub struct NamespaceStatus {
     pub writing: u64,
     /// It has missed heartbeats or its disk has stalled, so it is in no lookup or placement.
     pub silent: bool,
+    /// It is dormant and not expected back, so it is no problem. Its records are kept like any dormant disk's.
+    pub departed: bool,
     pub writable: bool,
     pub draining: bool,
     /// It has seen history that the masters lack, and waits for `kvkeep recover`.
@@ -134,6 +136,7 @@ impl NamespaceStatus {
             objects: 0,
             writing: 0,
             silent: false,
+            departed: false,
             writable: false,
             draining: false,
             ahead: false,

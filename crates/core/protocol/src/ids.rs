@@ -75,7 +75,7 @@ wide_id! {
     ClusterId;
     /// Random, chosen when a disk file is formatted. Stops a new disk at an old address.
     NamespaceId;
-    /// Random, chosen each time a process opens a disk file.
+    /// Chosen each time a process opens a disk file. Half of it is random, and half names the file's lock.
     InstanceId;
     /// Random, chosen by the client for each put, and shared by the object's copies.
     ObjectId;
@@ -93,6 +93,17 @@ fn digest(parts: &[&[u8]]) -> [u8; 16] {
     let mut out = [0; 16];
     out.copy_from_slice(&hasher.finalize().as_bytes()[..16]);
     out
+}
+
+impl InstanceId {
+    pub fn new(lock: u64, random: u64) -> Self {
+        (u128::from(lock) << 64 | u128::from(random)).into()
+    }
+
+    /// A digest of the running kernel and the inode whose lock the instance holds. Two live instances never share it.
+    pub fn lock(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 64) as u64
+    }
 }
 
 impl TenantId {

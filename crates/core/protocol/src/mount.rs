@@ -116,7 +116,7 @@ pub struct Mount {
     pub disk: Disk,
     /// The latest mark that the node has seen.
     pub seen: Option<Mark>,
-    /// The disk file's absolute path, which marks its mount point. A new disk at the host and path of one that stays away has replaced it.
+    /// The disk file's absolute path, which marks its mount point. It proves nothing, and serves only the status.
     pub path: String,
     /// What is wrong with the node's other disks, which can't speak for themselves.
     pub problems: Vec<Problem>,

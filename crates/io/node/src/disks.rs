@@ -12,7 +12,7 @@ use std::{
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_node::Disk;
 use kvkeep_protocol::{
-    Address, ClusterId, NamespaceId, Principal, TenantId,
+    Address, ClusterId, InstanceId, NamespaceId, Principal, TenantId,
     admin::Problem,
     control::{Announce, FromMaster},
     data::{Read, Refusal},
@@ -206,7 +206,7 @@ fn open_volumes(config: &Config, copies: &CopyQueue) -> Result<(Vec<Arc<Volume>>
         let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
         let size = file.metadata().size()? as f64;
         let logic = kvkeep_node::Config {
-            instance: random_id()?,
+            instance: InstanceId::new(file.lock_id()?, random_id::<u128>()? as u64),
             address: "".into(),
             host: config.host_label(),
             path: path_with_mount_point(&disk.path)?,

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File, Permissions},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
     os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
@@ -138,6 +139,14 @@ impl DiskFile {
         Ok(Some(direct))
     }
 
+    /// Tells this file's lock from every other, on any machine.
+    pub fn lock_id(&self) -> io::Result<u64> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .or_else(|_| random_id::<u128>().map(|id| id.to_string()))?;
+        let inode = self.file.metadata()?;
+        Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, inode.dev(), inode.ino())))
+    }
+
     pub fn is_in_ram(&self) -> bool {
         self.is_in_ram
     }
@@ -179,7 +188,7 @@ impl DiskFile {
 }
 
 /// The absolute path, with a second slash after its file system's mount point. A node whose drive is not mounted may make a
-/// new file at the usual path, which must not pass for the drive's replacement.
+/// new file at the usual path, and the status should go on asking for the drive.
 pub(crate) fn path_with_mount_point(path: &Path) -> io::Result<String> {
     let (path, device) = (std::path::absolute(path)?, fs::metadata(path)?.dev());
     let is_on_device = |folder: &&Path| fs::metadata(folder).is_ok_and(|found| found.dev() == device);

@@ -69,10 +69,12 @@ function isServing({ id, state, silent }, bySubject) {
   return state === "open" && !silent && !bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable");
 }
 
+const expected = (disks) => disks.filter((disk) => !disk.departed).length;
+
 // Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
 function diskBadges(disk, bySubject) {
   const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
-  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...(disk.draining ? ["draining"] : [])];
+  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...["draining", "departed"].filter((note) => disk[note])];
 }
 
 function drawDisks({ namespaces, problems }, live) {
@@ -91,9 +93,9 @@ function drawDisks({ namespaces, problems }, live) {
     ];
     return keyed(disk.id, element("tr", "", ...cells));
   };
-  const sorted = namespaces.toSorted((a, b) => bySubject.has(b.id) - bySubject.has(a.id) || a.address.localeCompare(b.address));
+  const sorted = namespaces.toSorted((a, b) => bySubject.has(b.id) - bySubject.has(a.id) || a.departed - b.departed || a.address.localeCompare(b.address));
   show("namespaces", ...sorted.slice(0, MAX_ROWS).map(row));
-  const serving = live ? `${count(sorted.filter((disk) => isServing(disk, bySubject)).length)} of ${count(sorted.length)} serving` : "";
+  const serving = live ? `${count(sorted.filter((disk) => isServing(disk, bySubject)).length)} of ${count(expected(sorted))} serving` : "";
   show("namespace-counts", serving, sorted.length > MAX_ROWS ? ` (the first ${count(MAX_ROWS)} are shown, those in trouble first)` : "");
 }
 
@@ -132,7 +134,7 @@ function health({ primary, problems, namespaces }) {
   if (!problems.length) return ["healthy", `Healthy. Primary ${primary}`];
   const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
-    if (kind.startsWith("disk_")) return `${count(length)} of ${count(namespaces.length)} disks ${state}`;
+    if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
     if (/^master_(unreachable|recovering)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
     return kind.replaceAll("_", " ");
   });

@@ -105,7 +105,8 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     let mut each = |name, help, value: fn(&NamespaceStatus) -> u64| {
         // Not `namespace`, which Kubernetes' service discovery takes.
         let named = |disk: &NamespaceStatus| labels(&[("id", &disk.id.to_string()), ("host", &disk.host)]);
-        out.family(name, help, status.namespaces.iter().map(|disk| (named(disk), value(disk))));
+        let disks = status.namespaces.iter().filter(|disk| !disk.departed);
+        out.family(name, help, disks.map(|disk| (named(disk), value(disk))));
     };
     each("kvkeep_namespace_capacity_bytes", "Bytes that can hold bodies.", |disk| disk.capacity);
     each("kvkeep_namespace_used_bytes", "Bytes in use.", |disk| disk.used);

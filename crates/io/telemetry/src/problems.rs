@@ -6,7 +6,7 @@ use kvkeep_protocol::admin::{ClusterStatus, MasterStatus, NamespaceState, Namesp
 pub fn add_evident_problems(status: &mut ClusterStatus) {
     let mut evident: Vec<_> = status.masters.iter().filter_map(of_master).collect();
     evident.extend(status.namespaces.iter().filter_map(of_disk));
-    if status.namespaces.iter().all(|disk| disk.draining) {
+    if status.namespaces.iter().all(|disk| disk.draining || disk.departed) {
         evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
     }
     status.problems.append(&mut evident);
@@ -25,6 +25,7 @@ fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
     let (kind, what) = match disk.state {
         // The primary names this one itself.
         _ if disk.ahead => return None,
+        NamespaceState::Dormant if disk.departed => return None,
         NamespaceState::Dormant => ("disk_dormant", "has lost its lease, and its objects are hidden"),
         _ if disk.silent => ("disk_silent", "is silent or stalled, and its objects are hidden"),
         NamespaceState::Quarantined => ("disk_quarantined", "serves nothing until it is fenced and rebuilt"),

@@ -14,7 +14,8 @@ use anyhow::Result;
 use kvkeep_cluster::Cluster;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, KeyDigest, NamespaceId, RequestId,
+    ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest, NamespaceId,
+    RequestId,
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT},
@@ -126,7 +127,9 @@ impl Ballast {
     /// Half of the disks will come to the next primary as new instances, and so report every copy.
     pub fn restart_half(&self) {
         for (host, _) in &self.hosts {
-            host.lock().disks.iter_mut().step_by(2).for_each(|it| it.mount.instance = rand::random::<u128>().into());
+            for Disk { mount, .. } in host.lock().disks.iter_mut().step_by(2) {
+                mount.instance = InstanceId::new(mount.instance.lock(), rand::random());
+            }
         }
     }
 }

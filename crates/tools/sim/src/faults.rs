@@ -1,7 +1,7 @@
 //! What goes wrong. Faults overlap freely, but for the one limit that the masters' rule states: one bad master's disk
 //! at a time.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_node::Disk;
@@ -13,6 +13,7 @@ use rand::{
 
 use crate::{
     nodes::FaultyDisk,
+    recovery::AFTERMATH,
     world::{HostId, World},
 };
 
@@ -51,6 +52,8 @@ faults! {
     MisdirectedWrite,
     BitRot,
     EmptyDisk,
+    /// A node runs on a new file for longer than a lease, and then its real disk is back at the same path.
+    AbsentDisk,
     OldDisk,
     ClonedDisk,
     EmptyMaster,
@@ -206,6 +209,17 @@ impl World {
                     .map(|mounted| mounted.id);
                 here.chain([namespace]).collect::<Vec<_>>().into_iter().for_each(|id| self.oracle.damaged(id));
             }
+            Fault::AbsentDisk => {
+                let absence = self.plan.lease + self.up_to(Duration::from_secs(1));
+                (absence <= AFTERMATH).then_some(())?;
+                self.swap_disk(host, Rc::default());
+                let stand_in = self.disk(host);
+                self.later(absence, move |world| {
+                    if Rc::ptr_eq(&world.disk(host), &stand_in) {
+                        world.swap_disk(host, disk);
+                    }
+                });
+            }
             Fault::ClonedDisk => {
                 let spare = self.spare_host();
                 (self.lent_host() != Some(host)).then_some(())?;
@@ -217,6 +231,13 @@ impl World {
             _ => unreachable!("{fault:?} is not a node's"),
         }
         Some(())
+    }
+
+    fn swap_disk(&mut self, host: HostId, disk: Rc<FaultyDisk>) {
+        self.kill(host, false);
+        self.nodes.entry(host).or_default().disk = disk;
+        self.oracle.upset(self.plan.lease);
+        self.start(host);
     }
 
     /// Until the cluster is created and each master has joined it, their disks are all still empty or old.

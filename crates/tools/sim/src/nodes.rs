@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeMap, io, rc::Rc, time::Duration};
 
 use kvkeep_node::{Config, Disk, Effect, MemoryDisk, Node, WriteId};
 use kvkeep_protocol::{
-    Epoch, MountGeneration, Principal, Time,
+    Epoch, InstanceId, MountGeneration, Principal, Time,
     control::ToMaster,
     data::TransferId,
     limits::{BLOCK_BYTES, HEARTBEAT},
@@ -85,7 +85,7 @@ impl World {
 
     pub fn start_node(&mut self, host: HostId) {
         let only_tenant = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
-        let (instance, address) = (self.rng.random::<u128>().into(), address(host));
+        let (instance, address) = (InstanceId::new(host as u64, self.rng.random()), address(host));
         let config = Config {
             instance,
             host: self.same_process(host).start.to_string(),

@@ -16,7 +16,10 @@ impl World {
         let namespace = self.oracle.catalog.namespaces().choose(&mut self.rng)?.1.mounted.id;
         let request = match self.rng.random_range(0..6) {
             0 => AdminRequest::HandOver(None),
-            1 => AdminRequest::Forget(namespace),
+            1 => {
+                self.oracle.may_forget(namespace);
+                AdminRequest::Forget(namespace)
+            }
             2 => AdminRequest::SetQuota {
                 tenant: 0.into(),
                 bytes: self.rng.random::<bool>().then_some(self.plan.disk_bytes / 2),

@@ -347,20 +347,22 @@ impl Oracle {
         });
     }
 
-    /// A reader may have been sent only to a copy that was damaged, or that has since been dropped.
+    /// Only damage excuses a miss of an object that was there throughout. That its copy moved does not.
     pub fn check_miss(&mut self, name: Name, began: Moment) {
-        let sound =
-            |object: &ObjectId| self.copies[object].iter().all(|(&place, &kept)| kept && !self.may_be_gone(place));
-        let missed = self.throughout(name, began).filter(sound);
+        let missed = self.throughout(name, began).filter(|&object| self.is_undamaged(object));
         self.require(missed.is_none(), Promise::NoLoss, || format!("{name:?} missed while it held {missed:?}"));
     }
 
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
-        let mut places = location.copies.iter().map(|at| (at.namespace, CopyId { generation: at.generation, object }));
-        let missed = self.tenures[&name].last().is_some_and(|tenure| tenure.object == object && tenure.until.is_none())
-            && places.all(|place| self.copies[&object][&place] && !self.may_be_gone(place));
-        self.require(!missed, Promise::NoLoss, || format!("a good location of {name:?} missed"));
+        let is_held =
+            self.tenures[&name].last().is_some_and(|tenure| tenure.object == object && tenure.until.is_none());
+        let missed = is_held && self.is_undamaged(object);
+        self.require(!missed, Promise::NoLoss, || format!("a location of {name:?} missed while it held {object}"));
+    }
+
+    fn is_undamaged(&self, object: ObjectId) -> bool {
+        self.copies[&object].keys().all(|&place| !self.may_be_gone(place))
     }
 
     pub fn check_saved(&mut self, value: &Value) {

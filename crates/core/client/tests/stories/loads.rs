@@ -71,6 +71,18 @@ fn a_corrupt_copy_is_a_miss_only_if_no_other_is_hidden() {
 }
 
 #[test]
+fn a_copy_that_is_gone_is_no_miss_while_no_master_can_say_where_the_object_is() {
+    for refusal in [Refusal::Absent, Refusal::Corrupt] {
+        let mut stage = Stage::new();
+        let call = stage.get(&[100], false);
+        stage.answer(Reply::Found(vec![hit(1, 100, &[1])]));
+        stage.end(0, Err(Failure::Refused(refusal)));
+        stage.wait_ms(10_000);
+        assert_eq!(stage.statuses(call), [Unavailable]);
+    }
+}
+
+#[test]
 fn readers_spread_over_copies() {
     let mut stage = Stage::new();
     let first_choice = |_| {

@@ -1,5 +1,4 @@
-//! When to give up on a node. Giving up hides its records, and drops them only once the disk has been replaced or the
-//! retention has run out.
+//! When to give up on a node. Giving up hides its records, and drops them only once the retention has run out.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -32,9 +31,6 @@ pub(super) fn heartbeat(
     let mounted = &cx.catalog.namespace(number).mounted;
     if namespaces.heard(cx.now, number, health) {
         tracing::info!(namespace = %mounted.id, ?health, "heard from");
-    }
-    if mounted.replaced {
-        cx.out.propose(&Command::NotReplaced(mounted.id));
     }
     let oldest_grant = namespaces[number].serving().map(Serving::oldest_grant).unwrap_or_default();
     cx.out.order(link, mounted.id, NodeOrder::Alive { mark: cx.catalog.mark(), oldest_grant });
@@ -72,5 +68,5 @@ fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Comma
     // The wall clock may have jumped, so part of the retention is also served on this primary's own clock.
     let retention = cx.config.retention;
     let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > retention / 7;
-    (!mounted.forgetting && (mounted.replaced || has_run_out)).then_some(Command::Forget { namespace, mount })
+    (!mounted.forgetting && has_run_out).then_some(Command::Forget { namespace, mount })
 }

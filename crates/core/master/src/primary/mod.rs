@@ -5,6 +5,7 @@
 
 mod admin;
 mod barriers;
+mod clashes;
 mod copies;
 mod eviction;
 mod grants;
@@ -519,6 +520,7 @@ impl Primary {
     /// What is wrong now, as far as only the primary can tell.
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);
+        problems.extend(clashes::problems(catalog, &self.namespaces));
         problems.extend(self.copies.problem());
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);

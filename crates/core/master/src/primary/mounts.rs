@@ -98,10 +98,9 @@ impl Mounts {
         let MountRequest { connection, owner, namespace, ref mount } = contender.request;
         if let Some(number) = cx.catalog.namespace_number(namespace) {
             let (old, holder) = (&cx.catalog.namespace(number).mounted, &namespaces[number]);
-            // A new primary has no link to the holder yet. It is dead all the same if another has its port or its file.
-            let is_in_its_place = old.disk.address == mount.disk.address
-                || (&old.disk.host, &old.path) == (&mount.disk.host, &mount.path);
-            let may_answer = !holder.silent && holder.link.map_or(!is_in_its_place, |link| link != connection);
+            // A new primary has no link to the holder yet. It is dead all the same if another has its file's lock.
+            let has_lost_its_lock = old.instance.lock() == mount.instance.lock();
+            let may_answer = !holder.silent && holder.link.map_or(!has_lost_its_lock, |link| link != connection);
             if may_answer && !probe::broken(Guard::HolderAnswers) {
                 if let Some(link) = holder.link.filter(|&link| contender.pinged_on != Some(link)) {
                     cx.out.order(link, namespace, NodeOrder::Ping(contender.ping));

@@ -233,22 +233,67 @@ fn a_grown_disk_keeps_its_objects_and_offers_its_new_room() {
     assert_eq!((stage.hits(0..200), stage.namespace(0).capacity), (200, 4 * BLOCKS * 4096));
 }
 
+/// Starts a node with an empty file, and the same host, path and address as disk 0.
+fn start_twin(stage: &mut Stage, id: u128) {
+    let mount = Mount { replaces: None, ..stage.node(0).mount.clone() };
+    let twin = FakeNode { copies: Vec::new(), mount, link: ConnectionId(0), beating: true, ..*stage.node(0) };
+    stage.nodes.insert(id.into(), twin);
+    stage.restart_node(id.into());
+}
+
 #[test]
-fn a_disk_that_shares_a_host_and_path_with_a_new_one_is_kept_if_it_was_heard_since() {
+fn a_disk_keeps_its_records_while_another_serves_at_its_host_and_path() {
     let mut stage = Stage::with_nodes(1);
     stage.put(0);
-    let twin = FakeNode {
-        copies: Vec::new(),
-        mount: Mount { replaces: None, ..stage.node(0).mount.clone() },
-        link: ConnectionId(0),
-        ..*stage.node(0)
-    };
-    stage.nodes.insert(1.into(), twin);
-    stage.restart_node(1.into());
-    stage.pass_ms(400);
     stage.node(0).beating = false;
+    start_twin(&mut stage, 1);
     stage.pass_ms(30_000);
-    assert_eq!((stage.namespace(0).state, stage.namespace(0).objects), (NamespaceState::Dormant, 1));
+    let away = stage.namespace(0);
+    assert_eq!((away.state, away.departed, away.objects), (NamespaceState::Dormant, true, 1));
+
+    stage.node(0).beating = true;
+    stage.restart_node(0.into());
+    assert_eq!((stage.hits(0..1), stage.namespace(0).departed), (1, false));
+}
+
+#[test]
+fn a_lent_disk_departs_with_its_lease_and_a_nodes_after_an_hour_and_both_keep_their_records() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.lent.push(1.into());
+    stage.add_node(1.into());
+    let lent = Reserve { own_disk: Some(1.into()), ..stage.wanted(1, SMALL) };
+    stage.save(CLIENT, &lent);
+    stage.nodes.values_mut().for_each(|node| node.beating = false);
+    stage.pass_ms(11_000);
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).departed), [false, true]);
+    stage.now += std::time::Duration::from_secs(3600);
+    stage.pass_ms(2000);
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).departed), [true, true]);
+
+    [0, 1].into_iter().for_each(|disk| stage.restart_node(disk.into()));
+    assert_eq!(stage.hits(0..2), 2);
+}
+
+#[test]
+fn after_a_failover_only_the_holders_lock_proves_that_it_is_dead() {
+    for has_its_lock in [false, true] {
+        let mut stage = Stage::with_nodes(1);
+        stage.put(0);
+        let holder = stage.nodes.remove(&0.into()).unwrap();
+        stage.restart();
+        // It has the holder's host, path and address, as a container made from a copy of the volume may.
+        let instance = InstanceId::new(holder.mount.instance.lock() + u64::from(!has_its_lock), 1);
+        let link = ConnectionId(5);
+        stage.master.connected(link, Principal::Node);
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Mount(Mount { instance, ..holder.mount.clone() })));
+        assert_eq!(matches!(stage.unobeyed[..], [(_, NodeOrder::Fence { .. })]), has_its_lock);
+        if !has_its_lock {
+            stage.nodes.insert(0.into(), holder);
+            stage.connect(0.into());
+            assert_eq!(stage.hits(0..1), 1);
+        }
+    }
 }
 
 #[test]

@@ -144,7 +144,7 @@ fn a_drain_keeps_a_tenant_within_its_quota_and_costs_it_nothing() {
 
 #[test]
 fn a_drain_with_nowhere_to_go_is_a_problem() {
-    let mut stage = Stage::with_nodes(2);
+    let mut stage = fleet(2, 1, BLOCKS * 4096, |_| {});
     let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
     stage.save(CLIENT, &twice);
     stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });

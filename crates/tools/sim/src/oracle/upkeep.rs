@@ -25,6 +25,8 @@ pub(super) struct Upkeep {
     purged: BTreeMap<ExtentGeneration, BTreeSet<u64>>,
     /// An operator has been told that these are empty.
     drained: BTreeSet<NamespaceId>,
+    /// An operator has asked for these to be forgotten.
+    unwanted: BTreeSet<NamespaceId>,
     history: History,
 }
 
@@ -86,6 +88,10 @@ impl Oracle {
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
             Command::Drain { namespace, on: false } => _ = self.upkeep.drained.remove(&namespace),
             Command::Forget { namespace, .. } => {
+                // No run is as long as the retention.
+                self.require(self.upkeep.unwanted.contains(&namespace), Promise::NoLoss, || {
+                    format!("{namespace} was forgotten, and no operator asked for that")
+                });
                 self.upkeep.drained.remove(&namespace);
                 let is_kept =
                     |catalog: &Catalog, slot| !catalog.namespace(catalog.namespace_of(slot)).mounted.forgetting;
@@ -127,6 +133,10 @@ impl Oracle {
         });
     }
 
+    pub fn may_forget(&mut self, namespace: NamespaceId) {
+        self.upkeep.unwanted.insert(namespace);
+    }
+
     pub fn drained(&mut self, namespace: NamespaceId) {
         self.upkeep.drained.insert(namespace);
     }
@@ -159,8 +169,14 @@ impl Oracle {
         self.disks.values_mut().for_each(|disk| (disk.extents, disk.reports) = Default::default());
         self.homes.clear();
         self.log.clear();
-        self.upkeep =
-            Upkeep { history: History::Lost, upset_until: Duration::MAX, had_quota: true, ..Upkeep::default() };
+        let unwanted = std::mem::take(&mut self.upkeep.unwanted);
+        self.upkeep = Upkeep {
+            history: History::Lost,
+            upset_until: Duration::MAX,
+            had_quota: true,
+            unwanted,
+            ..Upkeep::default()
+        };
     }
 
     /// Takes the state of the first primary after the loss.

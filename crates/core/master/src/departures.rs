@@ -1,0 +1,27 @@
+//! Dormant disks that nobody need wait for.
+//!
+//! This is a guess, so it decides only whether a disk is listed as a problem. Its records are kept all the same.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kvkeep_catalog::{Catalog, Mounted};
+use kvkeep_protocol::{NamespaceId, TenantId};
+
+/// How long a node's dormant disk is a problem. A pod that has left for good can't be told from one that is late.
+const AWAITED_FOR: Duration = Duration::from_secs(3600);
+
+/// A disk has departed if it is dormant and was lent, or has been away for long, or another serves at its host and path.
+pub(crate) fn departed(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> {
+    let disks = || catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+    let taken: BTreeSet<_> = disks().filter(|disk| !disk.is_dormant()).map(location).collect();
+    let has_departed = |disk: &&Mounted| {
+        let Some(since) = disk.dormant_since_unix_s else { return false };
+        let away = Duration::from_secs(unix_s.saturating_sub(since).into());
+        disk.owner.is_some() || away > AWAITED_FOR || taken.contains(&location(disk))
+    };
+    disks().filter(has_departed).map(|disk| disk.id).collect()
+}
+
+fn location(mounted: &Mounted) -> (Option<TenantId>, &str, &str) {
+    (mounted.owner, &mounted.disk.host, &mounted.path)
+}
