@@ -41,6 +41,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [On time](on-time.md) | Where did the late and missed bytes go? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store, and the engine moving? |
+| | [Saves and engine memory](saves-and-engine-memory.md) | What keeps a save from reading memory that the engine has taken back? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
 | | [Hit rate](hit-rate.md) | How does a prompt count once? |

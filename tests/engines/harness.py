@@ -198,6 +198,23 @@ def connector(options, role="kv_both"):
     return names | {"kv_role": role, "kv_connector_extra_config": options}
 
 
+def vllm_environment(threads):
+    return {
+        "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")]),
+        "VLLM_NO_USAGE_STATS": "1",
+        # A lone worker then runs in the engine's process, which saves importing vLLM once more.
+        "VLLM_ENABLE_V1_MULTIPROCESSING": "0",
+        "DO_NOT_TRACK": "1",
+        "PYTHONFAULTHANDLER": "1",
+        "VLLM_HOST_IP": "127.0.0.1",
+        "GLOO_SOCKET_IFNAME": "lo",
+        "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+        "OMP_NUM_THREADS": str(threads),
+        "VLLM_SERVER_DEV_MODE": "1",
+        **(_CPU_ENVIRONMENT if _GPU_FLAGS is None else {"TRITON_F32_DEFAULT": "ieee"}),
+    }
+
+
 class Vllm:
     """An OpenAI-compatible server. It starts in the background, and has no connector without `options`."""
 
@@ -214,22 +231,7 @@ class Vllm:
         if options:
             command += ["--kv-transfer-config", json.dumps(connector(options, role))]
         command += flags
-        environment = os.environ | {
-            "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")]),
-            "VLLM_NO_USAGE_STATS": "1",
-            # A lone worker then runs in the engine's process, which saves importing vLLM once more.
-            "VLLM_ENABLE_V1_MULTIPROCESSING": "0",
-            "DO_NOT_TRACK": "1",
-            "PYTHONFAULTHANDLER": "1",
-            "VLLM_HOST_IP": "127.0.0.1",
-            "GLOO_SOCKET_IFNAME": "lo",
-            "VLLM_CPU_OMP_THREADS_BIND": "nobind",
-            "OMP_NUM_THREADS": str(threads),
-            "VLLM_SERVER_DEV_MODE": "1",
-            **(_CPU_ENVIRONMENT if _GPU_FLAGS is None else {"TRITON_F32_DEFAULT": "ieee"}),
-            **(env or {}),
-        }
-        self.process = launch(command, log, environment)
+        self.process = launch(command, log, os.environ | vllm_environment(threads) | (env or {}))
 
     def __enter__(self):
         try:

@@ -14,6 +14,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+import torch
 import vllm_models as models
 from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, launch, tokens, wait_for
 from router import Router
@@ -222,6 +223,48 @@ def test_lmcache_finds_the_keys_that_outlive_a_node(tmp_path):
             return wait_for(lambda: [r] if (r := lmcache.query_lookup_and_lock_result(task)) is not None else [], "it")
 
         assert wait_for(lambda: (n := found()[0].popcount()) < 24 and [n], "the node to be missed") == [survivors]
+
+
+@pytest.mark.parametrize("freed", ["during the save", "before the save"])
+def test_a_forced_clear_saves_no_other_chunks_bytes(cluster, options, freed):
+    from lmcache.v1.distributed.api import ObjectKey
+    from lmcache.v1.distributed.l2_adapters.native_connector_l2_adapter import (
+        NativeConnectorL2Adapter,
+        _object_key_to_string,
+    )
+    from lmcache.v1.memory_allocators.tensor_memory_allocator import TensorMemoryAllocator
+
+    memory = torch.empty(1 << 20, dtype=torch.uint8)
+    allocator = TensorMemoryAllocator(memory)
+    key = ObjectKey(chunk_hash=bytes(32), model_name="m", kv_rank=0)
+    ours, theirs = torch.randint(256, (2, len(memory)), dtype=torch.uint8)
+
+    def allocate(contents):
+        chunk = allocator.allocate(memory.shape, torch.uint8)
+        memory.copy_(contents)
+        return chunk
+
+    def reuse(chunk):
+        allocator.batched_free([chunk])
+        return allocate(theirs)
+
+    connector = Connector(**options, model_id="m@1")
+    with contextlib.closing(NativeConnectorL2Adapter(connector, memory_tags=())) as lmcache:
+        chunks = [allocate(ours)]
+        # The save can read nothing for good until the masters have given it room.
+        for master in cluster.addresses:
+            cluster.signal(master, signal.SIGSTOP)
+        try:
+            chunks += [reuse(chunks[0])] if freed == "before the save" else []
+            lmcache.submit_store_task([key], chunks[:1])
+            chunks += [reuse(chunks[0])] if freed == "during the save" else []
+        finally:
+            for master in cluster.addresses:
+                cluster.signal(master, signal.SIGCONT)
+        wait_for(lmcache.pop_completed_store_tasks, "the save to end")
+    chunks[-1].ref_count_down()
+    with contextlib.closing(Connector(**options, model_id="m@1")) as reader:
+        assert finish(reader, reader.submit_batch_exists([_object_key_to_string(key)]))[1] == [False]
 
 
 def test_the_clients_options_apply(cluster, options, tmp_path):

@@ -160,7 +160,8 @@ def test_a_save_is_counted_by_the_step_that_reports_it(config, options):
         """vLLM's calls in their order. The save runs just after the first step has taken the counters."""
         worker.get_transfer_results(set())
         stats = worker.get_kv_connector_stats()
-        worker.handle_preemptions(Plan(drain=True))
+        worker.wait_for_save()
+        worker.unregister_kv_caches()
         report = worker.build_connector_worker_meta()
         return stats and stats.data["saved_objects"], report and report.saves
 

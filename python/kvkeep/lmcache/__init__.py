@@ -22,6 +22,7 @@ from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace, Unsupported, require_version
 from ..adapter.settings import Settings
 from ..adapter.store import Store, stored
+from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
 
 __all__ = ["Connector"]
@@ -59,6 +60,7 @@ class Connector:
         self._hints = PrefillHints(self._store.costs, self._hosted)
         self._loading_bytes: dict[object, int] = {}
         self._queue = self._store.client.queue()
+        self._borrowed = BorrowedChunks(self._queue.cancel, self._hosted)
         self._lock = threading.Lock()
         self._pending: dict[int, _Pending] = {}
 
@@ -132,6 +134,8 @@ class Connector:
         """(id, ok, error, one result a key)."""
         with self._lock:
             ended = [(done, self._pending.pop(done.id)) for done in self._queue.poll()]
+        for done, _ in ended:
+            self._borrowed.end(done.id)
         drained = [_report(done, pending) for done, pending in ended]
         if self._hosted:
             _export_counters()
@@ -140,6 +144,7 @@ class Connector:
     def close(self) -> None:
         self._hints.close()
         self._queue.close()
+        self._borrowed.close()
         self._store.close()
 
     def _submit(
@@ -149,7 +154,8 @@ class Connector:
         judge: Callable[[list[Result]], tuple[bool, list[bool]]],
     ) -> int:
         with self._lock:
-            number = submit and never_raises(None)(submit)([self._keyspace.key(key) for key in keys])
+            ours = [self._keyspace.key(key) for key in keys]
+            number = submit and never_raises(None)(self._borrowed.start)(functools.partial(submit, ours))
             if number is None:
                 # LMCache still needs a completion, and only the queue can signal its descriptor.
                 number = self._queue.submit_exists([])

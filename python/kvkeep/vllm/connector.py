@@ -99,6 +99,9 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def take_events(self) -> list[Any]:
         return self._scheduler.take_events()
 
+    def has_pending_block_frees(self) -> bool:
+        return self._scheduler.saves_will_free_blocks
+
     def has_pending_push_work(self) -> bool:
         return self._scheduler.needs_step
 
@@ -111,8 +114,9 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._worker.register(kv_caches)
 
-    def handle_preemptions(self, kv_connector_metadata: Plan) -> None:
-        self._worker.drain(kv_connector_metadata)
+    def unregister_kv_caches(self) -> None:
+        """A program that holds the worker can put it to sleep without the engine."""
+        self._worker.finish()
 
     def bind_connector_metadata(self, connector_metadata: Plan) -> None:
         # This precedes the forward pass. `start_load_kv` follows it, and a load started there could put

@@ -6,6 +6,7 @@ So neither the end of the request nor a preemption can hand them to another requ
 from __future__ import annotations
 
 import itertools
+from collections import Counter
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
@@ -52,8 +53,18 @@ class Holds:
             self._free(hold)
             hold.ended.set_result(None)
 
+    def count_held_alone(self) -> int:
+        """The blocks that only saves keep from being free."""
+        references = Counter(block.block_id for hold in self._holds.values() for block in hold.blocks)
+        return sum(self._pool.blocks[number].ref_cnt == count for number, count in references.items())
+
+    def are_all_that_is_in_use(self) -> bool:
+        # The null block is always in use.
+        in_use: int = self._pool.num_gpu_blocks - 1 - self._pool.get_num_free_blocks()
+        return 0 < in_use == self.count_held_alone()
+
     def release_all(self) -> None:
-        """The next plan must then tell the workers to drain."""
+        """Call it only once no worker reads any of them. The workers' reports still follow."""
         for hold in self._holds.values():
             self._free(hold)
 

@@ -47,8 +47,8 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
     saves: dict[int, Save] = field(default_factory=dict)
     #: Each worker looks at its weights before the step, and reports an `Inspection`.
     inspect: bool = False
-    #: Earlier saves no longer hold their blocks, and must end before this step writes any.
-    drain: bool = False
+    #: Rises with each step.
+    number: int = 1
 
 
 @dataclass(frozen=True)

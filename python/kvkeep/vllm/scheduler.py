@@ -21,6 +21,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
+from .barrier import Barrier
 from .engine import wants_every_token
 from .events import Events
 from .groups import describe_groups
@@ -53,6 +54,7 @@ class Scheduler:
         self._is_embedded = type(engine).__name__ == "EngineCore"
         self._provenance = Provenance()
         executor = engine and engine.model_executor
+        self._barrier = executor and Barrier(executor, settings)
         self._weights = ServerWeights(config, settings.model_id, executor, self._provenance.encoder_cache_cleared)
         self._adapters = ServerAdapters()
         self._clock = PrefillClock(self._store.costs.computed)
@@ -79,6 +81,11 @@ class Scheduler:
     @property
     def needs_step(self) -> bool:
         return bool(self._holds or (self._events and self._events.is_busy)) or self._weights.needs_step
+
+    @property
+    def saves_will_free_blocks(self) -> bool:
+        """vLLM then waits for those blocks, where it would preempt a request."""
+        return self._holds.count_held_alone() > 0
 
     @never_raises(None)
     def arrive(self, request: Any) -> None:
@@ -136,6 +143,8 @@ class Scheduler:
         if step.num_scheduled_tokens or self._is_asked or not self._weights.workers:
             self._plan.inspect, self._is_asked = self._weights.start_inspection(), False
         plan, self._plan = self._plan, Plan()
+        if self._barrier is not None:
+            plan.number = self._barrier.next_step(bool(plan.loads or plan.saves))
         return plan
 
     @never_raises(None)
@@ -325,9 +334,9 @@ class Scheduler:
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         """vLLM resets its cache only if no block is in use."""
-        if self._holds:
+        if self._barrier is not None and self._holds.are_all_that_is_in_use():
+            self._barrier.wait()
             self._holds.release_all()
-            self._plan.drain = True
         # A program resets the cache when it has changed the weights, in whatever way.
         self._weights.suspect()
         if is_reset := reset():

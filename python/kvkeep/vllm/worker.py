@@ -21,6 +21,7 @@ from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
+from .barrier import finish_method
 from .engine import layer_specs
 from .groups import CHUNK_TOKENS
 from .identity import shard_keyspace
@@ -53,6 +54,9 @@ class Worker:
         self._saves: dict[int, _Moves] = {}
         self._failed_blocks: set[int] = set()
         self._report = Report()
+        self._finished_to_step = 0
+        if self._worker is not None:
+            setattr(self._worker, finish_method(settings), self.finish)
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
         self._shard = shard_keyspace(self._config, self._cache, tensors, self._rank)
@@ -67,24 +71,27 @@ class Worker:
         largest = max(pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, pages in self._pages.items())
         self._mover = mover_for(self._store, pages.device, largest)
 
-    def drain(self, plan: Plan) -> None:
-        """Call it before the step writes any block."""
-        if plan.drain:
-            self.start_saves()
-            wait([future for moves in self._saves.values() for _, future in moves])
-            plan.drain = False
+    def finish(self, last_step: int | None = None) -> None:
+        """Returns once no transfer touches the KV cache. None will start for the plans up to `last_step` either."""
+        self._finished_to_step = last_step or self._finished_to_step
+        # Their step may not have filled their blocks.
+        self._drop_planned_saves()
+        under_way = [*self._saves.values(), *(moves for _, moves in self._loads.values())]
+        wait([future for moves in under_way for _, future in moves])
 
     def begin_step(self, plan: Plan) -> None:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
-        self.drain(plan)
         if plan.inspect:
             block_bytes = {number: pages.page_bytes for number, pages in self._pages.items()}
             self._report.inspections.append(Inspection(self._rank, self._shard, block_bytes, *self._weights.inspect()))
         for request_id, load in plan.loads.items():
             self._loads[request_id] = load, self._start(load.keyspace, load.transfers or [], load.timeout, saving=False)
         self._planned_saves = plan.saves
+        # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
+        if plan.number <= self._finished_to_step:
+            self._drop_planned_saves()
         plan.loads, plan.saves, plan.inspect = {}, {}, False
 
     def start_saves(self) -> None:
@@ -139,6 +146,12 @@ class Worker:
         self._save_threads.shutdown()
         self._mover.close()
         self._store.close()
+
+    def _drop_planned_saves(self) -> None:
+        saves, self._planned_saves = self._planned_saves, {}
+        for number, save in saves.items():
+            counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in save.transfers))
+            self._saves[number] = []
 
     def _start(self, keyspace: Keyspace, transfers: list[Transfer], timeout: float, *, saving: bool) -> _Moves:
         threads, move = (self._save_threads, self._mover.save) if saving else (self._load_threads, self._mover.load)

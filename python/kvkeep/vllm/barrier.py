@@ -1,0 +1,51 @@
+"""Ends the workers' transfers before the engine does anything to the KV cache but step.
+
+Within steps, a transfer's blocks are safe because it holds a reference to them. Everything else that the engine does to
+a worker's memory, such as sleeping or lending it to a weight update, is a call to that worker. So every call waits for
+the transfers first, unless it is known to leave the KV cache alone. A call that a new release adds is safe by default.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from ..adapter.identity import Keyspace
+from ..adapter.intercept import intercept
+from ..adapter.settings import Settings
+from .weights import HARMLESS_CALLS
+
+_CALLS_THAT_LEAVE_BLOCKS_ALONE = {*HARMLESS_CALLS, "add_lora", "remove_lora", "pin_lora"}
+
+
+def finish_method(settings: Settings) -> str:
+    """The name under which vLLM's worker has `Worker.finish`. It differs for each child of a `MultiConnector`."""
+    return f"kvkeep_finish_{Keyspace().narrow(masters=settings.masters, tenant=settings.tenant)}"
+
+
+class Barrier:
+    """The scheduler's side. Make it before anything else that watches `executor`, which then does not see its calls."""
+
+    def __init__(self, executor: Any, settings: Settings) -> None:
+        self._call_workers = executor.collective_rpc
+        self._method = finish_method(settings)
+        self._last_step = 0
+        self._has_transfers = False
+        intercept(executor, "collective_rpc", self._before_call)
+
+    def next_step(self, starts_transfers: bool) -> int:
+        """Numbers the plan that is about to be sent."""
+        self._last_step += 1
+        self._has_transfers |= starts_transfers
+        return self._last_step
+
+    def wait(self) -> None:
+        """Returns once no worker touches the blocks of any plan so far, which the transfers' deadlines bound."""
+        if self._has_transfers:
+            self._call_workers(self._method, args=(self._last_step,))
+            self._has_transfers = False
+
+    def _before_call(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
+        if not (isinstance(method, str) and method in _CALLS_THAT_LEAVE_BLOCKS_ALONE):
+            self.wait()
+        return call(method, *args, **kwargs)

@@ -1,0 +1,166 @@
+"""vLLM takes its KV cache back while saves are waiting. Whatever is saved must be the request's own state.
+
+The engine runs in this process, as in a trainer, so nothing steps it between calls. The model is a Mamba hybrid on
+the V2 runner, which zeroes each block that it hands out before it tells the connector of the step.
+"""
+
+import contextlib
+import importlib.util
+import itertools
+import os
+import sys
+import threading
+from concurrent.futures import wait
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from harness import PATIENT, connector, tokens, vllm_environment, wait_for
+
+os.environ |= vllm_environment(threads=1) | {"VLLM_USE_V2_MODEL_RUNNER": "1"}
+if not importlib.util.find_spec("triton"):
+    # That runner needs Triton's interpreter, which is installed beside SGLang.
+    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang/lib/*/site-packages"))
+    # The CPU build takes only a Triton that has a compiler for CPUs.
+    with mock.patch.dict(importlib.import_module("triton.backends").backends, cpu=mock.Mock()):
+        importlib.import_module("vllm.triton_utils")
+
+import vllm_models as models
+from vllm import LLM, SamplingParams
+
+from kvkeep.adapter.store import Store
+
+SEEDS = itertools.count()
+BLOCKS = 32
+
+
+class Engine:
+    def __init__(self, cluster):
+        self.llm = LLM(
+            str(models.qwen3_next(cluster.folder / "model")),
+            **{"skip_tokenizer_init": True, "dtype": "bfloat16", "enforce_eager": True, "max_model_len": 1024},
+            **{"kv_cache_memory_bytes": 256 << 20, "num_gpu_blocks_override": BLOCKS, "async_scheduling": False},
+            worker_extension_cls="vllm_kernels.Extension",
+            kv_transfer_config=connector({"masters": cluster.masters, **PATIENT, "timeout": 600}),
+        )
+        self.core = self.llm.llm_engine.engine_core.engine_core
+        self.step = self.llm.llm_engine.step
+        self.worker = self.core.model_executor.driver_worker.worker
+        self.pool = self.core.scheduler.kv_cache_manager.block_pool
+        self.block = self.core.vllm_config.cache_config.block_size
+
+    def new_prompts(self, count):
+        return [tokens(next(SEEDS), self.block + 8) for _ in range(count)]
+
+    def add(self, prompt, max_tokens=3, salt=None, **more):
+        sampling = SamplingParams(max_tokens=max_tokens, temperature=0, logprobs=0, ignore_eos=True)
+        prompt = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
+        self.llm.llm_engine.add_request(name := str(next(SEEDS)), prompt, sampling, **more)
+        return name
+
+    def ask(self, prompts, **how):
+        """Each answer's log-probability and cached tokens. It returns with the last token, as `generate` does."""
+        names, ended = [self.add(prompt, **how) for prompt in prompts], {}
+        while not ended.keys() >= set(names):
+            ended |= {output.request_id: output for output in self.step() if output.finished}
+        return [(ended[name].outputs[0].cumulative_logprob, ended[name].num_cached_tokens) for name in names]
+
+    def settle(self):
+        while self.core.scheduler.has_requests():
+            self.step()
+
+    @contextlib.contextmanager
+    def taking(self, count):
+        """Fills the KV cache, as other requests would, with the blocks that have been free for longest."""
+        blocks = self.pool.get_new_blocks(count)
+        try:
+            yield
+        finally:
+            self.pool.free_blocks(blocks)
+
+    def zero_cache(self, *arguments, **options):
+        """What a GPU's memory looks like once it has been unmapped and mapped again."""
+        layers = self.core.vllm_config.compilation_config.static_forward_context.values()
+        for cache in (layer.kv_cache for layer in layers if hasattr(layer, "kv_cache")):
+            for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
+                tensor.untyped_storage().fill_(0)
+
+
+@pytest.fixture(scope="module")
+def engine(cluster):
+    engine = Engine(cluster)
+    yield engine
+    engine.core.shutdown()
+
+
+@pytest.fixture(scope="module")
+def answers(engine):
+    """Prompts, and their answers from vLLM's own cache."""
+    prompts = engine.new_prompts(2)
+    engine.ask(prompts)
+    expected = engine.ask(prompts)
+    assert [cached for _, cached in expected] == [engine.block] * 2
+    engine.settle()
+    return prompts, expected
+
+
+@pytest.fixture
+def backlog(engine, answers, request, monkeypatch):
+    """The prompts' saves, under a new salt, read nothing until the engine waits for them or this event is set.
+
+    Afterwards each prompt must hit, and answer rightly.
+    """
+    prompts, expected = answers
+    may_read, save = threading.Event(), Store.save
+    monkeypatch.setattr(Store, "save", lambda *arguments: may_read.wait() and save(*arguments))
+    monkeypatch.setattr("kvkeep.vllm.worker.wait", lambda futures: may_read.set() or wait(futures))
+    request.addfinalizer(may_read.set)
+    assert engine.llm.reset_prefix_cache()
+    engine.ask(prompts, salt=request.node.name, max_tokens=1)
+    assert engine.pool.get_num_free_blocks() < BLOCKS - 1
+    yield may_read
+    may_read.set()
+    engine.settle()
+    assert engine.llm.reset_prefix_cache()
+    loaded = engine.ask(prompts, salt=request.node.name)
+    assert [cached for _, cached in loaded] == [engine.block] * 2
+    assert [score for score, _ in loaded] == pytest.approx([score for score, _ in expected], abs=1e-3)
+
+
+def test_sleep(engine, backlog, monkeypatch):
+    monkeypatch.setattr(engine.worker, "sleep", engine.zero_cache)
+    engine.llm.sleep()
+    engine.llm.wake_up()
+
+
+def test_a_call_that_nobody_has_heard_of(engine, backlog):
+    engine.llm.collective_rpc(engine.zero_cache)
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_a_reset_beside_a_running_request(engine, backlog, is_forced):
+    """Its next token needs a new block, and can get only one that the saves have let go of."""
+    engine.add(tokens(next(SEEDS), engine.block), max_tokens=4)
+    wait_for(engine.step, "the first token")
+    others = engine.pool.get_num_free_blocks()
+    assert engine.llm.reset_prefix_cache(reset_running_requests=is_forced) == is_forced
+    # A reset that must fail does not keep the running request waiting.
+    was_waited_for = backlog.is_set()
+    with engine.taking(others):
+        for _ in range(3):
+            engine.step()
+    assert was_waited_for == is_forced
+
+
+def test_saves_cause_no_preemption(engine, backlog):
+    engine.add(tokens(next(SEEDS), engine.block - 2), max_tokens=6)
+    wait_for(engine.step, "the first token")
+    (request,) = engine.core.scheduler.running
+    with engine.taking(engine.pool.get_num_free_blocks()):
+        for _ in range(10):
+            engine.step()
+        # It needs another block, and only the saves have any to give.
+        assert (request.is_finished(), request.num_preemptions) == (False, 0)
+        backlog.set()
+        engine.settle()
+    assert (request.num_output_tokens, request.num_preemptions) == (6, 0)
