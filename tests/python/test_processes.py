@@ -110,6 +110,33 @@ def test_a_client_short_of_descriptors_recovers(stack, cluster):
     assert python(stack, code, ",".join(cluster.addresses)).wait(PATIENCE) == 0
 
 
+def test_a_client_that_cannot_start_a_thread_for_a_moment_recovers(stack, start):
+    code = """
+        import os, resource, sys, threading, kvkeep
+        if os.getuid() == 0:  # The limit does not bind root.
+            os.setuid(65534)
+        limit = resource.getrlimit(resource.RLIMIT_NPROC)
+        cache = kvkeep.Client(sys.argv[1], "acme", 60)
+        resource.setrlimit(resource.RLIMIT_NPROC, (0, limit[1]))
+        try:
+            threading.Thread().start()
+            sys.exit("a thread started")
+        except RuntimeError:
+            pass
+        cache.put("first", b"body", timeout=1)
+        resource.setrlimit(resource.RLIMIT_NPROC, limit)
+        assert cache.get("key") == b"body"
+        assert cache.put("second", b"body") is kvkeep.Status.SAVED
+    """
+    cluster = start(nodes=1)
+    named = cluster.nodes[0].address.replace("127.0.0.1", "localhost")
+    cluster.nodes[0].kill()
+    cluster.nodes[0].start("--advertise", named)
+    cluster.wait_open(named)
+    assert cluster.client().put("key", b"body") is Status.SAVED
+    assert python(stack, code, cluster.addresses[0].replace("127.0.0.1", "localhost")).wait(2 * PATIENCE) == 0
+
+
 def test_a_lender_keeps_its_puts_and_comes_back_warm_after_a_kill(stack, start, folder):
     code = """
         import sys, kvkeep

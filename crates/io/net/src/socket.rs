@@ -1,10 +1,17 @@
 //! From an address or an accepted socket to an established connection, in bounded time.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    os::fd::AsRawFd,
+    thread,
+    time::Duration,
+};
 
 use kvkeep_protocol::{Address, Principal};
 use tokio::{
     net::TcpStream,
+    sync::oneshot,
     time::{sleep, timeout},
 };
 
@@ -52,7 +59,7 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
 
 async fn connect(address: &Address) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for candidate in tokio::net::lookup_host(address.as_str()).await? {
+    for candidate in resolve(address).await? {
         match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {
             // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
             Ok(Ok(socket)) if socket.local_addr()? == candidate => {
@@ -65,6 +72,18 @@ async fn connect(address: &Address) -> io::Result<TcpStream> {
         }
     }
     Err(failure)
+}
+
+/// Tokio's own lookup panics or waits for ever if the system refuses it a thread. Here that fails one dial.
+async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(numeric) = address.as_str().parse() {
+        return Ok(vec![numeric]);
+    }
+    let (sender, resolved) = oneshot::channel();
+    let name = address.clone();
+    let look_up = move || drop(sender.send(name.as_str().to_socket_addrs().map(Vec::from_iter)));
+    thread::Builder::new().name("kvkeep-resolve".into()).spawn(look_up)?;
+    resolved.await.map_err(io::Error::other)?
 }
 
 async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
