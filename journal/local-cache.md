@@ -66,3 +66,39 @@ slow a worker that loads alone, so it keeps 16. Two runs each, on a busy Zen 5:
 Claims can't be evicted, or those who wait for them would fetch again. At first nothing bounded them, so one long prefix claimed
 the whole cache and flushed the protected objects, while a scan of single objects did not. Now claims take only unprotected
 room, and the rest of the prefix waits for its own head.
+
+## A folder in trouble
+
+**The problem.** Chunks were written on the lanes' threads, a claim was dropped on whichever thread ended its call, and
+`exists_locally` read the log on the timer's. So a hung drive stopped every call, deadlines included. We had designed for a frozen
+*sharer*, and taken the folder itself for granted. No test had a folder that blocks; one now freezes an ext4 file system.
+
+**Chosen:** only the cache's own threads touch the folder, and every wait for them is timed elsewhere. Writes go behind the transfer
+through a bounded backlog, at the cost of one more copy of each chunk. The options below were weighed, not built.
+
+| Option | Why not |
+|---|---|
+| Write on the lane, and time out | A thread that is blocked in the kernel can't be timed out |
+| The lane waits for room in the backlog | A slow drive would slow every miss and save, as before |
+| Drop any chunk that finds the backlog full | Lanes interleave objects, so steady overload would spoil nearly all of them. New objects are refused first |
+| A fixed time after which the folder counts as hung | 50 ms gives up on a healthy folder on a busy machine, and 1 s is beyond an engine's whole timeout. An eighth of the call's timeout needs no figure |
+| Give up at half the timeout | Seven workers that wait for the eighth's slow fetch would all fetch again, over a link that is already full |
+
+A cache that had shrunk on a full file system stayed small for good. It now grows back.
+
+## Turns of the log
+
+**The problem.** Each generation began with a snapshot. The sharer that reached the end encoded the index, and every sharer then
+decoded it, under the lock that hits need. With 300,000 objects that took a second.
+
+**Chosen:** a sharer that has read a generation to its end already has the next one's index, and a running hash of the events proves
+it. So the next generation starts empty. Its snapshot is for newcomers only, and a background thread builds it from the files as
+a newcomer would, which needs no lock and no copy of the live index. If that sharer dies, the next turn writes a snapshot in line, once.
+
+`cargo run --release -p kvkeep-local-cache --example turns`, 8 sharers and 300,000 objects, three runs on a machine with a load
+average of 40 on 32 cores:
+
+| | Longest hit | Median |
+|---|---|---|
+| A snapshot at each turn (7bf2ef4) | 898, 1,030 and 1,109 ms | 46 to 56 µs |
+| In the background | 43, 49 and 133 ms | 54 to 63 µs |

@@ -15,6 +15,7 @@ mod fences;
 mod held_up;
 mod hot;
 mod lenders;
+mod local_cache;
 mod lost_history;
 mod master_disks;
 mod membership;

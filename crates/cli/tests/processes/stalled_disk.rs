@@ -8,14 +8,14 @@ use kvkeep_cluster::{Cluster, PATIENCE};
 
 use crate::support::*;
 
-fn run(program: &str, arguments: &[&dyn AsRef<OsStr>]) -> Result<()> {
+pub fn run(program: &str, arguments: &[&dyn AsRef<OsStr>]) -> Result<()> {
     let output = Command::new(program).args(arguments).output()?;
     ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }
 
 /// Runs a command on a path when it is dropped.
-struct Undo(&'static str, &'static str, PathBuf);
+pub struct Undo(pub &'static str, pub &'static str, pub PathBuf);
 
 impl Drop for Undo {
     fn drop(&mut self) {

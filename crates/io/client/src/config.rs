@@ -24,11 +24,13 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
     pub fn new(masters: impl IntoIterator<Item = Address>, tenant: &str) -> Self {
         Self {
             masters: masters.into_iter().collect(),
             tenant: tenant.to_owned(),
-            timeout: Duration::from_secs(5),
+            timeout: Self::DEFAULT_TIMEOUT,
             credentials: None,
             disk: None,
             local_cache: None,

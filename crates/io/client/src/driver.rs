@@ -21,7 +21,7 @@ use kvkeep_client_core::{
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
-    ConnectionId, NamespaceId, TenantId, Time, chunk_count,
+    ConnectionId, Identity, NamespaceId, TenantId, Time, chunk_count,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
 };
@@ -35,7 +35,7 @@ use crate::{
     Completion, Config, Error,
     buffer::{Buffer, Owner, Spans},
     gate::Gate,
-    local_cache::{Block, Keeper, Local},
+    local_cache::{Block, Local, Patience},
     planning::{Planning, Progress},
     session::Session,
     sessions::Sessions,
@@ -78,6 +78,7 @@ struct Pending {
     encodings: Vec<Arc<Encoding>>,
     /// The buffers of a load for which the local cache has been tried.
     blocks: HashMap<usize, Arc<Block>>,
+    patience: Patience,
     on_done: OnDone,
 }
 
@@ -89,10 +90,15 @@ struct Deferred {
     to_flush: Vec<Arc<Session>>,
     to_plan: Vec<(CallId, Arc<Planning>)>,
     local_reads: Vec<(Arc<Transfer>, Read)>,
-    to_try_locally: Vec<(Arc<Local>, CallId, Vec<Arc<Block>>)>,
-    /// Dropping one may write to the local cache's folder.
-    left: Vec<Arc<Block>>,
+    to_try_locally: Vec<LocalTry>,
     done: Vec<(CallId, Pending, Result<Outcome, CallError>)>,
+}
+
+struct LocalTry {
+    local: Arc<Local>,
+    call: CallId,
+    blocks: Vec<Arc<Block>>,
+    patience: Patience,
 }
 
 impl Deferred {
@@ -115,7 +121,7 @@ impl Driver {
             getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
         }
         let mut machine = Machine::new(config.settings, seed);
-        let local = config.local_cache.as_ref().map(|cache| Local::open(cache, config)).transpose()?;
+        let local = config.local_cache.as_ref().map(|cache| Local::open(cache, config, threads.clone())).transpose()?;
         if local.is_some() {
             machine.use_local_cache();
         }
@@ -168,9 +174,10 @@ impl Driver {
         }
         state.check_own_disk();
         let id = state.machine.start(self.now(), call, timeout)?;
-        state
-            .calls
-            .insert(id, Pending { buffers, planning: None, encodings: Vec::new(), blocks: HashMap::new(), on_done });
+        let patience = Patience::of_call(timeout);
+        let pending =
+            Pending { buffers, planning: None, encodings: Vec::new(), blocks: HashMap::new(), patience, on_done };
+        state.calls.insert(id, pending);
         self.carry_out(state);
         Ok(id)
     }
@@ -192,7 +199,7 @@ impl Driver {
         self.alarm_moved.notify_one();
         let local = state.local.take();
         self.carry_out(state);
-        drop(local);
+        local.inspect(|local| local.close());
     }
 
     fn heard(self: &Arc<Self>, links: &LinkSender, event: LinkEvent) {
@@ -251,7 +258,6 @@ impl Driver {
         }
         drop(state);
         deferred.to_flush.iter().for_each(|session| session.flush());
-        drop(deferred.left);
         deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result, local.as_deref()));
         for (session, number) in to_dial {
             let driver = self.clone();
@@ -260,9 +266,9 @@ impl Driver {
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
-        for (local, call, blocks) in deferred.to_try_locally {
+        for LocalTry { local, call, blocks, patience } in deferred.to_try_locally {
             let driver = self.clone();
-            local.load(blocks, move |buffer, loaded| {
+            local.load(blocks, patience, move |buffer, loaded| {
                 let mut state = driver.lock();
                 state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
                 driver.carry_out(state);
@@ -380,20 +386,23 @@ impl State {
                 deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
             }
             Effect::TryLocalCache(call, objects) => {
+                let Some(local) = self.local.clone() else { return };
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
                 let blocks = objects.into_iter().map(|(buffer, identity)| {
                     #[allow(unsafe_code)]
                     // SAFETY: the memory is a sink's, and is valid until the call is done. Before that the machine leaves
                     // the block, which closes the gate. It starts a read only after an answer, which closes it too.
                     let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
-                    pending.blocks.entry(buffer).insert_entry(Block::new(buffer, identity, gate)).get().clone()
+                    let block = local.block(buffer, identity, gate, pending.patience);
+                    pending.blocks.insert(buffer, block.clone());
+                    block
                 });
                 let blocks = blocks.collect();
-                deferred.to_try_locally.extend(self.local.clone().map(|local| (local, call, blocks)));
+                deferred.to_try_locally.push(LocalTry { local, call, blocks, patience: pending.patience });
             }
             Effect::LeaveLocalCache(call, buffer) => {
                 let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
-                deferred.left.extend(block.inspect(|block| block.gate.close()));
+                block.inspect(|block| block.leave());
             }
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
@@ -419,11 +428,11 @@ impl State {
         // of its end, both of which close the gate. It runs one read at a time into a buffer, a `Download` gives each
         // range once, and an `Operation` pairs reads only with sinks.
         let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
-        let keeper = match body {
-            Body::Read(_) => pending.blocks.get(&buffer).map(|block| block.keeper.clone()),
-            Body::Write(_) => self.local.as_deref().map(Keeper::for_save),
+        let filler = match body {
+            Body::Read(_) => pending.blocks.get(&buffer).map(|block| block.filler.clone()),
+            Body::Write(_) => self.local.as_ref().map(|local| local.filler_for_save(identity, pending.patience)),
         };
-        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body, keeper });
+        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body, filler });
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
@@ -447,7 +456,21 @@ impl State {
 }
 
 impl Pending {
+    /// A save and `exists_locally` first wait for the local cache, so that they agree with each other.
     fn complete(self, call: CallId, result: Result<Outcome, CallError>, local: Option<&Local>) {
+        let objects = match &result {
+            Ok(Outcome::Identified(objects)) => Some(objects.iter().flatten().copied().collect()),
+            Ok(_) if self.planning.is_some() => Some(Vec::new()),
+            _ => None,
+        };
+        match local.zip(objects) {
+            Some((local, objects)) => local.holds(objects, self.patience, move |held| self.report(call, result, held)),
+            None => self.report(call, result, Vec::new()),
+        }
+    }
+
+    /// `held` says of each identified object whether the local cache holds it.
+    fn report(self, call: CallId, result: Result<Outcome, CallError>, held: Vec<bool>) {
         let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Vector(vector) => Some(vector),
             Owner::Caller | Owner::Shared(_) => None,
@@ -456,10 +479,9 @@ impl Pending {
             Ok(Outcome::Answers(answers)) => (Ok(answers), None),
             Ok(Outcome::Located(location)) => (Ok(vec![Answer::hit(location.size)]), Some(location)),
             Ok(Outcome::Identified(objects)) => {
-                let answer = |object| match object {
-                    Ok(identity) if local.is_some_and(|local| local.cache.holds(&identity)) => {
-                        Answer::hit(identity.size)
-                    }
+                let mut held = held.into_iter();
+                let answer = |object: Result<Identity, Answer>| match object {
+                    Ok(identity) if held.next() == Some(true) => Answer::hit(identity.size),
                     Ok(_) => Status::Miss.into(),
                     Err(answer) => answer,
                 };

@@ -17,7 +17,7 @@ use kvkeep_protocol::{
     limits::BULK_BYTES,
 };
 
-use crate::{gate::Gate, local_cache::Keeper};
+use crate::{gate::Gate, local_cache::Filler};
 
 pub(crate) struct Transfer {
     pub id: TransferId,
@@ -26,7 +26,7 @@ pub(crate) struct Transfer {
     pub gate: Gate,
     pub body: Body,
     /// Puts its chunks in the local cache too.
-    pub keeper: Option<Arc<Keeper>>,
+    pub filler: Option<Arc<Filler>>,
 }
 
 pub(crate) enum Body {
@@ -59,7 +59,7 @@ impl Transfer {
     }
 
     fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
-        self.keeper.iter().for_each(|keeper| keeper.keep(&self.identity, header, stored));
+        self.filler.iter().for_each(|filler| filler.keep(header, stored));
     }
 
     /// Takes chunks from the client's own disk, while `next` names any. Several tasks may share one read.

@@ -198,10 +198,13 @@ impl Ledger {
             let entry = self.remove_if(&name, |_| true).expect("just found");
             self.insert(name, Entry { segment: Segment::Probation, ..entry });
         }
-        let objects: usize = self.segments.iter().map(|segment| segment.values.len()).sum();
-        while self.ghosts.values.len() > GHOSTS_PER_OBJECT * objects {
+        while self.ghosts.values.len() > GHOSTS_PER_OBJECT * self.objects() {
             self.ghosts.remove(&self.ghosts.oldest().expect("it has names"));
         }
+    }
+
+    fn objects(&self) -> usize {
+        self.segments.iter().map(|segment| segment.values.len()).sum()
     }
 
     fn evict(&mut self) {
@@ -244,6 +247,12 @@ impl Ledger {
 
     fn entries(&self) -> impl Iterator<Item = (Name, &Entry)> {
         self.segments.iter().flat_map(Recency::iter)
+    }
+
+    /// The size of the snapshot if each object lay in one run.
+    pub fn least_snapshot_bytes(&self) -> u64 {
+        const ENTRY_BYTES: usize = 45;
+        (self.objects() * ENTRY_BYTES + self.ghosts.values.len() * size_of::<Name>()) as u64
     }
 
     /// At most 85 bytes for each page in use, and 12 more.

@@ -5,7 +5,12 @@
 //!
 //! The folder holds a data file of pages, and a [log] of events from which each sharer derives the same [ledger]. No
 //! call waits for another process, and nothing is read through a mapping, where a file cut short would kill its readers.
+//!
+//! Any call may block for as long as the folder's drive does, and so may dropping a [`Fill`].
 
+mod files;
+mod full;
+mod generation;
 mod huge_pages;
 #[doc(hidden)]
 pub mod ledger;
@@ -17,7 +22,10 @@ use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -26,6 +34,7 @@ use kvkeep_protocol::{Identity, TenantId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::rand::{GetRandomFlags, getrandom};
 
+use full::Shrunk;
 use ledger::{Event, Name, Segment, Sharer, Ticket};
 use log::Log;
 use object::Place;
@@ -61,6 +70,10 @@ struct Shared {
     state: Mutex<State>,
     /// Wakes the thread that keeps the pulse.
     changed: Condvar,
+    /// Writes to the data file that have not returned.
+    writes: AtomicUsize,
+    /// Outside the lock, which a thread may hold while the drive hangs.
+    closed: AtomicBool,
 }
 
 struct State {
@@ -70,7 +83,7 @@ struct State {
     serial: u64,
     pulsed: Instant,
     warned: Option<Instant>,
-    closed: bool,
+    shrunk: Option<Shrunk>,
 }
 
 impl LocalCache {
@@ -83,8 +96,13 @@ impl LocalCache {
         getrandom(&mut me, GetRandomFlags::empty())?;
         let log = Log::open(folder, log::pages_within(bytes), Sharer::from_le_bytes(me))?;
         let state =
-            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, closed: false };
-        let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
+            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, shrunk: None };
+        let shared = Arc::new(Shared {
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+            writes: AtomicUsize::new(0),
+            closed: AtomicBool::new(false),
+        });
         let cache = Self { shared: shared.clone(), tenant };
         thread::Builder::new().name("kvkeep-local".into()).spawn(move || shared.keep_pulse())?;
         Ok(cache)
@@ -161,7 +179,7 @@ impl LocalCache {
 
 impl Drop for LocalCache {
     fn drop(&mut self) {
-        self.shared.state.lock().closed = true;
+        self.shared.closed.store(true, Relaxed);
         self.shared.changed.notify_one();
     }
 }
@@ -170,19 +188,30 @@ impl Shared {
     /// A failure of the folder is logged, and is a miss to the caller.
     fn with<T>(&self, work: impl FnOnce(&mut State) -> io::Result<T>) -> Option<T> {
         let mut state = self.state.lock();
-        work(&mut state).map_err(|error| state.warn(&error)).ok()
+        work(&mut state).map_err(|error| state.failed(&error)).ok()
+    }
+
+    /// Stops the pulse during a write to the data file, so that no one waits for a sharer whose writes hang. A sharer
+    /// whose writes return gives a pulse before each.
+    fn without_pulse<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.writes.fetch_add(1, Relaxed);
+        let outcome = write();
+        self.writes.fetch_sub(1, Relaxed);
+        outcome
     }
 
     fn keep_pulse(&self) {
         let (mut state, mut tidied) = (self.state.lock(), Instant::now());
-        while !state.closed {
+        while !self.closed.load(Relaxed) {
             let period = if state.filling.is_empty() { IDLE_PERIOD } else { PULSE_PERIOD };
             self.changed.wait_for(&mut state, period);
-            if state.closed {
+            if self.closed.load(Relaxed) {
                 return;
             }
             MutexGuard::unlocked(&mut state, || {
-                self.with(State::pulse);
+                if self.writes.load(Relaxed) == 0 {
+                    self.with(State::pulse);
+                }
                 if tidied.elapsed() >= IDLE_PERIOD {
                     self.with(State::tidy);
                     tidied = Instant::now();
@@ -202,9 +231,10 @@ impl State {
         self.log.append(Event::Pulse)
     }
 
-    /// Frees the claims that no one is filling.
+    /// Frees the claims that no one is filling, and takes back room that the file system has regained.
     fn tidy(&mut self) -> io::Result<()> {
         self.log.catch_up()?;
+        full::grow_back(&mut self.log, &mut self.shrunk)?;
         let claims: Vec<_> = self.log.ledger.claims().collect();
         self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
         claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD).map(drop))
@@ -233,16 +263,11 @@ impl State {
         if self.filling.remove(&ticket) { self.log.append(event) } else { Ok(()) }
     }
 
-    /// A cache that is larger than its file system would never evict, so it shrinks to a little less than it has.
-    fn write_failed(&mut self, error: io::Error) -> io::Result<()> {
+    fn failed(&mut self, error: &io::Error) {
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-            let held = std::os::unix::fs::MetadataExt::blocks(&self.log.data.file.metadata()?) * 512;
-            self.log.resize(log::pages_within(held.max(MIN_BYTES)).min(self.log.ledger.pages()))?;
+            // If this fails too, the next failure tries again.
+            drop(full::shrink(&mut self.log, &mut self.shrunk));
         }
-        Err(error)
-    }
-
-    fn warn(&mut self, error: &io::Error) {
         if self.warned.is_none_or(|at| at.elapsed() > Duration::from_secs(60)) {
             self.warned = Some(Instant::now());
             tracing::warn!(folder = %self.log.folder().display(), %error, "the local cache failed, so objects come from the cluster");

@@ -10,13 +10,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use kvkeep_protocol::{Identity, limits::CHUNK_BYTES};
+use kvkeep_protocol::{Identity, chunk_count, limits::CHUNK_BYTES};
 use parking_lot::Mutex;
 
 use crate::{
     Shared,
+    files::Data,
     ledger::{Entry, Event, Name, Ticket},
-    log::{Data, Log},
+    log::Log,
     pages::{PAGE_BYTES, Run},
 };
 
@@ -27,12 +28,12 @@ const BLOCK_BYTES: usize = 4096;
 type Row = (u32, u32, u64);
 const ROW_BYTES: usize = 16;
 
-fn chunk_count(identity: &Identity) -> usize {
-    identity.size.div_ceil(CHUNK_BYTES as u64) as usize
+fn row_count(identity: &Identity) -> usize {
+    chunk_count(identity.size) as usize
 }
 
 fn table_bytes(identity: &Identity) -> usize {
-    (chunk_count(identity) * ROW_BYTES).next_multiple_of(BLOCK_BYTES)
+    (row_count(identity) * ROW_BYTES).next_multiple_of(BLOCK_BYTES)
 }
 
 /// The size of a chunk's own bytes, which bounds its stored length.
@@ -134,7 +135,7 @@ impl Hit {
     fn read_verified<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<&'a [u8]> {
         let Place { identity, .. } = &self.place;
         let table = self.table.get_or_init(|| {
-            let mut table = vec![0; chunk_count(identity) * ROW_BYTES];
+            let mut table = vec![0; row_count(identity) * ROW_BYTES];
             self.place.read(0, &mut table).ok().map(|()| table)
         });
         let row = table.as_ref()?.chunks(ROW_BYTES).nth(index as usize)?;
@@ -163,7 +164,7 @@ struct Progress {
 
 impl Fill {
     pub(crate) fn new(place: Place) -> Self {
-        let (unwritten, end) = (chunk_count(&place.identity), table_bytes(&place.identity));
+        let (unwritten, end) = (row_count(&place.identity), table_bytes(&place.identity));
         Self { place, progress: Mutex::new(Progress { rows: vec![None; unwritten], unwritten, end }) }
     }
 
@@ -171,7 +172,7 @@ impl Fill {
     pub fn write(&self, index: u32, stored: &[u8], checksum: u64) {
         assert!(stored.len() <= chunk_bytes(&self.place.identity, index), "a chunk is never stored longer than it is");
         if let Err(error) = self.try_write(index, stored, checksum) {
-            self.place.shared.with(|state| state.write_failed(error));
+            self.place.shared.state.lock().failed(&error);
             self.release();
         }
     }
@@ -190,13 +191,13 @@ impl Fill {
             progress.end += stored.len().next_multiple_of(BLOCK_BYTES);
             offset
         };
-        self.place.write(offset, stored)?;
+        shared.without_pulse(|| self.place.write(offset, stored))?;
 
         let mut progress = self.progress.lock();
         progress.unwritten -= 1;
         if progress.unwritten == 0 {
             let rows = progress.rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?;
-            self.place.write(0, &rows.concat())?;
+            shared.without_pulse(|| self.place.write(0, &rows.concat()))?;
             let finish = Event::Finish { name: *name, ticket: *ticket, pages: pages_for(progress.end as u64) };
             shared.with(|state| state.end_claim(*ticket, finish));
         }

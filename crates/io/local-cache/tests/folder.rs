@@ -180,6 +180,67 @@ fn a_planted_link_or_a_tiny_size_is_refused() {
     assert!(open(MIB).is_err() && !folder.path().join("elsewhere").exists());
 }
 
+/// The newest generation of the log, and whether it holds a snapshot, whose length follows the header's checksum.
+fn newest_generation(folder: &Path) -> (u64, bool) {
+    let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let number = names.filter_map(|name| name.strip_prefix("log-v2.")?.parse().ok()).max().unwrap();
+    (number, fs::read(folder.join(format!("log-v2.{number}"))).unwrap()[8..16] != [0; 8])
+}
+
+#[test]
+fn a_turn_of_the_log_makes_no_sharer_write_or_read_a_snapshot() {
+    let folder = tempdir().unwrap();
+    let folder = folder.path();
+    let (first, second) = (open(folder, 8 * MIB), open(folder, 8 * MIB));
+    let objects: Vec<_> = (0..50).map(|number| object(number, 1000)).collect();
+    objects.iter().for_each(|object| _ = load(&first, object));
+    let turn = || {
+        let (number, _) = newest_generation(folder);
+        while newest_generation(folder).0 == number {
+            assert!(second.holds(&objects[0]) && load(&first, &objects[0]));
+        }
+        let (number, holds_snapshot) = newest_generation(folder);
+        assert!(!holds_snapshot);
+        // The snapshot is written in the background, and the older files are then removed.
+        while folder.join(format!("log-v2.{}", number - 1)).exists() {
+            thread::yield_now();
+        }
+        folder.join(format!("snapshot-v2.{number}"))
+    };
+    turn();
+    turn();
+    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)));
+    // The second sharer has yet to come to the new generation, and needs no snapshot for that.
+    fs::remove_file(turn()).unwrap();
+    assert!(objects.iter().all(|object| second.holds(object)));
+}
+
+#[test]
+fn nothing_is_lost_if_the_sharer_that_should_write_a_snapshot_dies() {
+    let (folder, earlier) = (tempdir().unwrap(), tempdir().unwrap());
+    let folder = folder.path();
+    let objects: Vec<_> = (0..50).map(|number| object(number, 1000)).collect();
+    let first = open(folder, 8 * MIB);
+    objects.iter().for_each(|object| _ = load(&first, object));
+    fs::hard_link(folder.join("log-v2.0"), earlier.path().join("log")).unwrap();
+    while folder.join("log-v2.0").exists() && !folder.join("log-v2.1").exists() {
+        load(&first, &objects[0]);
+    }
+    while folder.join("log-v2.0").exists() {
+        thread::yield_now();
+    }
+    drop(first);
+    fs::rename(earlier.path().join("log"), folder.join("log-v2.0")).unwrap();
+    fs::remove_file(folder.join("snapshot-v2.1")).unwrap();
+
+    let newcomer = open(folder, 8 * MIB);
+    while newest_generation(folder).0 == 1 {
+        assert!(objects.iter().all(|object| load(&newcomer, object)));
+    }
+    assert_eq!(newest_generation(folder), (2, true));
+    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)));
+}
+
 /// Does one of the things that may happen to the folder.
 fn damage(folder: &Path, rng: &mut SmallRng) -> std::io::Result<()> {
     let files: Vec<_> = fs::read_dir(folder)?.flatten().map(|entry| entry.path()).collect();

@@ -1,0 +1,98 @@
+//! A local cache whose file system hangs or is full costs only its own hits, and comes back unaided.
+
+use std::{fs, path::Path, time::Duration};
+
+use kvkeep::{Client, Config, LocalCache};
+
+use crate::{
+    stalled_disk::{Undo, run},
+    support::*,
+};
+
+const CACHE_BYTES: u64 = 64 << 20;
+
+fn sharer(rig: &Rig, drive: &Path) -> Result<Client> {
+    let local_cache = Some(LocalCache::new(drive.join("cache"), CACHE_BYTES));
+    Ok(Client::new(Config { local_cache, timeout: Duration::from_secs(16), ..Config::new(rig.addresses(), TENANT) })?)
+}
+
+/// Every call must succeed at its first try.
+fn save_and_load(client: &Client, objects: &Objects) -> Result<()> {
+    assert_eq!(count(&objects.try_put(client)?, Status::Saved), objects.len());
+    load(client, objects)
+}
+
+fn load(client: &Client, objects: &Objects) -> Result<()> {
+    assert_eq!(count(&objects.try_get(client)?, Status::Hit), objects.len());
+    Ok(())
+}
+
+fn wait_until_cached(client: &Client, objects: &Objects) -> Result<()> {
+    eventually("the local cache to hold every object", || {
+        load(client, objects)?;
+        Ok(!client.exists_locally(&objects.keys())?.contains(&false))
+    })
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_local_cache_that_hangs_costs_only_its_own_hits() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (image, drive) = (scratch.path().join("image"), scratch.path().join("drive"));
+    fs::create_dir(&drive)?;
+    run("mkfs.ext4", &[&"-q", &image, &"160M"])?;
+    run("mount", &[&"-oloop", &image, &drive])?;
+    let _unmount = Undo("umount", "--lazy", drive.clone());
+    let rig = Rig::new(1)?;
+    let [saver, loader, leaver] = [sharer(&rig, &drive)?, sharer(&rig, &drive)?, sharer(&rig, &drive)?];
+    let [before, during] = ["before", "during"].map(|name| Objects::new(name, 20, &[KB, 600 * KB]));
+    save_and_load(&saver, &before)?;
+    wait_until_cached(&loader, &before)?;
+
+    // Every write to it now blocks in the kernel, and even a hit writes to the cache's log.
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    save_and_load(&saver, &during)?;
+    let newcomer = sharer(&rig, &drive)?;
+    for client in [&loader, &leaver, &newcomer] {
+        load(client, &before)?;
+        load(client, &during)?;
+        assert!(!client.exists_locally(&during.keys())?.contains(&true));
+    }
+    leaver.close();
+
+    drop(thaw);
+    for client in [&newcomer, &saver, &loader] {
+        wait_until_cached(client, &before)?;
+        wait_until_cached(client, &during)?;
+    }
+    rig.finish()
+}
+
+#[test]
+#[ignore = "needs root"]
+fn as_root_a_local_cache_on_a_full_file_system_costs_only_its_own_hits() -> Result<()> {
+    let drive = tempfile::tempdir()?;
+    let drive = drive.path();
+    run("mount", &[&"-ttmpfs", &"-osize=80M", &"tmpfs", &drive])?;
+    let _unmount = Undo("umount", "--lazy", drive.into());
+    let other_file = drive.join("other");
+    let fill_up = || assert!(fs::write(&other_file, vec![1; 81 << 20]).is_err());
+    let rig = Rig::new(1)?;
+    let (few, many) = (Objects::new("few", 4, &[600 * KB]), Objects::new("many", 60, &[600 * KB]));
+
+    fill_up();
+    let client = sharer(&rig, drive)?;
+    save_and_load(&client, &few)?;
+    assert!(!client.exists_locally(&few.keys())?.contains(&true));
+    fs::remove_file(&other_file)?;
+    wait_until_cached(&client, &few)?;
+
+    // This time it shrinks to what it has, and must grow back.
+    fill_up();
+    save_and_load(&client, &many)?;
+    assert!(client.exists_locally(&many.keys())?.contains(&false));
+    fs::remove_file(&other_file)?;
+    wait_until_cached(&client, &many)?;
+    rig.finish()
+}

@@ -1,0 +1,182 @@
+//! The client's use of the cache on this machine.
+//!
+//! Its drive may be slow, hang or fill up, and that must cost only its own hits. So only the cache's own threads touch
+//! the folder: [readers](load) and one [writer]. Every wait for them is timed on the client's other threads.
+
+mod load;
+mod waits;
+mod writer;
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{Arc, OnceLock, mpsc},
+    time::Duration,
+};
+
+use kvkeep_local_cache::LocalCache;
+use kvkeep_net::Threads;
+use kvkeep_protocol::{Identity, TenantId};
+use rustix::io::Errno;
+use tokio::{runtime::Handle, sync::oneshot, time};
+
+pub(crate) use load::Block;
+use load::Load;
+pub(crate) use waits::Patience;
+use waits::Waits;
+pub(crate) use writer::Filler;
+use writer::Writer;
+
+use crate::{Config, Error, config, gate::Gate};
+
+/// How often a folder that could not be opened is tried again.
+const REOPEN_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Local {
+    shared: Arc<Shared>,
+    writer: Writer,
+    readers: Threads,
+    /// Threads that never touch the folder.
+    timers: Handle,
+    patience_to_close: Patience,
+}
+
+struct Shared {
+    /// Empty until the folder has opened.
+    cache: OnceLock<LocalCache>,
+    waits: Waits,
+    most_readers: usize,
+}
+
+impl Local {
+    /// Fails only for a mistake in the settings. A folder that is in trouble is opened once it has recovered.
+    pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
+        let most_readers = config.settings.streams;
+        let shared = Arc::new(Shared { cache: OnceLock::new(), waits: Waits::default(), most_readers });
+        let local = Self {
+            writer: Writer::start(shared.clone())?,
+            readers: Threads::start("kvkeep-local", most_readers)?,
+            shared,
+            timers,
+            patience_to_close: Patience::of_call(Config::DEFAULT_TIMEOUT.max(config.timeout)),
+        };
+
+        let (report, first_try) = mpsc::channel();
+        let opening = keep_opening(local.shared.clone(), settings.clone(), TenantId::of(&config.tenant), report);
+        local.readers.handle().spawn(opening);
+        let folder = &settings.folder;
+        let first_try = first_try.recv_timeout(Config::DEFAULT_TIMEOUT).unwrap_or(Err(ErrorKind::TimedOut.into()));
+        match first_try {
+            Ok(()) => {}
+            Err(error) if is_mistake(&error) => {
+                return Err(Error::Config(format!("the local cache {folder:?} can't be used: {error}")));
+            }
+            Err(error) => {
+                tracing::warn!(?folder, %error, "the local cache did not open, and is not used until it does")
+            }
+        }
+        Ok(Arc::new(local))
+    }
+
+    /// A block of a load, with nothing asked about it yet.
+    pub fn block(&self, buffer: usize, identity: Identity, gate: Gate, patience: Patience) -> Arc<Block> {
+        Block::new(buffer, identity, gate, self.writer.filler_for_load(identity, patience))
+    }
+
+    pub fn filler_for_save(&self, identity: Identity, patience: Patience) -> Arc<Filler> {
+        self.writer.filler_for_save(identity, patience)
+    }
+
+    /// Gives `answer` each block's buffer and whether it is loaded, with its gate closed, unless the caller closes that first.
+    pub fn load(
+        &self,
+        blocks: Vec<Arc<Block>>,
+        patience: Patience,
+        answer: impl Fn(usize, bool) + Send + Sync + 'static,
+    ) {
+        let load = Load::new(self.shared.clone(), blocks, Box::new(answer));
+        if self.shared.is_ready(patience) {
+            self.readers.handle().spawn(load.clone().run(self.shared.waits.begin()));
+            self.timers.spawn(load.watch(patience));
+        } else {
+            // The answers go to the driver, which is the caller.
+            self.timers.spawn(async move { load.give_up() });
+        }
+    }
+
+    /// Once the chunks that have arrived so far are written, tells `answer` which of the objects the cache holds.
+    /// If that takes too long or the client closes, it holds none.
+    pub fn holds(&self, objects: Vec<Identity>, patience: Patience, answer: impl FnOnce(Vec<bool>) + Send + 'static) {
+        let mut reply = Reply { held: vec![false; objects.len()], answer: Some(Box::new(answer)) };
+        if !self.shared.is_ready(patience) || objects.is_empty() && self.writer.is_idle() {
+            return;
+        }
+        let (sender, held) = oneshot::channel();
+        self.writer.after_backlog(move |cache| {
+            drop(sender.send(objects.iter().map(|object| cache.holds(object)).collect()));
+        });
+        self.timers.spawn(async move {
+            if let Ok(Ok(held)) = time::timeout(patience.next_wait(), held).await {
+                reply.held = held;
+            }
+            drop(reply);
+        });
+    }
+
+    /// Lets the writer finish, since the process may be about to exit.
+    pub fn close(&self) {
+        if self.shared.is_ready(self.patience_to_close) {
+            let (sender, written) = mpsc::channel();
+            self.writer.after_backlog(move |_| _ = sender.send(()));
+            _ = written.recv_timeout(self.patience_to_close.longest_wait);
+        }
+    }
+}
+
+impl Shared {
+    fn is_ready(&self, patience: Patience) -> bool {
+        self.cache.get().is_some() && self.waits.longest() < patience.longest_wait
+    }
+
+    fn cache(&self) -> &LocalCache {
+        self.cache.get().expect("work is given out only once the folder has opened")
+    }
+}
+
+/// Answers when it is dropped, which also happens to a task whose threads have stopped.
+struct Reply {
+    held: Vec<bool>,
+    answer: Option<Box<dyn FnOnce(Vec<bool>) + Send>>,
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        if let Some(answer) = self.answer.take() {
+            answer(std::mem::take(&mut self.held));
+        }
+    }
+}
+
+async fn keep_opening(
+    shared: Arc<Shared>,
+    settings: config::LocalCache,
+    tenant: TenantId,
+    report: mpsc::Sender<io::Result<()>>,
+) {
+    while shared.cache.get().is_none() {
+        let opened = LocalCache::open(&settings.folder, settings.size, tenant);
+        // Only the first report is read.
+        drop(report.send(opened.map(|cache| drop(shared.cache.set(cache)))));
+        time::sleep(REOPEN_PERIOD).await;
+    }
+}
+
+/// Whether only other settings or permissions can help.
+fn is_mistake(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    let is_symbolic_link = Errno::from_io_error(error) == Some(Errno::LOOP);
+    is_symbolic_link
+        || matches!(
+            error.kind(),
+            InvalidInput | InvalidFilename | NotFound | AlreadyExists | NotADirectory | IsADirectory | PermissionDenied
+        )
+}
