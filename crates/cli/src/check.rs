@@ -80,10 +80,10 @@ fn cluster_problems(status: &ClusterStatus, extents: &[StoredExtent]) -> Vec<Str
     let overlaps = kvkeep_cluster::overlaps(extents).into_iter().map(|(first, second)| {
         format!("{} and {} overlap at byte {} of {}", first.object, second.object, second.offset, first.namespace)
     });
-    let ahead = status.namespaces.iter().filter(|disk| disk.ahead);
+    let lost_history = status.problems.iter().filter(|problem| problem.kind == "history_lost");
     let overfull = status.namespaces.iter().filter(|disk| disk.used > disk.capacity);
     overlaps
-        .chain(ahead.map(|disk| format!("{} has seen history that the masters lack: see `kvkeep recover`", disk.id)))
+        .chain(lost_history.map(|problem| problem.message.clone()))
         .chain(overfull.map(|disk| format!("{} holds {} bytes in room for {}", disk.id, disk.used, disk.capacity)))
         .collect()
 }

@@ -88,7 +88,8 @@ pub fn change(change: Change) -> anyhow::Result<()> {
 pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
-    let ahead = |status: &ClusterStatus| status.namespaces.iter().filter(|disk| disk.ahead).count();
+    let ahead =
+        |status: &ClusterStatus| status.problems.iter().filter(|problem| problem.kind == "history_lost").count();
     let consent = |consequence: String| match args.accept_loss {
         true => Ok(()),
         false => bail!("{consequence}. Nothing was changed: add --accept-loss to go on"),
@@ -107,7 +108,8 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     }
     // Whether a disk is ahead shows only once it has tried to mount on the new primary.
     let settled = |status: &ClusterStatus| {
-        status.namespaces.iter().all(|disk| disk.ahead || disk.state != NamespaceState::Quarantined)
+        let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
+        ahead(status) > 0 || have_mounted && !status.withholding
     };
     let _ = operator.wait_until("the disks", settled);
     if ahead(&operator.status()?) > 0 {

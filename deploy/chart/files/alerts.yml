@@ -9,10 +9,10 @@ groups:
         annotations:
           summary: "No master leads, so nothing can be saved. `kvkeep status` says whom the masters wait for."
       - alert: KvkeepDiskAheadOfMasters
-        expr: kvkeep_namespace_ahead == 1
+        expr: kvkeep_cluster_problems{kind="history_lost"} > 0
         labels: {severity: critical}
         annotations:
-          summary: "Disk {{ $labels.id }} has seen history that the masters have lost. See `kvkeep recover`."
+          summary: "A disk has seen history that the masters have lost. See `kvkeep recover`."
       - alert: KvkeepCorruptMetadata
         expr: increase(kvkeep_cluster_copies_dropped_total{cause="corrupt"}[15m]) > 0
         labels: {severity: critical}

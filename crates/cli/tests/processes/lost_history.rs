@@ -1,9 +1,13 @@
 //! Masters' disks go back in time. One costs nothing, and two or a `recover` may cost objects, but no removed value returns.
 //! No setting is changed.
 
-use std::time::{Duration, Instant};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
-use kvkeep::Client;
+use kvkeep::{Client, Config, LocalCache};
+use kvkeep_protocol::admin::ClusterStatus;
 
 use crate::support::*;
 
@@ -20,6 +24,15 @@ impl Rig {
     fn put_back(&mut self, master: usize) -> Result<()> {
         Ok(self.masters[master].restore_copy(&self.path(&format!("backup-{master}")))?)
     }
+
+    fn caching_client(&self, tenant: &str) -> Result<Client> {
+        let local_cache = Some(LocalCache::new(self.path("local-cache"), 64 << 20));
+        Ok(Client::new(Config { local_cache, ..Config::new(self.addresses(), tenant) })?)
+    }
+}
+
+fn says_history_is_lost(status: &ClusterStatus) -> bool {
+    status.problems.iter().any(|problem| problem.kind == "history_lost")
 }
 
 /// Asks again and again for this long.
@@ -70,4 +83,188 @@ fn one_bad_disk_after_a_demotion_and_a_partition_loses_no_removal() -> Result<()
         rig.finish()?;
     }
     Ok(())
+}
+
+/// Three masters and two nodes, all killed. Master 2 and node 0 missed the removal of `old`, which masters 0 and 1 have
+/// backups from before. So node 1 is the only witness.
+struct Scene {
+    rig: Rig,
+    old: Objects,
+    /// Its local cache holds every one of the old values.
+    client: Client,
+}
+
+impl Scene {
+    fn after_removals() -> Result<Self> {
+        Self::after(|old, client| old.remove(client))
+    }
+
+    fn after(change: impl FnOnce(&Objects, &Client) -> Result<()>) -> Result<Self> {
+        let mut rig = Rig::with(as_shipped(3, 2))?;
+        let client = rig.caching_client(TENANT)?;
+        let old = rig.put("old", 40, &[100 * KB])?;
+        (0..3).try_for_each(|_| old.hits(&client).map(|hits| assert_eq!(hits, old)))?;
+        let (on_node_0, _) = rig.split(&old, rig.disk_of(0)?.id)?;
+        // Any two of the three now hold every put.
+        rig.back_up(0)?;
+        rig.back_up(1)?;
+        rig.masters[2].kill();
+        rig.nodes[0].kill();
+        rig.wait_for("the node's silence", |status| status.namespaces.iter().any(|disk| disk.silent))?;
+        change(&on_node_0, &rig.client)?;
+        rig.kill_all();
+        Ok(Self { rig, old: on_node_0, client })
+    }
+
+    fn two_disks_go_back(&mut self) -> Result<()> {
+        self.rig.put_back(0)?;
+        self.rig.put_back(1)?;
+        self.rig.masters.iter_mut().try_for_each(|master| master.start())?;
+        self.rig.nodes[0].start()
+    }
+
+    #[track_caller]
+    fn all_miss(&self) -> Result<()> {
+        assert_eq!(self.old.hits(&self.client)?.len(), 0, "hits");
+        Ok(())
+    }
+
+    fn recover_and_finish(mut self) -> Result<()> {
+        self.rig.run(&["recover", "--accept-loss"]).succeeds();
+        self.rig.revive()?;
+        assert!(!says_history_is_lost(&self.rig.status()?));
+        self.all_miss()?;
+        let new = self.old.version(2);
+        new.put(&self.client)?;
+        assert_eq!(new.hits(&self.client)?, new);
+        self.rig.finish()
+    }
+}
+
+#[test]
+fn with_two_old_disks_nothing_is_served_before_the_witness_speaks_nor_after() -> Result<()> {
+    let removed = Scene::after_removals;
+    let replaced = || Scene::after(|old, client| old.version(1).put(client));
+    for scene in [removed, replaced] {
+        let mut scene = scene()?;
+        scene.two_disks_go_back()?;
+        scene.rig.disk_of(0)?;
+        none_hits_for(Duration::from_secs(2), &scene.old, &scene.client)?;
+        assert!(scene.rig.status()?.problems.iter().any(|problem| problem.kind == "history_unconfirmed"));
+        // What is put now needs no witness.
+        scene.rig.all_hit(&scene.rig.put("new", 10, &[KB])?)?;
+
+        scene.rig.nodes[1].start()?;
+        scene.all_miss()?;
+        assert!(says_history_is_lost(&scene.rig.status()?));
+        assert_eq!(count(&Objects::new("later", 1, &[KB]).try_put(&scene.client)?, Status::Unavailable), 1);
+        scene.recover_and_finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_history_stays_known_through_a_paused_primary_a_hand_over_and_a_restart() -> Result<()> {
+    let mut scene = Scene::after_removals()?;
+    scene.two_disks_go_back()?;
+    scene.rig.nodes[1].start()?;
+    scene.rig.wait_for("the alarm", says_history_is_lost)?;
+
+    let primary = scene.rig.primary()?;
+    scene.rig.masters[primary].freeze();
+    none_hits_for(Duration::from_secs(1), &scene.old, &scene.client)?;
+    scene.rig.masters[primary].wake();
+
+    scene.rig.nodes[1].kill();
+    scene.rig.wait_ready()?;
+    scene.rig.run(&["handover"]).succeeds();
+    scene.all_miss()?;
+    assert!(says_history_is_lost(&scene.rig.status()?));
+
+    for master in &mut scene.rig.masters {
+        master.ask_for_snapshot();
+        eventually("a snapshot", || Ok(!master.snapshots()?.finished.is_empty()))?;
+    }
+    scene.rig.masters.iter_mut().try_for_each(|master| master.restart())?;
+    scene.rig.wait_ready()?;
+    scene.all_miss()?;
+    scene.rig.run(&["check"]).fails(1, "problem");
+    scene.recover_and_finish()
+}
+
+#[test]
+fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_back() -> Result<()> {
+    let Scene { mut rig, old, client } = Scene::after_removals()?;
+    // They are a majority with their files intact, as far as they can tell.
+    rig.put_back(0)?;
+    [0, 2].into_iter().try_for_each(|master| rig.masters[master].start())?;
+    rig.nodes.iter_mut().try_for_each(|node| node.start())?;
+    eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| status.waiting_for.len() == 1)))?;
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| none_hits_for(Duration::from_secs(2), &old, &client));
+        rig.run(&["recover", "--accept-loss"]).succeeds();
+        reader.join().expect("a removed value came back")
+    })?;
+    rig.wait_ready()?;
+    assert_eq!(count(&old.try_get(&client)?, Status::Miss), old.len());
+    old.version(1).put(&client)?;
+    rig.all_hit(&old.version(1))?;
+    rig.finish()
+}
+
+#[test]
+fn a_sole_master_on_an_old_disk_is_caught_by_a_node_or_by_the_tenants_own_lender() -> Result<()> {
+    for nodes in [1, 0] {
+        let mut rig = Rig::with(as_shipped(1, nodes))?;
+        let client = rig.caching_client(TENANT)?;
+        let (mut absent, old) = rig.lender("absent", 20)?;
+        let (mut present, _) = rig.lender("present", 1)?;
+        assert_eq!(old.hits(&client)?, old);
+        rig.back_up(0)?;
+        absent.kill();
+        old.remove(&client)?;
+        rig.kill_all();
+        present.kill();
+
+        rig.put_back(0)?;
+        rig.masters[0].start()?;
+        absent.start()?;
+        none_hits_for(Duration::from_secs(1), &old, &client)?;
+        if nodes == 0 {
+            present.start()?
+        } else {
+            rig.nodes[0].start()?
+        }
+        assert_eq!(old.hits(&client)?.len(), 0);
+        assert!(says_history_is_lost(&rig.status()?));
+        rig.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_stays_away_delays_a_restart_by_one_lease() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let (kept, _) = rig.split(&rig.put("old", 40, &[KB])?, rig.disk_of(0)?.id)?;
+    rig.kill_all();
+    let began = Instant::now();
+    rig.masters.iter_mut().try_for_each(|master| master.start())?;
+    rig.nodes[0].start()?;
+    rig.all_hit(&kept)?;
+    assert!(began.elapsed() >= kvkeep_protocol::limits::LEASE);
+    rig.finish()
+}
+
+#[test]
+fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let old = rig.put("old", 2, &[KB])?;
+    rig.nodes[0].kill();
+    for key in ["old-0", "never put"] {
+        rig.run(&["remove", key]).fails(4, "no node is up to witness");
+    }
+    rig.revive()?;
+    old.remove(&rig.client)?;
+    rig.all_miss(&old)?;
+    rig.finish()
 }

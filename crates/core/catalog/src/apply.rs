@@ -7,8 +7,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Catalog, Cause, Command, CopyName, Frozen, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place,
-    PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Usage, command::well_formed, history::RECOVERY,
+    Catalog, Cause, Command, CopyName, Doubts, Frozen, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place,
+    PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Trust, Usage, command::well_formed, history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -159,6 +159,8 @@ impl Catalog {
                 if let Some(number) = self.tenant_number(tenant) {
                     self.last_purge = self.last_purge.max(below);
                     self.tenants[usize::from(number.0)].purged_below = self.last_purge;
+                    // None of its records is left to doubt.
+                    self.doubts.lost.remove(&Some(tenant));
                 }
             }
             Command::Erased { namespace, below } => {
@@ -181,6 +183,14 @@ impl Catalog {
                 }
             }
             Command::Used { .. } | Command::NotReplaced(_) => {}
+            Command::Doubt => {
+                // Like `Forced`, it may stand where a lost command of the last epoch stood.
+                self.position = previous;
+                self.doubt_all();
+            }
+            Command::MarksShown { owner } => _ = self.doubts.awaited.remove(&owner),
+            Command::HistoryLost { owner, witness } => _ = self.doubts.lost.entry(owner).or_insert(witness),
+            Command::Enrol(tenant) => _ = self.enrol(tenant),
             Command::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }
@@ -256,6 +266,7 @@ impl Catalog {
 
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
         probe::reached("catalog: forgot every disk after lost history");
+        self.doubts = Doubts::default();
         self.history.begin(Mark {
             epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)),
             position,
@@ -352,6 +363,10 @@ impl Catalog {
 
     fn add_copy(&mut self, name: Name, object: ObjectId, place: &Place, changes: &mut Vec<Change>) -> Option<()> {
         let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
+        // The new copy would pass for a record from after the doubt.
+        if self.copies(name).any(|slot| self.trust(slot) != Trust::Trusted) {
+            return None;
+        }
         let home = self.admit(name.tenant, record.identity(), place)?;
         if place.footprint() != record.footprint() || self.copies(name).any(|slot| self.namespace_of(slot) == home) {
             return None;

@@ -12,8 +12,8 @@ use kvkeep_protocol::{
 };
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
-/// compressed copies, and its snapshots lack what the newer commands set.
-pub const FORMAT_VERSION: u8 = 2;
+/// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
+pub const FORMAT_VERSION: u8 = 3;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -115,6 +115,20 @@ pub enum Command {
     },
     /// Changes nothing. Version 2 logs hold it.
     NotReplaced(NamespaceId),
+    /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
+    /// until [`Command::MarksShown`].
+    Doubt,
+    /// Each of this owner's disks has shown its mark, or has been silent for a lease.
+    MarksShown {
+        owner: Option<TenantId>,
+    },
+    /// This disk has shown a mark that the log lacks.
+    HistoryLost {
+        owner: Option<TenantId>,
+        witness: NamespaceId,
+    },
+    /// Makes a tenant known, so that a purge can name it.
+    Enrol(TenantId),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

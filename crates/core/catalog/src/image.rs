@@ -1,7 +1,7 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
-//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, and for each namespace its
-//! [`Mounted`] and then lists of [`Row`]s, the last of them empty.
+//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`] since
+//! version 2, and for each namespace its [`Mounted`] and then lists of [`Row`]s, the last of them empty.
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, MountGeneration, TenantId, admin::StoredExtent, few};
 
 use crate::{
-    Catalog, CopyName, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
+    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
     history::History, pages::FrozenPage, run_in_turn, tasks::shares,
 };
 
@@ -89,13 +89,14 @@ pub(crate) struct Row {
 pub struct Image {
     header: Header,
     additions: Additions,
+    doubts: Box<Doubts>,
     namespaces: Vec<Frozen>,
 }
 
 impl Image {
     /// `rank` is what the eviction policy knows of a record.
     pub fn write(self, out: &mut impl Write, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header, &self.additions).serialize(out)?;
+        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts).serialize(out)?;
         let mut bytes = Vec::new();
         for Frozen { mounted, pages, .. } in self.namespaces {
             mounted.serialize(out)?;
@@ -168,6 +169,6 @@ impl Catalog {
             tenants: self.tenants.iter().map(|tenant| (tenant.name.clone(), tenant.purged_below)).collect(),
             namespaces: mounts.map(|it| (it.path.clone(), false, it.erased_below)).collect(),
         };
-        Image { header, additions, namespaces }
+        Image { header, additions, doubts: Box::new(self.doubts.clone()), namespaces }
     }
 }

@@ -6,6 +6,7 @@
 mod apply;
 mod command;
 mod compact;
+mod doubts;
 mod history;
 mod image;
 mod index;
@@ -32,6 +33,7 @@ use rustc_hash::FxHashMap;
 pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
 pub use compact::Move;
+pub use doubts::{Doubts, Trust};
 pub use image::{Frozen, Image};
 pub use paged::Paged;
 pub use prefetch::{Held, Prefetch};
@@ -136,6 +138,7 @@ pub struct Catalog {
     /// The index of the last entry applied.
     position: u64,
     history: History,
+    doubts: Doubts,
     clock_unix_s: u32,
     times_forced: Option<u32>,
     last_purge: ExtentGeneration,
@@ -162,6 +165,7 @@ impl Catalog {
         Self {
             position: 0,
             history: History::default(),
+            doubts: Doubts::default(),
             clock_unix_s: 0,
             times_forced: None,
             last_purge: ExtentGeneration(0),

@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 use kvkeep_space::Occupied;
 
 use crate::{
-    Catalog, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber,
+    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber,
     command::{check_version, well_formed},
     image::{Additions, Header, Row},
     index::{Index, IndexPart, hash},
@@ -59,6 +59,9 @@ impl Catalog {
         let Additions { clock_unix_s, times_forced, .. } = added;
         let mut catalog =
             Catalog { position, history, clock_unix_s, times_forced, last_mount, objects, ..Catalog::new(hash_seed) };
+        if version >= 3 {
+            catalog.doubts = Doubts::deserialize_reader(input)?;
+        }
         for (id, quota) in quotas {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;

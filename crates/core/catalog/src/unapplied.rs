@@ -18,7 +18,9 @@ impl Unapplied {
         match *command {
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
-            Command::Recover | Command::Forget { .. } => self.forgets = true,
+            Command::Recover | Command::Forget { .. } | Command::Doubt | Command::HistoryLost { .. } => {
+                self.forgets = true
+            }
             Command::AddCopy { name, .. } => _ = self.names.insert(name),
             _ => command.names(|name| _ = self.names.insert(name)),
         }

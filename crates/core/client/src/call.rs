@@ -188,6 +188,8 @@ pub enum Cause {
     NoRoom(NoRoom),
     #[error("the primary changed during the commit")]
     CommitLost,
+    #[error("no node is up to witness that the key's earlier value is gone")]
+    NoWitness,
     #[error("the buffer changed while it was being saved")]
     Changed,
     #[error("the call was cancelled")]

@@ -50,6 +50,7 @@ impl Task for Remove {
             Removed::Holds(object) => self.ask(cx, index, Some(object)),
             Removed::Done => self.answers[index] = Some(Status::Removed.into()),
             Removed::Miss => self.answers[index] = Some(Status::Miss.into()),
+            Removed::Unwitnessed => self.answers[index] = Some(Cause::NoWitness.into()),
         }
         Ok(())
     }

@@ -237,6 +237,7 @@ impl Save {
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
                 Committed::Saved => self.settle(index, Status::Saved),
+                Committed::Unwitnessed => self.settle(index, Cause::NoWitness),
                 Committed::Gone if resent => {
                     probe::reached("client: an ambiguous commit");
                     self.settle(index, Cause::CommitLost);

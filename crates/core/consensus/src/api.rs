@@ -24,6 +24,9 @@ pub struct Config {
     pub snapshot_after_bytes: u64,
     /// Memory holds this much of the stored log. The rest is read back when it is needed.
     pub log_memory_bytes: u64,
+    /// A leader that needed every voter, or an operator's order, begins its term with this proposal, since two bad disks
+    /// may have cost it history. It comes before the entry that ends its voters' recovery, so every later leader has it too.
+    pub doubt: Option<Bytes>,
 }
 
 impl Config {
@@ -35,6 +38,7 @@ impl Config {
             timings: Timings::default(),
             snapshot_after_bytes: 64 << 20,
             log_memory_bytes: LOG_MEMORY_BYTES,
+            doubt: None,
         }
     }
 }

@@ -73,7 +73,10 @@ pub struct Master {
 impl Master {
     /// `seed` must be secret, and fresh at each start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, unix_s: u32) -> Self {
-        let consensus = Consensus::new(config.consensus.clone(), restored, derive(&seed, "consensus"), now);
+        let mut doubt = Vec::new();
+        Command::Doubt.append_to(&mut doubt);
+        let group = kvkeep_consensus::Config { doubt: Some(doubt.into()), ..config.consensus.clone() };
+        let consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {

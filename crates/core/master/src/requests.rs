@@ -78,7 +78,7 @@ impl Master {
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
             (AdminRequest::Recover, _) => {
-                if let Some(lost) = self.as_primary(now, |primary, _| primary.lost_epoch()).flatten() {
+                if let Some(lost) = self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten() {
                     self.out.propose(&Command::Recover);
                     self.promote(now, Epoch(lost.0 + 1));
                 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
-    Time,
+    NamespaceId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus},
 };
 
@@ -31,7 +31,22 @@ impl Master {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
         }
+        problems.extend(self.witnesses_of_lost_history(catalog).into_iter().map(|disk| {
+            let message = format!(
+                "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
+            );
+            Problem::new("history_lost", disk, message)
+        }));
         problems
+    }
+
+    /// Those that the log names, and on the primary any others that it has refused.
+    fn witnesses_of_lost_history(&self, catalog: &Catalog) -> BTreeSet<NamespaceId> {
+        let mut disks: BTreeSet<_> = catalog.doubts().lost.values().copied().collect();
+        if let Role::Primary(primary) = &self.role {
+            disks.extend(primary.disks_ahead());
+        }
+        disks
     }
 
     pub(crate) fn log_new_problems(&mut self, now: Time) {
@@ -58,6 +73,7 @@ impl Master {
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
             status.departed = departed.contains(&status.id);
+            status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
                 primary.describe(catalog, number, &mut status);
             }
@@ -83,6 +99,7 @@ impl Master {
             problems: self.problems(catalog),
             masters,
             waiting_for: group.waiting_for,
+            withholding: !catalog.doubts().awaited.is_empty(),
             namespaces,
             tenants: (catalog.tenants().iter())
                 .map(|tenant| TenantStatus {

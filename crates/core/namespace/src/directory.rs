@@ -1,6 +1,6 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
-use kvkeep_catalog::{Catalog, NamespaceNumber, Slot};
+use kvkeep_catalog::{Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
     Address, NamespaceId,
     mount::Health,
@@ -94,7 +94,11 @@ fn each_readable<'a>(
     // The best that any copy offers.
     let mut best = Err(Found::Miss);
     for &slot in copies.iter().filter(|&&slot| catalog.is_live(slot)) {
-        let this = access(catalog.namespace_of(slot)).map(|site| visit(slot, site));
+        let this = match catalog.trust(slot) {
+            Trust::Trusted => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),
+            Trust::Doubted => Err(Found::Later),
+            Trust::Lost => Err(Found::Miss),
+        };
         if matches!((&best, &this), (_, Ok(())) | (Err(Found::Miss | Found::Hidden), _) | (Err(_), Err(Found::Later))) {
             best = this;
         }

@@ -12,7 +12,7 @@
 //! let rebuild = namespaces.begin_rebuild(number, key).unwrap();
 //! namespaces.finish_rebuild(rebuild.run());
 //! let serving = namespaces.serving(number).unwrap();
-//! let (hold, grant) = serving.allocate(catalog.namespace(number), tenant, identity, 4096).unwrap();
+//! let (hold, grant) = serving.allocate(catalog, tenant, identity, 4096).unwrap();
 //! let (proposed, place) = hold.propose();
 //! namespaces.settle(proposed, verdict);
 //! let found = namespaces.directory().look_up(catalog, &[]);
@@ -74,8 +74,8 @@
 //! ```
 //! Allocating in a namespace that may not be open:
 //! ```compile_fail,E0599
-//! # fn wrong(namespace: &mut kvkeep_namespace::Namespace, logged: &kvkeep_catalog::Namespace) {
-//! namespace.allocate(logged, todo!(), todo!(), 4096);
+//! # fn wrong(namespace: &mut kvkeep_namespace::Namespace, catalog: &kvkeep_catalog::Catalog) {
+//! namespace.allocate(catalog, todo!(), todo!(), 4096);
 //! # }
 //! ```
 //! Freeing the range of a record that the log has not removed:

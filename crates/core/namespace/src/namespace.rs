@@ -27,8 +27,6 @@ pub struct Namespace {
     pub(crate) state: State,
     pub(crate) address: Address,
     pub(crate) is_lent: bool,
-    /// The log is known to have lost history, so any record may be of a removed object.
-    pub(crate) is_suspect: bool,
     pub(crate) releases: Releases,
 }
 
@@ -40,7 +38,7 @@ pub enum Visibility<'a> {
 }
 
 impl Namespace {
-    pub(crate) fn new(now: Time, mounted: &Mounted, is_suspect: bool) -> Self {
+    pub(crate) fn new(now: Time, mounted: &Mounted) -> Self {
         Self {
             id: mounted.id,
             link: None,
@@ -51,7 +49,6 @@ impl Namespace {
             state: if mounted.is_dormant() { State::Dormant } else { State::Quarantined(None) },
             address: mounted.disk.address.clone(),
             is_lent: mounted.owner.is_some(),
-            is_suspect,
             releases: Releases::new(mounted.disk.geometry),
         }
     }
@@ -72,7 +69,7 @@ impl Namespace {
     #[inline]
     pub fn visibility(&self) -> Visibility<'_> {
         match (&self.state, self.health) {
-            _ if self.silent || self.is_suspect => Visibility::Hidden,
+            _ if self.silent => Visibility::Hidden,
             (State::Serving(serving), Health::Good | Health::ReadOnly | Health::Behind) => Visibility::Visible(serving),
             // A disk that can't write can't persist a fence either.
             (State::Quarantined(_), Health::Good) => Visibility::Soon,

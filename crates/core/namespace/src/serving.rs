@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::{Namespace as Logged, NamespaceNumber, Place, Record};
+use kvkeep_catalog::{Catalog, Namespace as Logged, NamespaceNumber, Place, Record};
 use kvkeep_protocol::{
     Address, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
     data::{Grant, GrantKey},
@@ -82,11 +82,12 @@ impl Serving {
     /// Takes ranges for one copy of an object, and seals the permission to write them, at the highest priority.
     pub fn allocate(
         &mut self,
-        logged: &Logged,
+        catalog: &Catalog,
         tenant: TenantId,
         identity: &Identity,
         bytes: u64,
     ) -> Option<(Hold, Grant)> {
+        let logged = catalog.namespace(self.number);
         let leaves_out_records = self.free_bytes() + logged.usage.bytes <= logged.mounted.disk.geometry.data.length;
         assert!(
             leaves_out_records || probe::broken(Guard::RebuildFromRecords) || probe::broken(Guard::FreeAfterCommit),
@@ -105,6 +106,7 @@ impl Serving {
             mount: place.mount,
             generation: place.generation,
             extents: place.extents.clone(),
+            committed: catalog.mark().position,
             seal: [0; 16],
             priority: u8::MAX,
         };

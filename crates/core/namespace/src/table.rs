@@ -30,7 +30,6 @@ pub struct Namespaces {
     nonce: u64,
     rebuilds: u64,
     releases_due: Vec<NamespaceNumber>,
-    are_suspect: bool,
 }
 
 /// What came of a rebuild.
@@ -92,21 +91,13 @@ impl Namespaces {
         let since =
             self.get(number).filter(|old| matches!(old.state, State::Quarantined(_))).map_or(now, |old| old.since);
         self.forget(number);
-        self.all[number.0 as usize] = Some(Namespace { since, ..Namespace::new(now, mounted, self.are_suspect) });
+        self.all[number.0 as usize] = Some(Namespace { since, ..Namespace::new(now, mounted) });
     }
 
     pub fn forget(&mut self, number: NamespaceNumber) {
         self.version += 1;
         if let Some(Namespace { state: State::Serving(serving), .. }) = self.all[number.0 as usize].take() {
             self.past_grants = self.past_grants.max(serving.last_grant);
-        }
-    }
-
-    /// Hides every namespace, or shows them again.
-    pub fn set_suspect(&mut self, are_suspect: bool) {
-        if mem::replace(&mut self.are_suspect, are_suspect) != are_suspect {
-            self.version += 1;
-            self.all.iter_mut().flatten().for_each(|namespace| namespace.is_suspect = are_suspect);
         }
     }
 

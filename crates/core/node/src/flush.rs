@@ -10,6 +10,7 @@ use std::{io, time::Duration};
 use kvkeep_protocol::{
     Time,
     data::Refusal,
+    mount::Mark,
     probe::{self, Guard},
 };
 
@@ -19,7 +20,7 @@ use crate::{
     superblock::{SEGMENT_SLOTS, Superblock},
 };
 
-/// How long cleared slots and a newer mark may wait for the disk. Nothing that was promised rests on either.
+/// How long cleared slots and a heartbeat's mark may wait for the disk. Nothing that was promised rests on either.
 const LAZY: Duration = Duration::from_secs(2);
 
 /// Index and superblock writes, and then a sync.
@@ -52,7 +53,9 @@ impl Flush {
 
 pub(crate) struct Flusher {
     /// The superblock that the disk is known to hold.
-    durable: Superblock,
+    pub durable: Superblock,
+    /// The primary waits until this mark is durable.
+    pub awaited_mark: Option<Mark>,
     pub waiting: Vec<Access>,
     pub running_since: Option<Time>,
     lazy_due: Time,
@@ -60,7 +63,7 @@ pub(crate) struct Flusher {
 
 impl Flusher {
     pub fn new(durable: Superblock) -> Self {
-        Self { durable, waiting: Vec::new(), running_since: None, lazy_due: Time::default() }
+        Self { durable, awaited_mark: None, waiting: Vec::new(), running_since: None, lazy_due: Time::default() }
     }
 }
 
@@ -80,6 +83,7 @@ impl Node {
         }
         let lazy = self.copies.is_dirty() || self.superblock != self.flusher.durable;
         let wanted = self.can_erase()
+            || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
             || self.monitor.is_failing()
             || (lazy && now >= self.flusher.lazy_due);
@@ -96,8 +100,12 @@ impl Node {
         if lazy_due {
             self.flusher.lazy_due = now + LAZY;
         }
+        // A write's grant carried a mark, which must be durable when the write is.
+        let is_mark_due = self.superblock.mark != self.flusher.durable.mark
+            && (self.flusher.awaited_mark.is_some() || !self.flusher.waiting.is_empty());
         // On a failing disk, this write is also the test of whether it has recovered.
         let superblock = (!self.fence_is_durable()
+            || is_mark_due
             || self.monitor.is_failing()
             || self.superblock.used_slots != self.flusher.durable.used_slots
             || (lazy_due && self.superblock != self.flusher.durable))
@@ -127,6 +135,7 @@ impl Node {
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;
             self.flusher.durable = superblock;
+            self.answer_witness();
         }
         for access in flush.covers {
             if self.held(&access).is_some() {

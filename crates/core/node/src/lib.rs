@@ -29,6 +29,7 @@ mod schedule;
 mod session;
 mod store;
 mod superblock;
+mod witness;
 
 pub use access::{Access, Pin, WriteId};
 pub use audit::{Audit, audit};

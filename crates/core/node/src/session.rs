@@ -168,11 +168,12 @@ impl Node {
                 }
             }
             NodeOrder::Alive { mark, oldest_grant } => {
-                if let Some(fence) = self.fence.as_mut().filter(|fence| same_epoch(fence.mark, mark)) {
+                if let Some(fence) = self.fence.as_mut().filter(|fence| fence.mark.is_same_epoch(mark)) {
                     fence.raise_floor(oldest_grant);
-                    self.superblock.mark = self.superblock.mark.max(Some(mark));
+                    self.raise_mark(mark);
                 }
             }
+            NodeOrder::Witness(mark) => self.witness(mark),
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. }
                 if self.fence_epoch() != self.session.primary.map(|(_, epoch)| epoch) => {}
@@ -207,12 +208,13 @@ impl Node {
             return;
         }
         match &mut self.fence {
-            Some(fence) if same_epoch(fence.mark, mark) && fence.mount == mount => fence.key = key,
+            Some(fence) if fence.mark.is_same_epoch(mark) && fence.mount == mount => fence.key = key,
             _ => {
                 self.stop_writers(Refusal::Fenced);
                 self.fence = Some(Fence::new(mark, mount, key));
-                let seen = self.superblock.mark.filter(|seen| same_epoch(*seen, mark));
+                let seen = self.superblock.mark.filter(|seen| seen.is_same_epoch(mark));
                 self.superblock.mark = seen.max(Some(mark));
+                self.flusher.awaited_mark = None;
                 self.superblock.cluster = Some(cluster);
                 self.superblock.mount = Some(mount);
             }
@@ -281,8 +283,4 @@ impl Node {
             self.effects.push(Effect::Send(connection, ToMaster::Node(self.namespace(), message)));
         }
     }
-}
-
-fn same_epoch(a: Mark, b: Mark) -> bool {
-    (a.epoch, a.nonce) == (b.epoch, b.nonce)
 }

@@ -108,6 +108,10 @@ impl Node {
             return Err(fenced("extent"));
         }
         entry.extents.iter().for_each(|extent| fence.admitted.set(*extent, generation));
+        let mark = Mark { epoch: generation.epoch(), position: grant.committed, nonce: fence.mark.nonce };
+        if !probe::broken(Guard::MarkWithWrite) {
+            self.raise_mark(mark);
+        }
         for older in overtaken {
             self.drop_copy(older, Refusal::Fenced);
         }

@@ -45,7 +45,7 @@ pub enum AdminReply {
     Done,
     NotPrimary,
     Refused(String),
-    /// Nothing was done, for a reason that should soon pass.
+    /// It was not done, or not finished, for a reason that should soon pass.
     Busy(String),
 }
 
@@ -67,6 +67,9 @@ pub struct ClusterStatus {
     pub masters: Vec<MasterStatus>,
     /// The masters without which no primary can safely be elected.
     pub waiting_for: Vec<Address>,
+    /// Restored records are not served yet, because some disks have yet to show that no history was lost.
+    #[serde(default)]
+    pub withholding: bool,
     pub namespaces: Vec<NamespaceStatus>,
     pub tenants: Vec<TenantStatus>,
     pub totals: Totals,

@@ -114,6 +114,9 @@ pub struct Grant {
     /// Their lengths add up to the footprint that was asked for.
     #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub extents: Few<Extent>,
+    /// How far the log had committed, in that epoch. The node stores this with the write, and so becomes a witness of
+    /// whatever removed the key's earlier value.
+    pub committed: u64,
     /// From [`GrantKey::seal`], so that a client can neither forge nor alter a grant.
     pub seal: [u8; 16],
     /// Higher for an object that is likelier to be read again. A hint, which the seal does not cover.
@@ -144,7 +147,8 @@ impl GrantKey {
     /// SipHash-2-4 of everything in the grant but its address, its priority and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
         let mut message = smallvec::SmallVec::<[u8; 128]>::new();
-        let sealed = (tenant, identity, grant.namespace, grant.mount, grant.generation, &grant.extents[..]);
+        let sealed =
+            (tenant, identity, grant.namespace, grant.mount, grant.generation, grant.committed, &grant.extents[..]);
         sealed.serialize(&mut message).expect("writing to memory cannot fail");
         SipHasher24::new_with_key(&self.0).hash(&message).as_bytes()
     }

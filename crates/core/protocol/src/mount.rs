@@ -1,8 +1,8 @@
 //! How a namespace comes to be open, between its node and the primary.
 //!
 //! ```text
-//! node: Mount ─▶ Fenced ──────▶ (Report pages) ──▶ Heartbeat, Lost, Copied
-//! primary:    Fence       (SendReport)         Open     Alive, Release, Copy
+//! node: Mount ─▶ Fenced ──────▶ (Report pages) ──▶ Heartbeat, Lost, Copied, Witnessed
+//! primary:    Fence       (SendReport)         Open     Alive, Release, Copy, Witness
 //! ```
 //!
 //! A node sends `Mount` on every new connection to a primary, on every new epoch, and when told to `Remount`. It sends
@@ -55,6 +55,8 @@ pub enum NodeMessage {
     Pong(u64),
     /// The [`NodeOrder::Erase`] with this bound is durable.
     Erased(ExtentGeneration),
+    /// Answers a [`NodeOrder::Witness`] with the mark that is now durable.
+    Witnessed(Mark),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -104,6 +106,8 @@ pub enum NodeOrder {
         below: ExtentGeneration,
         purges: Vec<(TenantId, ExtentGeneration)>,
     },
+    /// Make this mark durable now. The answer to a removal waits for it.
+    Witness(Mark),
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or
@@ -139,6 +143,12 @@ pub struct Mark {
     pub position: u64,
     /// Random for each epoch, since a history that was lost may have used the same number.
     pub nonce: u64,
+}
+
+impl Mark {
+    pub fn is_same_epoch(self, other: Self) -> bool {
+        (self.epoch, self.nonce) == (other.epoch, other.nonce)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

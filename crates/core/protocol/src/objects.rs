@@ -224,6 +224,8 @@ pub enum NoRoom {
     LargerThanQuota,
     #[error("the object does not fit beside the pinned objects")]
     Pinned,
+    #[error("the masters have lost history, and wait for `kvkeep recover`")]
+    HistoryLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -233,6 +235,8 @@ pub enum Committed {
     /// object was never stored and the put may start over. Otherwise it may have been stored and then removed, so the
     /// put must end as unavailable: starting over could bring back a removed value.
     Gone,
+    /// It is stored, but it may have replaced another object and no node is up to witness that. The put is unavailable.
+    Unwitnessed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -243,4 +247,6 @@ pub enum Removed {
     Holds(ObjectId),
     /// No object was named, and the key holds none.
     Miss,
+    /// `Done` or `Miss`, but no node is up to witness it. The remove is unavailable.
+    Unwitnessed,
 }

@@ -41,6 +41,14 @@ pub enum Guard {
     RecoveryForgets,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
+    /// Broken: a removal is acknowledged before any node has stored a mark of it.
+    Witnesses,
+    /// Broken: a node does not store a grant's mark with the write.
+    MarkWithWrite,
+    /// Broken: restored records are served before the disks have shown their marks.
+    RollCall,
+    /// Broken: lost history does not go into the log.
+    LostHistoryLogged,
 }
 
 #[cfg(not(feature = "probes"))]

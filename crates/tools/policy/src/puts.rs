@@ -296,6 +296,7 @@ impl Bench {
             NodeOrder::SendReport { mount, .. } => {
                 NodeMessage::Report { mount, from: 0, copies: Default::default(), next: None }
             }
+            NodeOrder::Witness(mark) => NodeMessage::Witnessed(mark),
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             _ => return,
         };

@@ -58,6 +58,7 @@ pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
         mount: MountGeneration(1),
         generation: ExtentGeneration::new(Epoch(epoch), 1),
         extents: Default::default(),
+        committed: 0,
         seal: [0; 16],
         priority: 0,
     };

@@ -339,7 +339,8 @@ impl Consensus {
         // A voter that restarted after another had voted may have backed a later leader meanwhile, and forgotten.
         let polled = |(who, vote): (&Address, &Standing)| ballot.polled.get(who).is_some_and(|at| at.boot == vote.boot);
         let every_voter = self.is_every_voter(&ballot.votes) && ballot.votes.iter().all(polled);
-        if !every_voter && !self.is_majority(&ballot.votes) {
+        let by_majority = self.is_majority(&ballot.votes);
+        if !every_voter && !by_majority {
             self.election.ballot = Some(ballot);
             return;
         }
@@ -354,7 +355,8 @@ impl Consensus {
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
         self.election.forced_without_loss = survivors.is_some() && self.hold_every_commit(&ballot.votes);
+        let is_in_doubt = !by_majority || survivors.is_some();
         let opening = self.opening_membership(survivors);
-        self.begin_leading(voted, opening);
+        self.begin_leading(voted, opening, is_in_doubt);
     }
 }

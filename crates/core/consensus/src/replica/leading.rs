@@ -163,11 +163,19 @@ impl Consensus {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
 
-    pub(super) fn begin_leading(&mut self, voted: BTreeMap<Address, BootId>, membership: Option<Membership>) {
+    pub(super) fn begin_leading(
+        &mut self,
+        voted: BTreeMap<Address, BootId>,
+        membership: Option<Membership>,
+        is_in_doubt: bool,
+    ) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
         self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
+        if let Some(doubt) = self.config.doubt.clone().filter(|_| is_in_doubt && !self.log().never_held_proposals()) {
+            self.append(Payload::Proposal(doubt));
+        }
         if let Some(membership) = membership {
             self.append(Payload::Membership(Box::new(membership)));
         }

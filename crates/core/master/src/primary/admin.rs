@@ -1,10 +1,14 @@
 //! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command};
+use kvkeep_catalog::{Catalog, Command, MAX_TENANTS};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply};
 
-use super::{barriers::Barriers, purges::Purges};
+use super::{
+    barriers::Barriers,
+    purges::Purges,
+    witnesses::{Answer, Witnesses},
+};
 use crate::context::{Caller, Context};
 
 /// What an answer waits for, once its command has been applied.
@@ -12,7 +16,7 @@ use crate::context::{Caller, Context};
 enum Until {
     Applied,
     Forgotten(NamespaceId),
-    Purged(ExtentGeneration),
+    Purged(TenantId, ExtentGeneration),
 }
 
 #[derive(Default)]
@@ -47,9 +51,16 @@ impl Admin {
     }
 
     pub fn purge(&mut self, cx: &mut Context, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
+        // The log may not know a tenant whose bytes are on the disks: its puts were cancelled, or a recovery gave them up.
+        if cx.catalog.tenant_number(tenant).is_none() {
+            if cx.catalog.tenants().len() >= MAX_TENANTS {
+                return refuse(cx, caller, format!("the cluster already has {MAX_TENANTS} other tenants"));
+            }
+            cx.out.propose(&Command::Enrol(tenant));
+        }
         let below = namespaces.divide_grants();
         cx.out.propose(&Command::Purge { tenant, below });
-        self.in_log.push(cx, (caller, Until::Purged(below)));
+        self.in_log.push(cx, (caller, Until::Purged(tenant, below)));
     }
 
     pub fn apply(&mut self, cx: &mut Context, caller: Caller, command: &Command) {
@@ -59,7 +70,7 @@ impl Admin {
 
     /// Meanwhile a new copy of a purged object would get a generation above the purge's, and might escape erasure.
     pub fn is_purge_in_log(&self) -> bool {
-        self.in_log.iter().any(|(_, until)| matches!(until, Until::Purged(_)))
+        self.in_log.iter().any(|(_, until)| matches!(until, Until::Purged(..)))
     }
 
     /// Returns whether the barrier was an operator's.
@@ -74,14 +85,25 @@ impl Admin {
         true
     }
 
-    pub fn answer_due(&mut self, cx: &mut Context, namespaces: &Namespaces, purges: &Purges) {
+    pub fn answer_due(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        purges: &Purges,
+        witnesses: &mut Witnesses,
+    ) {
         let catalog = cx.catalog;
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
             Until::Applied => true,
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true),
-            Until::Purged(below) => purges.is_done(catalog, namespaces, below),
+            Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
         };
-        self.waiting.extract_if(.., is_due).for_each(|(caller, _)| cx.out.answer(caller, AdminReply::Done));
+        for (caller, until) in self.waiting.extract_if(.., is_due) {
+            match until {
+                Until::Purged(tenant, _) => witnesses.hold(cx, tenant, caller, Answer::Purged),
+                Until::Applied | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
+            }
+        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {

@@ -261,5 +261,5 @@ pub(super) fn allocate(
     bytes: u64,
 ) -> (Hold, Grant) {
     let serving = namespaces.serving(home).expect("it was chosen");
-    serving.allocate(catalog.namespace(home), tenant, identity, bytes).expect("it has room")
+    serving.allocate(catalog, tenant, identity, bytes).expect("it has room")
 }

@@ -18,7 +18,9 @@ mod placement;
 mod purges;
 mod reads;
 mod reservations;
+mod roll_call;
 mod sweeps;
+mod witnesses;
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -31,7 +33,7 @@ use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Extent, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
     mount::{Health, NodeMessage},
-    objects::{Removed, Reply, Request, Reserve, Reserved},
+    objects::{NoRoom, Removed, Reply, Request, Reserve, Reserved},
     probe::{self, Guard},
 };
 use kvkeep_space::FreeMap;
@@ -50,7 +52,9 @@ use self::{
     purges::Purges,
     reads::{Read, Reads},
     reservations::{Reservation, Reservations},
+    roll_call::RollCall,
     sweeps::Sweeps,
+    witnesses::{Answer, Witnesses},
 };
 use crate::{
     context::{Caller, Context},
@@ -79,10 +83,12 @@ pub(crate) struct Primary {
     handover: Handover,
     purges: Purges,
     admin: Admin,
-    removals: Barriers<Caller>,
     /// Reserves that found no room while the policy was away, each with whether it is confirmed. They are tried again
     /// when it is back, and told to ask again if that takes until the next round.
     awaiting_policy: Vec<(Reserving, bool)>,
+    removals: Barriers<(TenantId, Caller)>,
+    witnesses: Witnesses,
+    roll_call: RollCall,
     /// The version of `namespaces` that copies last heard of.
     seen_version: u64,
     /// Connections that closed since the last flush.
@@ -110,6 +116,8 @@ impl Primary {
             admin: Admin::default(),
             removals: Barriers::default(),
             awaiting_policy: Vec::new(),
+            witnesses: Witnesses::default(),
+            roll_call: RollCall::new(catalog),
             seen_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
@@ -119,7 +127,8 @@ impl Primary {
     /// Clients need no answer: they ask again when the next primary announces itself.
     pub fn resign(&mut self, cx: &mut Context) {
         self.evictions.restore_victims(cx);
-        for caller in self.admin.callers().chain(self.handover.caller()).chain(self.reads.operators()) {
+        let waiting = self.admin.callers().chain(self.handover.caller()).chain(self.reads.operators());
+        for caller in waiting.chain(self.witnesses.operators()) {
             cx.out.answer(caller, AdminReply::NotPrimary);
         }
     }
@@ -159,7 +168,7 @@ impl Primary {
                 Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
                 None => self.reserve(cx, Reserving { caller, tenant, request }, false),
             },
-            Request::Commit(objects) => self.reservations.commit(cx, caller, tenant, objects),
+            Request::Commit(objects) => self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects),
             Request::Abort(objects) => {
                 self.end_waits_for_policy(cx, |asked| asked.caller.connection == caller.connection);
                 self.abort(tenant, &objects);
@@ -174,7 +183,7 @@ impl Primary {
             Request::Remove { .. } if cx.out.is_backed_up() => cx.out.reply(caller, Reply::Overloaded),
             Request::Remove { key, object: Some(object) } => {
                 cx.out.propose(&Command::Remove { name: Name { tenant, key }, object });
-                self.removals.push(cx, caller);
+                self.removals.push(cx, (tenant, caller));
             }
         }
     }
@@ -196,6 +205,7 @@ impl Primary {
             self.sweeps.log_clock(cx);
         }
         let own_disk = match cx.now < self.handover.no_grants_until {
+            _ if cx.catalog.doubts().is_lost_for(tenant) => Err(Reserved::Refused(NoRoom::HistoryLost)),
             true => Err(Reserved::Later),
             false => self.own_disk(cx.catalog, request),
         };
@@ -267,6 +277,7 @@ impl Primary {
         match (message, linked) {
             (NodeMessage::Mount(mount), _) => {
                 let request = MountRequest { connection: link, owner, namespace: id, mount };
+                self.roll_call.shown(cx, &request);
                 self.mounts.requested(&request);
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
@@ -292,6 +303,7 @@ impl Primary {
                 namespaces.ponged(number, ping);
                 self.mounts.ponged(cx, ping);
             }
+            (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
             _ => probe::reached("master: ignored an earlier instance's message"),
         }
@@ -319,9 +331,10 @@ impl Primary {
         self.handover = Handover::default();
     }
 
-    /// The latest epoch seen by a disk that has seen lost history, if there is one.
-    pub fn lost_epoch(&self) -> Option<Epoch> {
-        self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).max()
+    /// If history is known to be lost, the latest epoch that any disk is known to have seen.
+    pub fn lost_epoch(&self, catalog: &Catalog) -> Option<Epoch> {
+        let logged = (!catalog.doubts().lost.is_empty()).then(|| catalog.epoch());
+        self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
     }
 
     pub fn confirmed(&mut self, cx: &mut Context, up_to: ReadTicket) {
@@ -334,10 +347,10 @@ impl Primary {
         match read {
             Read::Reserve(asked) => self.reserve(cx, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
-            Read::Holder(caller, name) => {
-                let holder = cx.catalog.live_holder(name).map_or(Removed::Miss, |record| Removed::Holds(record.object));
-                cx.out.reply(caller, Reply::Removed(holder));
-            }
+            Read::Holder(caller, name) => match cx.catalog.live_holder(name) {
+                Some(record) => cx.out.reply(caller, Reply::Removed(Removed::Holds(record.object))),
+                None => self.witnesses.hold(cx, name.tenant, caller, Answer::Removed(Removed::Miss)),
+            },
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
             Read::Dump(Caller { connection, request }) => {
                 let image = cx.catalog.image_with(cx.config.run_all);
@@ -361,6 +374,8 @@ impl Primary {
             self.last_round = cx.now;
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
+            self.roll_call.review(cx, gap);
+            self.witnesses.review(cx, &self.namespaces);
             self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
             self.end_waits_for_policy(cx, |_| true);
             self.declined.review(cx);
@@ -369,7 +384,7 @@ impl Primary {
             self.copies.review(cx, &mut self.namespaces, &mut self.evictions);
             self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
             self.purges.review(cx, &self.namespaces, &mut self.sweeps);
-            self.admin.answer_due(cx, &self.namespaces, &self.purges);
+            self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }
         self.sweeps.review_expiry(cx);
     }
@@ -389,7 +404,8 @@ impl Primary {
         }
         self.mounts.review_contenders(cx, &self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
-        if !self.admin.is_purge_in_log() {
+        self.witnesses.flush(cx, &self.namespaces);
+        if !self.admin.is_purge_in_log() && !cx.catalog.doubts().concern_all() {
             self.copies.flush(cx, &mut self.namespaces, &mut self.evictions, &mut self.placement);
         }
         self.evict_ahead(cx);
@@ -422,6 +438,7 @@ impl Primary {
             Change::Mounted(number) => {
                 self.openings.abandon(number);
                 self.placement.reachability.forget(number);
+                self.witnesses.forget(cx.catalog.namespace(number).mounted.id);
                 self.mounts.mounted(cx, &mut self.namespaces, number);
             }
             Change::Reported(ref confirmed) => {
@@ -431,7 +448,8 @@ impl Primary {
                 self.openings.reported(cx, &mut self.namespaces, number, key);
             }
             Change::Hidden(number) => self.hidden(cx, number),
-            Change::Forgotten(number, _) => {
+            Change::Forgotten(number, id) => {
+                self.witnesses.forget(id);
                 self.openings.abandon(number);
                 self.placement.reachability.forget(number);
                 self.namespaces.forget(number);
@@ -486,15 +504,15 @@ impl Primary {
     }
 
     fn passed(&mut self, cx: &mut Context, token: u64) {
-        self.reservations.passed(cx, token);
+        self.reservations.passed(cx, &mut self.witnesses, token);
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
-        if let Some(caller) = self.removals.passed(token) {
-            cx.out.reply(caller, Reply::Removed(Removed::Done));
+        if let Some((tenant, caller)) = self.removals.passed(token) {
+            self.witnesses.hold(cx, tenant, caller, Answer::Removed(Removed::Done));
         }
         if self.admin.passed(cx, token) {
             self.copies.audit_soon();
-            self.admin.answer_due(cx, &self.namespaces, &self.purges);
+            self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }
     }
 
@@ -505,7 +523,11 @@ impl Primary {
         status.silent = namespace.silent || namespace.health == Health::Stalled;
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
-        status.ahead = self.mounts.is_ahead(namespace.id);
+        status.ahead |= self.mounts.is_ahead(namespace.id);
+    }
+
+    pub fn disks_ahead(&self) -> impl Iterator<Item = NamespaceId> {
+        self.mounts.ahead().map(|ahead| ahead.namespace)
     }
 
     /// The disks that wait for `kvkeep recover` although the log has never heard of them.
@@ -521,6 +543,7 @@ impl Primary {
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);
         problems.extend(clashes::problems(catalog, &self.namespaces));
+        self.roll_call.problems(problems);
         problems.extend(self.copies.problem());
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);

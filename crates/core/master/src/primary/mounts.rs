@@ -12,7 +12,7 @@ use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
     admin::Problem,
     data::GrantKey,
-    mount::{Mark, Mount, MountRefusal, NodeOrder},
+    mount::{Mount, MountRefusal, NodeOrder},
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -31,6 +31,12 @@ pub(super) struct MountRequest {
     pub owner: Option<TenantId>,
     pub namespace: NamespaceId,
     pub mount: Mount,
+}
+
+impl MountRequest {
+    pub fn has_seen_lost_history(&self, catalog: &Catalog) -> bool {
+        self.mount.seen.is_some_and(|mark| !catalog.has_seen(mark))
+    }
 }
 
 /// A mount that waits to learn whether the instance that it would replace is alive.
@@ -76,14 +82,9 @@ impl Mounts {
         let known = cx.catalog.namespace_number(request.namespace).map(|it| &cx.catalog.namespace(it).mounted);
         if let Err(refusal) = check(cx.catalog, &request, known) {
             self.refuse(cx, &request, refusal);
-            if refusal == MountRefusal::HistoryLost {
-                probe::reached("master: a disk has seen lost history");
-                // Any record may now be of a removed object. A tenant's word for that is not taken.
-                if request.owner.is_none() {
-                    namespaces.set_suspect(true);
-                }
-                self.ahead.insert(request.namespace, request);
-            }
+        } else if request.has_seen_lost_history(cx.catalog) {
+            // The roll call has proposed that history is lost. No one is told until every master would act on that.
+            self.in_log.push(cx, request);
         } else if known.is_none_or(|old| old.yields_to(request.mount.instance, request.mount.replaces)) {
             // Zero is the table's own ping.
             let ping = cx.out.rng.random_range(1..u64::MAX);
@@ -156,6 +157,12 @@ impl Mounts {
     fn decided(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
         let MountRequest { connection, namespace: id, .. } = request;
         let still_connected = self.undecided.remove(&(connection, id));
+        if still_connected && request.has_seen_lost_history(cx.catalog) {
+            probe::reached("master: a disk has seen lost history");
+            self.refuse(cx, &request, MountRefusal::HistoryLost);
+            self.ahead.insert(id, request);
+            return;
+        }
         // With no answer, the node's next heartbeat draws a `Remount`.
         let Some(number) = cx.catalog.namespace_number(id).filter(|_| still_connected) else { return };
         let mounted = &cx.catalog.namespace(number).mounted;
@@ -198,13 +205,6 @@ impl Mounts {
     }
 
     pub fn problems(&self, problems: &mut Vec<Problem>) {
-        problems.extend(self.ahead().map(|MountRequest { namespace, mount, .. }| {
-            let message = format!(
-                "Disk {namespace} at {} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`.",
-                mount.disk.address
-            );
-            Problem::new("history_lost", namespace, message)
-        }));
         problems.extend(self.node_problems.values().flatten().cloned());
     }
 }
@@ -224,11 +224,5 @@ fn check(catalog: &Catalog, request: &MountRequest, known: Option<&Mounted>) -> 
     {
         return Err(MountRefusal::Invalid);
     }
-    // A disk with no records here has nothing to bring back, but would still refuse an epoch that isn't new to it.
-    let at_risk = |seen: Mark| known.is_some_and(|old| !old.forgetting) || seen.epoch >= epoch;
-    if seen.is_some_and(|seen| !catalog.has_seen(seen) && at_risk(seen)) {
-        Err(MountRefusal::HistoryLost)
-    } else {
-        Ok(())
-    }
+    Ok(())
 }

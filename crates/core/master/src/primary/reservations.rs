@@ -11,11 +11,15 @@ use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Few, KeyDigest, ObjectId, TenantId, Time,
     mount::CopyId,
-    objects::{Committed, Reply, Written},
+    objects::{Committed, Written},
     prefetch_whole, probe,
 };
 
-use super::{barriers::Barriers, eviction::Evictions};
+use super::{
+    barriers::Barriers,
+    eviction::Evictions,
+    witnesses::{Answer, Witnesses},
+};
 use crate::{
     context::{Caller, Context},
     saving::Saving,
@@ -101,6 +105,8 @@ struct Commit {
     caller: Caller,
     tenant: TenantId,
     objects: Vec<Written>,
+    /// Whether any of them may have taken the place of an earlier value.
+    may_replace: bool,
 }
 
 /// Whoever takes a reservation out must cancel or settle it.
@@ -134,28 +140,39 @@ impl Reservations {
         assert!(earlier.is_none(), "reserved one key twice");
     }
 
-    pub fn commit(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, objects: Vec<Written>) {
+    pub fn commit(
+        &mut self,
+        cx: &mut Context,
+        witnesses: &mut Witnesses,
+        caller: Caller,
+        tenant: TenantId,
+        objects: Vec<Written>,
+    ) {
         self.prefetch(objects.iter().map(|written| Name { tenant, key: written.key }));
         let mut in_log = false;
+        let mut may_replace = false;
         for (at, written) in objects.iter().enumerate() {
             let name = Name { tenant, key: written.key };
             let Some(reservation) = self.by_name.get_mut(&name).filter(|held| held.is_for(written)) else {
                 probe::reached("master: a commit had no reservation");
+                // If it was sent again, nothing says any longer what it replaced.
+                may_replace = true;
                 continue;
             };
             in_log = true;
+            may_replace |= reservation.save.replaces.is_some();
             reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
             if !reservation.is_proposed() {
                 reservation.propose(cx);
             }
         }
-        let commit = Commit { caller, tenant, objects };
-        if in_log { self.commits.push(cx, commit) } else { commit.answer(cx) }
+        let commit = Commit { caller, tenant, objects, may_replace };
+        if in_log { self.commits.push(cx, commit) } else { commit.answer(cx, witnesses) }
     }
 
-    pub fn passed(&mut self, cx: &mut Context, token: u64) {
+    pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
         if let Some(commit) = self.commits.passed(token) {
-            commit.answer(cx);
+            commit.answer(cx, witnesses);
         }
     }
 
@@ -190,12 +207,16 @@ impl Reservations {
 
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
-    fn answer(self, cx: &mut Context) {
+    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
         let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
             Some(record) if record.object == object => Committed::Saved,
             _ => Committed::Gone,
         };
-        let verdicts = self.objects.iter().map(verdict).collect();
-        cx.out.reply(self.caller, Reply::Committed(verdicts));
+        let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
+        if self.may_replace && verdicts.contains(&Committed::Saved) {
+            witnesses.hold(cx, self.tenant, self.caller, Answer::Committed(verdicts));
+        } else {
+            Answer::Committed(verdicts).give(cx, self.caller);
+        }
     }
 }

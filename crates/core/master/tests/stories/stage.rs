@@ -26,6 +26,7 @@ pub struct FakeNode {
     pub copies: Vec<CopyId>,
     pub beating: bool,
     pub reports: bool,
+    pub witnesses: bool,
     pub refusal: Option<MountRefusal>,
 }
 
@@ -124,7 +125,8 @@ impl Stage {
 
     pub fn add_disk(&mut self, id: NamespaceId, bytes: u64, max_extents: u64) {
         let geometry = Geometry { data: Extent { offset: 4096, length: bytes }, max_extents };
-        let disk = Disk { address: "node:1".into(), host: id.to_string(), geometry, write_budget: None };
+        let disk =
+            Disk { address: format!("{id}:1").as_str().into(), host: id.to_string(), geometry, write_budget: None };
         let mount = Mount {
             instance: InstanceId::default(),
             replaces: None,
@@ -134,8 +136,10 @@ impl Stage {
             problems: Vec::new(),
         };
         let link = ConnectionId(0);
-        self.nodes
-            .insert(id, FakeNode { link, mount, copies: Vec::new(), beating: true, reports: true, refusal: None });
+        self.nodes.insert(
+            id,
+            FakeNode { link, mount, copies: Vec::new(), beating: true, reports: true, witnesses: true, refusal: None },
+        );
         self.restart_node(id);
     }
 
@@ -247,6 +251,10 @@ impl Stage {
                 let copy = CopyId { generation: grant.generation, object: identity.object };
                 node.copies.push(copy);
                 NodeMessage::Copied { tenant, key: identity.key, copy, durable: true }
+            }
+            NodeOrder::Witness(mark) if node.witnesses => {
+                node.mount.seen = Some(mark);
+                NodeMessage::Witnessed(mark)
             }
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             NodeOrder::Erase { below, .. } => NodeMessage::Erased(below),

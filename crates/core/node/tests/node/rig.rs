@@ -174,6 +174,7 @@ impl Rig {
             mount: self.mount,
             generation: ExtentGeneration::new(self.epoch, self.counter),
             extents: blocks.iter().map(extent).collect(),
+            committed: 0,
             seal: [0; 16],
             priority: 0,
         };

@@ -144,6 +144,7 @@ impl Rig {
             mount: MountGeneration(1),
             generation: ExtentGeneration::new(self.mark.epoch, self.counter),
             extents: [first, second].into_iter().filter(|extent| extent.length > 0).collect(),
+            committed: 0,
             seal: [0; 16],
             priority: 0,
         };
