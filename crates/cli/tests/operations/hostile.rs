@@ -154,12 +154,16 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
     let (mut mounts, mut next) = (std::collections::HashMap::new(), Vec::new());
     let (mut reserves, mut opened) = (std::collections::HashMap::new(), 0);
     for step in 0..steps(30_000) as u64 {
-        let message = next.pop().unwrap_or_else(|| match (draw.0.random(), draw.of(&disks)) {
+        let mut message = next.pop().unwrap_or_else(|| match (draw.0.random(), draw.of(&disks)) {
             (true, disk) => {
                 ToMaster::Node(disk, draw.node_message(*mounts.entry(disk).or_default(), &tenants, &port.address()))
             }
             (false, _) => ToMaster::Request(RequestId(step), draw.request(&disks, address_of)),
         });
+        // A false mark ends the liar's own puts, so those are kept for the last quarter.
+        if let ToMaster::Node(_, NodeMessage::Mount(mount)) = &mut message {
+            mount.seen.take_if(|_| step < steps(30_000) as u64 * 3 / 4);
+        }
         if let ToMaster::Request(id, Request::Reserve(reserve)) = &message {
             reserves.insert(*id, reserve.objects.clone());
         }

@@ -175,12 +175,12 @@ fn format_version_1_still_opens() {
 #[test]
 fn a_later_format_is_refused_by_its_version() {
     let mut bytes = snapshot(&after([]));
-    bytes[0] = 3;
+    bytes[0] = FORMAT_VERSION + 1;
     let errors = [
         Catalog::read(&mut &bytes[..], 1, run_in_turn, |_, _, _| {}).unwrap_err(),
         Command::decode_entry(&bytes).unwrap_err(),
     ];
-    assert!(errors.iter().all(|error| error.to_string().contains("format version 3")));
+    assert!(errors.iter().all(|error| error.to_string().contains(&format!("format version {}", bytes[0]))));
 }
 
 #[test]

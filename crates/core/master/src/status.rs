@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
-    NamespaceId, Time,
+    NamespaceId, TenantId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus},
 };
 
@@ -31,18 +31,23 @@ impl Master {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
         }
-        problems.extend(self.witnesses_of_lost_history(catalog).into_iter().map(|disk| {
-            let message = format!(
-                "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
-            );
-            Problem::new("history_lost", disk, message)
-        }));
+        for (disk, owner) in self.witnesses_of_lost_history(catalog) {
+            let message = match owner {
+                None => format!(
+                    "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
+                ),
+                Some(tenant) => format!(
+                    "Disk {disk}, lent by tenant {tenant}, says that the masters have lost history, so that tenant is not served. Run `kvkeep recover`, or if you doubt its word, purge the tenant."
+                ),
+            };
+            problems.push(Problem::new("history_lost", disk, message));
+        }
         problems
     }
 
-    /// Those that the log names, and on the primary any others that it has refused.
-    fn witnesses_of_lost_history(&self, catalog: &Catalog) -> BTreeSet<NamespaceId> {
-        let mut disks: BTreeSet<_> = catalog.doubts().lost.values().copied().collect();
+    /// Those that the log names, and on the primary any others that it has refused, each with its lender.
+    fn witnesses_of_lost_history(&self, catalog: &Catalog) -> BTreeSet<(NamespaceId, Option<TenantId>)> {
+        let mut disks: BTreeSet<_> = catalog.doubts().lost.iter().map(|(&owner, &disk)| (disk, owner)).collect();
         if let Role::Primary(primary) = &self.role {
             disks.extend(primary.disks_ahead());
         }

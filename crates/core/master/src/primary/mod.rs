@@ -341,6 +341,7 @@ impl Primary {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
             waiting.reads.into_iter().for_each(|read| self.serve(cx, read));
         }
+        self.witnesses.flush(cx, &self.namespaces);
     }
 
     fn serve(&mut self, cx: &mut Context, read: Read) {
@@ -526,8 +527,8 @@ impl Primary {
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }
 
-    pub fn disks_ahead(&self) -> impl Iterator<Item = NamespaceId> {
-        self.mounts.ahead().map(|ahead| ahead.namespace)
+    pub fn disks_ahead(&self) -> impl Iterator<Item = (NamespaceId, Option<TenantId>)> {
+        self.mounts.ahead().map(|ahead| (ahead.namespace, ahead.owner))
     }
 
     /// The disks that wait for `kvkeep recover` although the log has never heard of them.

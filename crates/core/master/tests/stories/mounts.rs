@@ -188,14 +188,14 @@ fn a_disk_that_has_seen_lost_history_serves_nothing_until_it_is_emptied() {
     stage.folder = MemoryFolder::with_files(backup);
     stage.restart();
     stage.pass_ms(2000);
-    assert_eq!((stage.node(0).refusal, stage.find(0)), (Some(MountRefusal::HistoryLost), Found::Hidden));
+    assert_eq!((stage.node(0).refusal, stage.find(0)), (Some(MountRefusal::HistoryLost), Found::Miss));
     assert!(stage.namespace(0).ahead);
 
     // The key is absent at once, before its record has been swept away.
     stage.hold_jobs = true;
     assert_eq!(stage.admin(AdminRequest::Recover), AdminReply::Done);
     let removal = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: None });
-    assert_eq!((stage.find(0), removal), (Found::Miss, Some(Reply::Removed(Removed::Miss))));
+    assert_eq!((stage.find(0), removal), (Found::Miss, Some(Reply::Removed(Removed::Unwitnessed))));
     stage.release_jobs();
     stage.pass_ms(500);
     assert_eq!((stage.namespace(0).state, stage.find(0)), (NamespaceState::Open, Found::Miss));
