@@ -5,11 +5,13 @@ mod free_map;
 mod headroom;
 mod occupied;
 mod page;
-mod placement;
 mod runs;
+mod stripe;
 mod tree;
+mod turns;
 
 pub use free_map::{Conflict, FreeMap};
 pub use headroom::{Headroom, is_full, outgrows};
 pub use occupied::Occupied;
-pub use placement::{RUN_BYTES, SPREAD, Turns, starts_run};
+pub use stripe::{Next, Stripe};
+pub use turns::{Turns, weight};

@@ -1,6 +1,6 @@
 //! When to evict, and where to write.
 
-use kvkeep_space::{Headroom, Turns, is_full, outgrows};
+use kvkeep_space::{Headroom, Next, Stripe, Turns, is_full, outgrows, weight};
 use rand::{SeedableRng, rngs::SmallRng};
 
 #[test]
@@ -20,7 +20,7 @@ fn a_chain_may_fill_nine_tenths_of_the_disks() {
 #[test]
 fn turns_follow_size_and_free_space_whatever_is_written_out_of_turn() {
     let (mut turns, rng) = (Turns::default(), &mut SmallRng::seed_from_u64(1));
-    turns.set_disks([(0, 100, 0), (1, 400, 0), (2, 100, 100), (3, 200, 0)]);
+    turns.set_disks((0..).zip([(100, 0), (400, 0), (100, 100), (200, 0)].map(|(size, free)| weight(size, free, 0.0))));
     let mut counts = [0u32; 4];
     for write in 0..100_000 {
         let disk = if write % 7 == 0 { 3 } else { turns.iter().next().unwrap() };
@@ -33,7 +33,7 @@ fn turns_follow_size_and_free_space_whatever_is_written_out_of_turn() {
 #[test]
 fn a_disk_that_was_passed_over_earns_no_burst() {
     let (mut turns, rng) = (Turns::default(), &mut SmallRng::seed_from_u64(1));
-    turns.set_disks([(0, 100, 0), (1, 100, 0)]);
+    turns.set_disks([(0, 100.0), (1, 100.0)]);
     (0..1000).for_each(|_| turns.take(1, 1, true, rng));
     let mut next = || {
         let disk = turns.iter().next().unwrap();
@@ -41,4 +41,30 @@ fn a_disk_that_was_passed_over_earns_no_burst() {
         disk
     };
     assert!((0..100).filter(|_| next() == 0).count() < 55);
+}
+
+/// The nodes of a prefix that is saved `turn` blocks at a time, as letters.
+fn stripe(node_count: usize, blocks: usize, turn: usize) -> String {
+    let mut nodes = Vec::new();
+    while nodes.len() < blocks {
+        let mut stripe = Stripe::new(node_count, nodes.iter().rev().copied());
+        for _ in 0..turn {
+            let node = match stripe.next() {
+                Next::On(node) => node,
+                Next::Apart(taken) => ('A'..).find(|node| !taken.contains(node)).unwrap(),
+            };
+            stripe.push(node);
+            nodes.push(node);
+        }
+    }
+    nodes.into_iter().collect()
+}
+
+#[test]
+fn a_prefix_widens_to_the_root_of_the_nodes_however_it_is_saved() {
+    for turn in [1, 3, 24] {
+        assert_eq!(stripe(3, 24, turn), "AAAAAAAABBBBBBBBABABABAB");
+        assert_eq!(stripe(16, 24, turn), "AAAABBBBCCCCDDDDABCDABCD");
+        assert_eq!(stripe(400, 24, turn), "ABCDEFGHIJKLMNOPQRSTABCD");
+    }
 }

@@ -44,9 +44,6 @@ pub struct Args {
     /// How long a disk may be dormant before its records are dropped. [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub retention: Option<Duration>,
-    /// How many nodes one prefix takes turns among. More load faster, and lose more when a node fails. [default: 2]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
-    pub spread: Option<u16>,
     /// An object gets another copy while each is read faster than this, a second. [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub hot_rate: Option<u64>,
@@ -60,7 +57,6 @@ impl Args {
         config.max_records = self.max_records.unwrap_or(config.max_records);
         config.lease = self.lease.unwrap_or(config.lease);
         config.retention = self.retention.unwrap_or(config.retention);
-        config.spread = self.spread.map_or(config.spread, usize::from);
         config.hot_bytes_per_s = self.hot_rate.unwrap_or(config.hot_bytes_per_s);
         ensure!(config.lease > SILENT_AFTER, "--lease must be over {SILENT_AFTER:?}");
         ensure!(config.retention >= Duration::from_secs(1), "--retention must be at least 1s");
@@ -136,7 +132,7 @@ mod tests {
     #[test]
     fn the_help_states_the_real_defaults() {
         let stated = "--max-records 200000000 --snapshot-after 64MiB --election-timeout 300ms --lease 10s \
-                      --retention 7d --spread 2 --hot-rate 256MiB";
+                      --retention 7d --hot-rate 256MiB";
         assert_eq!(format!("{:?}", config(stated).unwrap()), format!("{:?}", config("").unwrap()));
     }
 }

@@ -4,7 +4,7 @@
 
 use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used, WriteBudget};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
-use kvkeep_space::{FreeMap, Headroom, SPREAD, Turns, outgrows, starts_run};
+use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, outgrows, weight};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -16,8 +16,6 @@ pub struct Settings {
     pub evict_ahead: bool,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
-    /// The size of a block before compression, which says where a chain moves to its next disk.
-    pub block_size: u64,
     pub seed: u64,
 }
 
@@ -119,7 +117,7 @@ impl Cache {
     pub fn request(&mut self, now: Time, chain: &[u64], bytes: u64) -> usize {
         if self.requests.is_multiple_of(PLACEMENT_PERIOD) {
             self.turns.set_disks(self.disks.iter().enumerate().map(|(id, Disk { map, spare_bytes, .. })| {
-                (id, map.capacity_bytes() - spare_bytes, map.free_bytes().saturating_sub(*spare_bytes))
+                (id, weight(map.capacity_bytes() - spare_bytes, map.free_bytes().saturating_sub(*spare_bytes), 0.0))
             }));
         }
         self.requests += 1;
@@ -151,15 +149,15 @@ impl Cache {
         let mut declining = false;
         let parent = hits.last().map(|hit| hit.slot).filter(|&parent| !self.policy.is_shared(parent));
         let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
-        let mut disks: Vec<_> = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk)).collect();
-        disks.dedup();
+        let earlier = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk));
+        let mut stripe = Stripe::new(self.disks.len(), earlier);
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
                 self.policy.touch_chain(now, &[Used { key, slot, size: 0 }]);
                 continue;
             }
-            let disk = self.place(&mut disks, depth, bytes);
+            let disk = self.place(&mut stripe, bytes);
             declining |= self.settings.evict_ahead
                 && depth > 0
                 && outgrows((depth as u64 + 1) * bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
@@ -181,13 +179,16 @@ impl Cache {
         }
     }
 
-    /// As a master with the default spread does. `disks` are those that the chain has run on, the latest first.
-    fn place(&mut self, disks: &mut Vec<usize>, depth: usize, bytes: u64) -> usize {
-        let kept = disks.get(if starts_run(depth as u32, self.settings.block_size) { SPREAD - 1 } else { 0 }).copied();
-        let disk = kept.or_else(|| self.turns.iter().find(|disk| !disks.contains(disk))).unwrap_or_else(|| disks[0]);
-        self.turns.take(disk, bytes, kept.is_none(), &mut self.rng);
-        disks.retain(|&other| other != disk);
-        disks.insert(0, disk);
+    /// As a master does, if each disk is a node.
+    fn place(&mut self, stripe: &mut Stripe<usize>, bytes: u64) -> usize {
+        let (disk, in_turn) = match stripe.next() {
+            Next::On(disk) => (disk, false),
+            Next::Apart(taken) => {
+                (self.turns.iter().find(|disk| !taken.contains(disk)).unwrap_or_else(|| taken[0]), true)
+            }
+        };
+        self.turns.take(disk, bytes, in_turn, &mut self.rng);
+        stripe.push(disk);
         disk
     }
 

@@ -22,8 +22,6 @@ use crate::{
 
 /// Thousandths of the distinct blocks.
 const DEFAULT_SIZES: [usize; 7] = [5, 10, 20, 50, 100, 200, 500];
-/// Without a model: 512 tokens of Llama 3 8B in fp8.
-const USUAL_BLOCK_SIZE: u64 = 32 << 20;
 const PLOT_WIDTH: f64 = 40.0;
 
 /// Shares of the block references in some run of requests.
@@ -81,9 +79,7 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
 
 fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
-    let block_size = args.blocks.bytes().unwrap_or(USUAL_BLOCK_SIZE);
-    let mut cache =
-        Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, block_size, seed });
+    let mut cache = Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, seed });
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };
@@ -197,13 +193,8 @@ mod tests {
     fn hits_beside_lru(prompts: impl Iterator<Item = u64>) -> [Vec<usize>; 2] {
         let prompt = |number: u64| Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() };
         let requests: Vec<_> = prompts.map(prompt).collect();
-        let mut cache = Cache::new(Settings {
-            evict_ahead: false,
-            max_extents: 1,
-            drive_writes_per_day: None,
-            block_size: BLOCK_BYTES,
-            seed: 1,
-        });
+        let mut cache =
+            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
         cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
         let hits = requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES));
         [hits.collect(), baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits]

@@ -69,7 +69,7 @@ impl Churn {
 }
 
 pub fn measure(max_extents: usize, seed: u64) -> Vec<Row> {
-    let settings = Settings { evict_ahead: true, max_extents, drive_writes_per_day: None, block_size: MB, seed };
+    let settings = Settings { evict_ahead: true, max_extents, drive_writes_per_day: None, seed };
     let mut rows = Vec::from([1, 8, 256].map(|disk_gib| churn(settings, disk_gib)));
     rows.extend([holes(settings), join(settings)]);
     rows
@@ -142,7 +142,7 @@ mod tests {
     use super::*;
 
     const SETTINGS: Settings =
-        Settings { evict_ahead: true, max_extents: MAX_EXTENTS, drive_writes_per_day: None, block_size: MB, seed: 1 };
+        Settings { evict_ahead: true, max_extents: MAX_EXTENTS, drive_writes_per_day: None, seed: 1 };
 
     #[test]
     fn disks_stay_full_and_refuse_nothing() {

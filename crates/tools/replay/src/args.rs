@@ -109,7 +109,7 @@ pub struct Args {
     pub nodes: u16,
     #[arg(long, default_value = "1GiB", value_parser = parse_size, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub disk_size: u64,
-    /// Added to each master's command line, as in --master-arg=--spread=4
+    /// Added to each master's command line, as in --master-arg=--lease=5s
     #[arg(long, value_name = "ARG", conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub master_arg: Vec<OsString>,
     /// Added to each node's command line, as in --node-arg=--bandwidth=1GB

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber, Slot, TenantNumber, Verdict};
+use kvkeep_catalog::{Cause, Command, CopyName, Name, NamespaceNumber, Slot, TenantNumber, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed, Visibility};
 use kvkeep_protocol::{
     ConnectionId, Time,
@@ -188,7 +188,7 @@ impl Copies {
             if self.under_way() >= CONCURRENT_HOT_COPIES {
                 return Err(Reserved::Later);
             }
-            let is_idle = |mounted: &Mounted| !self.heat.is_busy(&mounted.disk.address);
+            let is_idle = |disk| !self.heat.is_busy(&catalog.namespace(disk).mounted.disk.address);
             let quota = evictions.quota(catalog, tenant, bytes);
             let has_room = quota.is_none_or(|(_, has_room)| has_room);
             let home =

@@ -132,7 +132,9 @@ impl Granting<'_> {
         cx.ranking.used(tenant, &used, self.request.pin);
         let Some(head) = blocks.get(existing) else { return };
 
-        let mut chain = Chain::before(cx, self.reservations, self.evictions, tenant, &blocks[existing..], copies);
+        self.placement.refresh(cx, self.namespaces, self.evictions);
+        let unsaved = &blocks[existing..];
+        let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, copies);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
         let (mut standing, mut is_blocked) = (0.0f64, false);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
@@ -203,7 +205,7 @@ impl Granting<'_> {
         for copy in 0..request.copies {
             let prefer = match (copy, own_disk) {
                 (0, Some(own)) => Prefer::OwnDisk(own),
-                (0, None) => chain.prefer(block.wanted),
+                (0, None) => chain.prefer(),
                 _ => Prefer::Apart(&[]),
             };
             let need = Need { name, bytes, writer: Some(self.writer), beside: &homes, avoid, prefer };
@@ -212,7 +214,7 @@ impl Granting<'_> {
             is_ready &= matches!(placed, Placed::Now(_));
             homes.push(home);
         }
-        chain.went_to(homes[0]);
+        chain.went_to(block.wanted, self.placement.node_of(homes[0]));
         if !is_ready {
             return Ok(Reserved::Later);
         }

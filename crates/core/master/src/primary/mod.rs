@@ -12,6 +12,7 @@ mod grants;
 mod handover;
 mod heat;
 mod leases;
+mod loads;
 mod mounts;
 mod opening;
 mod placement;
@@ -282,8 +283,9 @@ impl Primary {
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
             (NodeMessage::Heartbeat(..), None) => self.mounts.stray_heartbeat(cx, link, id),
-            (NodeMessage::Heartbeat(health, _), Some(number)) => {
-                leases::heartbeat(cx, namespaces, link, number, health)
+            (NodeMessage::Heartbeat(health, load), Some(number)) => {
+                self.placement.loads.heard(number, &load);
+                leases::heartbeat(cx, namespaces, link, number, health);
             }
             (NodeMessage::Fenced { epoch, mount }, Some(number))
                 if (epoch, Some(mount)) == (catalog.epoch(), current) =>
@@ -438,7 +440,7 @@ impl Primary {
         match *change {
             Change::Mounted(number) => {
                 self.openings.abandon(number);
-                self.placement.reachability.forget(number);
+                self.placement.forget(number);
                 self.witnesses.forget(cx.catalog.namespace(number).mounted.id);
                 self.mounts.mounted(cx, &mut self.namespaces, number);
             }
@@ -452,7 +454,7 @@ impl Primary {
             Change::Forgotten(number, id) => {
                 self.witnesses.forget(id);
                 self.openings.abandon(number);
-                self.placement.reachability.forget(number);
+                self.placement.forget(number);
                 self.namespaces.forget(number);
             }
             Change::Removed(ref removal) => self.removed(cx, removal),

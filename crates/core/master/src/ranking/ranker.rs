@@ -143,7 +143,7 @@ impl Ranker {
         let popular = &chain[..chain.iter().take_while(|copy| self.policy.is_popular(copy.slot)).count()];
         let popular = popular.chunk_by(|a, b| a.key == b.key).map(|copies| (copies[0].key, u64::from(copies[0].size)));
         // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
-        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(kvkeep_space::RUN_BYTES);
+        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(64 << 20);
         self.demand.extend(popular.map(|(key, size)| (Name { tenant, key }, run.max(size))));
     }
 

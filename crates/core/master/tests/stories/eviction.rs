@@ -1,6 +1,6 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
-use kvkeep_protocol::{data::Grant, objects::*};
+use kvkeep_protocol::{KeyDigest, data::Grant, objects::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -95,12 +95,15 @@ fn saves_that_do_not_fit_together_all_finish() {
 #[test]
 fn a_chain_that_the_nodes_had_no_time_for_ranks_better_when_it_returns() {
     let mut stage = Stage::with_nodes(NODES);
-    (0..2000).for_each(|key| _ = stage.put(key));
+    // The policy remembers a key by a few of its bits, which small numbers all share.
+    let digest = |number: u128| u128::from_be_bytes(KeyDigest::of(tenant(), &number.to_le_bytes()).0);
+    (0..2000).for_each(|key| _ = stage.put(digest(key)));
     let chain = |stage: &mut Stage, head: u128, length: u16| {
         let block = |depth: u16| {
             let key = head + u128::from(depth);
-            let link = Link { parent: (depth > 0).then(|| (key - 1).into()), depth, is_last: depth + 1 == length };
-            Wanted { link: Some(link), ..stage.wanted(key, 1).objects[0] }
+            let link =
+                Link { parent: (depth > 0).then(|| digest(key - 1).into()), depth, is_last: depth + 1 == length };
+            Wanted { link: Some(link), ..stage.wanted(digest(key), 1).objects[0] }
         };
         Vec::from_iter((0..length).map(block))
     };

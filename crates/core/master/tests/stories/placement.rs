@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_protocol::{admin::*, objects::*, *};
+use kvkeep_protocol::{admin::*, mount::Gauge, objects::*, *};
 
 use crate::stage::*;
 
@@ -63,22 +63,67 @@ fn grow_chains(stage: &mut Stage, turn: u16) -> Vec<Vec<Address>> {
 }
 
 #[test]
-fn a_chain_lies_in_runs_on_two_nodes_however_it_is_saved_and_however_full_the_disks() {
-    for (nodes, disks_each, disk_gib, turn) in [(4, 1, 64, 32), (8, 3, 64, 1), (8, 1, 1, 4), (4, 2, 1, 32)] {
+fn a_chain_lies_on_the_root_of_the_nodes_however_it_is_saved_and_however_full_the_disks() {
+    let shapes =
+        [(4, 1, 64, 32), (8, 3, 64, 1), (8, 1, 1, 4), (4, 2, 1, 32), (16, 1, 64, 3), (16, 2, 1, 4), (36, 1, 64, 8)];
+    for (nodes, disks_each, disk_gib, turn) in shapes {
         let chains = grow_chains(&mut fleet(nodes, disks_each, disk_gib << 30, |_| {}), turn);
-        let in_two_runs = chains.iter().filter(|chain| chain.chunk_by(|a, b| a == b).count() == 2).count();
+        let width = nodes.isqrt() as usize;
+        let of_that_width = chains.iter().filter(|chain| BTreeSet::from_iter(*chain).len() == width).count();
         let usable = usable_at_worst(&chains);
-        assert!(in_two_runs >= 190 && usable >= 1.0 - 2.0 / nodes as f64, "{nodes} nodes: {in_two_runs} {usable}");
+        let promised = 1.0 - width as f64 / nodes as f64;
+        assert!(of_that_width >= 190 && usable >= promised, "{nodes} nodes: {of_that_width} {usable}");
     }
 }
 
 #[test]
-fn a_long_conversation_goes_back_and_forth_between_as_many_nodes_as_the_spread() {
-    let configures: [fn(&mut kvkeep_master::Config); 3] = [|it| it.spread = 1, |_| {}, |it| it.spread = 3];
-    for (spread, configure) in (1..).zip(configures) {
-        let mut stage = fleet(8, 2, 64 << 30, configure);
-        let nodes = (0..40).flat_map(|turn| save(&mut stage, 0, 0, turn * 3..turn * 3 + 3, 16 * MIB));
-        assert_eq!(nodes.collect::<BTreeSet<_>>().len(), spread);
+fn a_long_conversation_takes_turns_among_its_nodes_and_their_disks() {
+    let mut stage = fleet(9, 2, 64 << 30, |_| {});
+    (0..40).for_each(|turn| _ = save(&mut stage, 0, 0, turn * 3..turn * 3 + 3, 16 * MIB));
+    let objects: Vec<_> = (0..18).map(|disk| stage.namespace(disk).objects).filter(|&count| count > 0).collect();
+    assert_eq!(objects, [20; 6]);
+}
+
+/// A drive or link that can move 100 MB a second, and is asked for this many percent of that.
+fn used(percent: u64) -> Gauge {
+    Gauge { rate: 100_000_000, moved: percent.min(100) * 1_000_000, queued: percent.saturating_sub(100) * 1_000_000 }
+}
+
+/// Makes 100 puts for each heartbeat, to disks that can take so many in that time. Gives each disk's count at each beat.
+fn put_on_drives_of(stage: &mut Stage, speeds: &[u64], beats: usize) -> Vec<Vec<u64>> {
+    let beat = |_| {
+        let mut counts = vec![0; speeds.len()];
+        for _ in 0..100 {
+            let key = stage.fresh().into();
+            let home = stage.put(key).namespace;
+            counts[(0..speeds.len()).find(|&disk| home == (disk as u128).into()).unwrap()] += 1;
+        }
+        for (disk, (count, speed)) in (0..).zip(counts.iter().zip(speeds)) {
+            stage.node(disk).load.write = used(100 * count / speed);
+        }
+        stage.pass_ms(200);
+        counts
+    };
+    (0..beats).map(beat).collect()
+}
+
+#[test]
+fn a_slow_drive_gets_only_the_puts_that_it_can_take() {
+    let mut stage = fleet(2, 2, 1 << 30, |_| {});
+    let beats = put_on_drives_of(&mut stage, &[10, 100, 100, 100], 30);
+    let slow: u64 = beats[10..].iter().map(|counts| counts[0]).sum();
+    assert!((20 * 5..20 * 10).contains(&slow), "{beats:?}");
+}
+
+#[test]
+fn new_nodes_among_full_ones_fill_faster_but_are_not_flooded() {
+    let mut stage = fleet(12, 1, 2000 * 4096, |_| {});
+    (0..24_000).for_each(|key| _ = stage.put(1 << 100 | key));
+    (12..15).for_each(|disk| stage.add_disk(disk.into(), 2000 * 4096, 1 << 16));
+    let beats = put_on_drives_of(&mut stage, &[25; 15], 30);
+    for counts in &beats[10..] {
+        let to_new: u64 = counts[12..].iter().sum();
+        assert!(counts.iter().all(|&count| count < 25) && to_new > 100 * 3 / 15, "{beats:?}");
     }
 }
 

@@ -25,6 +25,7 @@ pub struct FakeNode {
     pub mount: Mount,
     pub copies: Vec<CopyId>,
     pub beating: bool,
+    pub load: Load,
     pub reports: bool,
     pub witnesses: bool,
     pub refusal: Option<MountRefusal>,
@@ -138,7 +139,16 @@ impl Stage {
         let link = ConnectionId(0);
         self.nodes.insert(
             id,
-            FakeNode { link, mount, copies: Vec::new(), beating: true, reports: true, witnesses: true, refusal: None },
+            FakeNode {
+                link,
+                mount,
+                copies: Vec::new(),
+                beating: true,
+                load: Load::default(),
+                reports: true,
+                witnesses: true,
+                refusal: None,
+            },
         );
         self.restart_node(id);
     }
@@ -177,7 +187,7 @@ impl Stage {
                     self.master.receive(
                         Time(self.now),
                         node.link,
-                        ToMaster::Node(id, NodeMessage::Heartbeat(Health::Good, Default::default())),
+                        ToMaster::Node(id, NodeMessage::Heartbeat(Health::Good, node.load)),
                     );
                 }
             }

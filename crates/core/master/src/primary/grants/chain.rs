@@ -1,18 +1,19 @@
-//! What the blocks before a new one say about it: which disk it should go to, and whether the cache can hold them all.
-//!
-//! A prefix is of use only up to its first missing block, so each node that it lies on is another way to lose most of it.
-//! It therefore keeps to `spread` nodes, from one save to the next, and takes turns among them in runs.
+//! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{KeyDigest, TenantId, objects::Wanted};
-use kvkeep_space::{outgrows, starts_run};
+use kvkeep_space::{Stripe, outgrows};
 
 use crate::{
     context::Context,
-    primary::{eviction::Evictions, placement::Prefer, reservations::Reservations},
+    primary::{
+        eviction::Evictions,
+        placement::{NodeNumber, Placement, Prefer},
+        reservations::Reservations,
+    },
 };
 
-/// Two runs of the smallest blocks.
+/// The most that are walked to learn a chain's size.
 const MAX_ANCESTORS: usize = 512;
 
 pub(super) fn depth(wanted: &Wanted) -> u32 {
@@ -25,9 +26,7 @@ pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
 
 /// A chain, as far as it has been placed.
 pub(super) struct Chain {
-    /// The disks that it has run on, the latest first.
-    disks: Vec<NamespaceNumber>,
-    spread: usize,
+    stripe: Stripe<NodeNumber>,
     /// The footprint of its blocks so far, if it may come to outgrow the cache.
     bytes: Option<u64>,
 }
@@ -38,32 +37,22 @@ impl Chain {
         cx: &Context,
         reservations: &Reservations,
         evictions: &Evictions,
+        placement: &Placement,
         tenant: TenantId,
         blocks: &[Wanted],
         copies: u64,
     ) -> Self {
-        let (head, spread) = (&blocks[0], cx.config.spread.max(1));
+        let head = &blocks[0];
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
-        let mut chain = Self { disks: Vec::new(), spread, bytes: None };
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
         let is_branch = parent(head).is_some_and(|key| {
             let is_shared = |slot| cx.ranking.view.is_shared(slot);
-            cx.catalog.copies(Name { tenant, key }).next().is_some_and(is_shared)
+            cx.catalog.copies(Name { tenant, key }).any(is_shared)
                 || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
         });
-        let changes_disk = blocks.iter().any(|block| starts_run(depth(block), block.identity.size));
-        for (disk, _) in ancestors().take(if is_branch {
-            0
-        } else if changes_disk {
-            MAX_ANCESTORS
-        } else {
-            1
-        }) {
-            if !chain.disks.contains(&disk) && chain.disks.len() < spread {
-                chain.disks.push(disk);
-            }
-        }
+        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, _)| placement.node_of(disk));
+        let mut chain = Self { stripe: Stripe::new(placement.node_count(), earlier), bytes: None };
 
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
@@ -83,19 +72,14 @@ impl Chain {
         })
     }
 
-    pub fn prefer(&self, block: &Wanted) -> Prefer<'_> {
-        match (self.disks.first(), self.disks.get(self.spread - 1)) {
-            (Some(&latest), _) if !starts_run(depth(block), block.identity.size) => Prefer::Run(latest),
-            (_, Some(&longest_ago)) => Prefer::Run(longest_ago),
-            _ => Prefer::Apart(&self.disks),
-        }
+    pub fn prefer(&self) -> Prefer<'_> {
+        self.stripe.next().into()
     }
 
-    pub fn went_to(&mut self, disk: NamespaceNumber) {
-        if self.disks.first() != Some(&disk) {
-            self.disks.retain(|&other| other != disk);
-            self.disks.insert(0, disk);
-            self.disks.truncate(self.spread);
+    pub fn went_to(&mut self, block: &Wanted, node: NodeNumber) {
+        // Nothing follows a lone key, and this spares it an allocation.
+        if block.link.is_some() {
+            self.stripe.push(node);
         }
     }
 }
@@ -112,7 +96,9 @@ fn ancestors(
     keys.flat_map(move |key| {
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
         let reserved = reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint())));
-        let first_stored = catalog.copies(name).next().filter(|_| reserved.is_none());
+        // Later copies are not linked to their chain.
+        let first_stored =
+            catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
         let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
         // The policy may not have heard of the latest removals.
         let stored = stored.take_while(|&slot| catalog.is_occupied(slot));

@@ -1,7 +1,7 @@
 //! The disks that can be written, in the order of their turns, and whether they are together full.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     ops::{Index, IndexMut},
 };
@@ -10,13 +10,16 @@ use kvkeep_catalog::NamespaceNumber;
 use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{MountGeneration, TenantId, mount::Health};
-use kvkeep_space::{Headroom, Turns, is_full};
+use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
 use super::{Need, Prefer, Reachability};
 use crate::{
     context::Context,
-    primary::eviction::{Amount, Effort, Evictions},
+    primary::{
+        eviction::{Amount, Effort, Evictions},
+        loads::{Loads, SATURATED},
+    },
     ranking::Scope,
 };
 
@@ -24,6 +27,10 @@ use crate::{
 const INDEX_HEADROOM: u64 = 32;
 /// The pools are looked over again once one part in this many of the largest has been written, if no round ends sooner.
 const REFRESHES_PER_FILL: u64 = 1000;
+
+/// One node's link, and so all of its disks. It holds only until the namespaces next change.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(in crate::primary) struct NodeNumber(usize);
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -41,6 +48,7 @@ impl Pool {
 pub(super) struct Disk {
     mount: Option<MountGeneration>,
     owner: Option<TenantId>,
+    pub node: NodeNumber,
     headroom: Headroom,
     pub budget: Option<WriteBudget>,
     /// By puts that wait for room here.
@@ -51,16 +59,73 @@ pub(super) struct Disk {
 pub(super) struct Pools {
     by_owner: BTreeMap<Option<TenantId>, Pool>,
     disks: Vec<Disk>,
+    /// Each node's disks.
+    nodes: Vec<Vec<NamespaceNumber>>,
+    /// Those that are no lenders, and have a disk that is not dormant.
+    node_count: usize,
     /// The most that each of these disks may evict ahead at the next flush. Any is checked for a full index.
     owed: BTreeMap<NamespaceNumber, u64>,
-    version: u64,
+    /// That of the namespaces at the last refresh.
+    version: Option<u64>,
     bytes_until_stale: u64,
 }
 
+/// What a refresh finds of one pool.
+#[derive(Default)]
+struct Survey {
+    /// Of the disks that can be written now.
+    weights: Vec<(NamespaceNumber, f64)>,
+    capacity: u64,
+    free: u64,
+    /// The sum of the disks' loads, in disks.
+    busy: f64,
+    /// The disks that are not full.
+    roomy_disks: u32,
+    roomy_capacity: u64,
+}
+
+impl Survey {
+    fn add(&mut self, capacity: u64, free: u64, busy: f64) {
+        self.capacity += capacity;
+        self.free += free;
+        self.busy += busy;
+        if !is_full(capacity, free) {
+            self.roomy_disks += 1;
+            self.roomy_capacity += capacity;
+        }
+    }
+
+    /// Filling a few new disks first would send every put to them, and soon most reads. If they could not carry that,
+    /// their room does not hold back the others' evictions. Disks that are most of the pool would take most puts anyway,
+    /// so evicting would spare them little.
+    fn is_full(&self) -> bool {
+        let are_few_roomy = 2 * self.roomy_capacity < self.capacity;
+        let would_be_flooded = self.busy >= SATURATED * f64::from(self.roomy_disks);
+        is_full(self.capacity, self.free) || are_few_roomy && would_be_flooded
+    }
+}
+
 impl Pools {
-    /// The nodes' pool first.
-    pub fn usable_by(&self, tenant: TenantId) -> impl Iterator<Item = &Pool> {
-        [None, Some(tenant)].into_iter().filter_map(|owner| self.by_owner.get(&owner))
+    /// The disks that this tenant may write, in the order of their turns. The nodes' come first.
+    pub fn in_turn(&self, tenant: TenantId) -> impl Iterator<Item = NamespaceNumber> {
+        [None, Some(tenant)].into_iter().filter_map(|owner| self.by_owner.get(&owner)).flat_map(Pool::in_turn)
+    }
+
+    /// Of a node's disks that suit, the one whose turn is next.
+    pub fn earliest_on(&self, node: NodeNumber, suits: impl Fn(NamespaceNumber) -> bool) -> Option<NamespaceNumber> {
+        match **self.nodes.get(node.0)? {
+            [] => None,
+            [only] => suits(only).then_some(only),
+            ref disks => {
+                let turns = &self.beside(disks[0]).turns;
+                let earliest = turns.earliest(disks.iter().copied()).filter(|&disk| suits(disk));
+                earliest.or_else(|| turns.earliest(disks.iter().copied().filter(|&disk| suits(disk))))
+            }
+        }
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.node_count
     }
 
     /// The pool that this disk is in.
@@ -69,7 +134,11 @@ impl Pools {
     }
 
     pub fn take_turn(&mut self, number: NamespaceNumber, &Need { bytes, prefer, .. }: &Need, rng: &mut impl Rng) {
-        let in_turn = !matches!(prefer, Prefer::Run(it) | Prefer::OwnDisk(it) if it == number);
+        let in_turn = match prefer {
+            Prefer::OwnDisk(own) => own != number,
+            Prefer::Node(node) => node != self[number].node,
+            Prefer::Apart(_) => true,
+        };
         self[number].headroom.saw_put(bytes);
         self.bytes_until_stale = self.bytes_until_stale.saturating_sub(bytes);
         let owner = self[number].owner;
@@ -101,48 +170,81 @@ impl Pools {
         self.bytes_until_stale = 0;
     }
 
-    pub fn refresh_if_stale(
+    pub fn is_stale(&self, namespaces: &Namespaces) -> bool {
+        self.bytes_until_stale == 0 || self.version != Some(namespaces.version())
+    }
+
+    pub fn refresh(
         &mut self,
         cx: &Context,
         namespaces: &Namespaces,
         evictions: &Evictions,
-        reach: &Reachability,
+        reachability: &Reachability,
+        loads: &Loads,
     ) {
-        if self.bytes_until_stale > 0 && self.version == namespaces.version() {
-            return;
+        if self.version.replace(namespaces.version()) != self.version {
+            self.list_disks(cx, namespaces);
         }
-        // The capacity of each pool, its free bytes, and those two for each of its open disks.
-        let mut found = BTreeMap::<_, (u64, u64, Vec<_>)>::new();
+        let mut surveys = BTreeMap::<_, Survey>::new();
         for (number, namespace) in namespaces.iter() {
             let logged = cx.catalog.namespace(number);
-            let (mounted, capacity) = (&logged.mounted, logged.mounted.disk.geometry.data.length);
+            let mounted = &logged.mounted;
+            let capacity = mounted.disk.geometry.data.length;
+            let serving = namespace.writable(mounted);
+            let unused = serving.map_or(capacity.saturating_sub(logged.usage.bytes), |serving| serving.free_bytes());
+            let free =
+                (unused + evictions.freeing(Scope::Namespace(number)).bytes).saturating_sub(self[number].claimed);
+            let busy = loads.of(number).busy();
+
+            let survey = surveys.entry(mounted.owner).or_default();
+            if serving.is_some() {
+                survey.weights.push((number, weight(capacity, free, busy)));
+            }
+            // The room of a disk that is only opening, or has missed some heartbeats, still counts.
+            let is_out = mounted.is_dormant() || mounted.draining || namespace.health != Health::Good;
+            if !is_out && !reachability.is_in_doubt(cx.now, number) {
+                survey.add(capacity, free, busy);
+            }
+        }
+        let largest = surveys.values().map(|survey| survey.capacity).max();
+        self.bytes_until_stale = largest.unwrap_or(0) / REFRESHES_PER_FILL;
+        self.by_owner.retain(|owner, _| surveys.contains_key(owner));
+        for (owner, survey) in surveys {
+            let pool = self.by_owner.entry(owner).or_default();
+            pool.is_full = survey.is_full();
+            pool.turns.set_disks(survey.weights);
+        }
+    }
+
+    /// Takes in new mounts, and groups the disks by node.
+    fn list_disks(&mut self, cx: &Context, namespaces: &Namespaces) {
+        let mut numbers = BTreeMap::new();
+        let mut lasting = BTreeSet::new();
+        self.nodes.clear();
+        for (number, _) in namespaces.iter() {
+            let mounted = &cx.catalog.namespace(number).mounted;
+            let node = *numbers.entry((mounted.owner, &mounted.disk.address)).or_insert_with(|| {
+                self.nodes.push(Vec::new());
+                NodeNumber(self.nodes.len() - 1)
+            });
+            self.nodes[node.0].push(number);
+            if mounted.owner.is_none() && !mounted.is_dormant() {
+                lasting.insert(node.0);
+            }
+
             if self.disks.len() <= number.0 as usize {
                 self.disks.resize_with(number.0 as usize + 1, Disk::default);
             }
             let disk = &mut self[number];
+            disk.node = node;
             if disk.mount.replace(mounted.mount) != Some(mounted.mount) {
+                let capacity = mounted.disk.geometry.data.length;
                 let per_day = |bytes| WriteBudget::new(cx.now, capacity, bytes as f64 / capacity as f64);
-                (disk.owner, disk.budget) = (mounted.owner, mounted.disk.write_budget.map(per_day));
-            }
-            let serving = namespace.writable(mounted);
-            let free = serving.map_or(capacity.saturating_sub(logged.usage.bytes), |serving| serving.free_bytes());
-            let free = (free + evictions.freeing(Scope::Namespace(number)).bytes).saturating_sub(disk.claimed);
-            let pool = found.entry(mounted.owner).or_default();
-            pool.2.extend(serving.map(|_| (number, capacity, free)));
-            // The room of a disk that is only opening, or has missed some heartbeats, still counts.
-            let is_out = mounted.is_dormant() || mounted.draining || namespace.health != Health::Good;
-            if !is_out && !reach.is_in_doubt(cx.now, number) {
-                (pool.0, pool.1) = (pool.0 + capacity, pool.1 + free);
+                disk.owner = mounted.owner;
+                disk.budget = mounted.disk.write_budget.map(per_day);
             }
         }
-        self.version = namespaces.version();
-        self.bytes_until_stale = found.values().map(|pool| pool.0).max().unwrap_or(0) / REFRESHES_PER_FILL;
-        self.by_owner.retain(|owner, _| found.contains_key(owner));
-        for (owner, (capacity, free, open)) in found {
-            let pool = self.by_owner.entry(owner).or_default();
-            pool.is_full = is_full(capacity, free);
-            pool.turns.set_disks(open);
-        }
+        self.node_count = lasting.len();
     }
 }
 

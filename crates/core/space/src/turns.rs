@@ -1,26 +1,25 @@
-//! Whose turn it is to be written, and how long a chain stays on one disk.
+//! Whose turn it is to be written.
 //!
-//! Invariant: full disks are written in proportion to their size, so that all keep a block about equally long. An
-//! empty disk gets at most [`EMPTY_WEIGHT`] times its share.
+//! Invariant: full disks that are equally busy are written in proportion to their size, so that all keep a block about
+//! equally long. An empty disk gets at most [`EMPTY_WEIGHT`] times its share, and a busier one gets less.
 
 use std::{collections::BTreeSet, hash::Hash};
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-/// A chain moves to its next node after this much. A shorter prefix loads in time from one node.
-pub const RUN_BYTES: u64 = 64 << 20;
-/// The nodes that a chain takes turns on, unless the operator says otherwise.
-pub const SPREAD: usize = 2;
-/// So that the run before can be found again in a short walk.
-const MAX_RUN_BLOCKS: u64 = 256;
 /// A write to a disk with room evicts nothing, so such a disk should fill sooner. But the newest blocks are the most
 /// read, so one that took every write would soon serve most reads too.
 const EMPTY_WEIGHT: f64 = 3.0;
+/// A disk with no time to spare keeps this part of its share, so that it goes on being measured.
+const LEAST_SHARE: f64 = 1.0 / 16.0;
 
-/// Whether a block of this size, after `depth` like it, is the first of a run.
-pub fn starts_run(depth: u32, size: u64) -> bool {
-    u64::from(depth).is_multiple_of((RUN_BYTES / size).clamp(1, MAX_RUN_BLOCKS))
+/// A disk's share of the writes, relative to the others'. `busy` is the used part of its drive or link, from 0 to 1.
+pub fn weight(capacity_bytes: u64, free_bytes: u64, busy: f64) -> f64 {
+    let by_size = capacity_bytes as f64 + (EMPTY_WEIGHT - 1.0) * free_bytes as f64;
+    // Below half, queues are too short to matter.
+    let by_load = (2.0 * (1.0 - busy)).clamp(LEAST_SHARE, 1.0);
+    by_size * by_load
 }
 
 /// Start-time fair queueing among disks. Unlike a random draw it evens out whatever is written out of turn, as the later
@@ -52,13 +51,13 @@ impl<Id> Default for Turns<Id> {
 }
 
 impl<Id: Copy + Ord + Hash> Turns<Id> {
-    /// Each with its capacity and its free bytes. Those already known keep their place.
-    pub fn set_disks(&mut self, disks: impl IntoIterator<Item = (Id, u64, u64)>) {
-        let disks = disks.into_iter().map(|(id, capacity, free)| {
+    /// Each with its [`weight`]. Those already known keep their place.
+    pub fn set_disks(&mut self, disks: impl IntoIterator<Item = (Id, f64)>) {
+        let newcomer = Disk { written: self.clock, ..Disk::default() };
+        let disks = disks.into_iter().map(|(id, weight)| {
+            let Disk { written, jitter, .. } = *self.disks.get(&id).unwrap_or(&newcomer);
             // Writes out of turn count from here.
-            let known = self.disks.get(&id).map(|&disk| Disk { due: disk.written - disk.jitter, ..disk });
-            let weight = capacity as f64 + (EMPTY_WEIGHT - 1.0) * free as f64;
-            (id, Disk { weight, ..known.unwrap_or(Disk { weight, written: self.clock, due: self.clock, jitter: 0.0 }) })
+            (id, Disk { weight, written, jitter, due: written - jitter })
         });
         self.disks = disks.collect();
         self.order = self.disks.iter().map(|(&id, disk)| (disk.due.to_bits(), id)).collect();
@@ -67,6 +66,12 @@ impl<Id: Copy + Ord + Hash> Turns<Id> {
     /// The disk whose turn it is comes first.
     pub fn iter(&self) -> impl Iterator<Item = Id> + Clone {
         self.order.iter().map(|&(_, id)| id)
+    }
+
+    /// Of these disks, the one that is furthest behind its share.
+    pub fn earliest(&self, ids: impl Iterator<Item = Id>) -> Option<Id> {
+        let written = ids.filter_map(|id| Some((self.disks.get(&id)?.written.to_bits(), id)));
+        written.min().map(|(_, id)| id)
     }
 
     /// Notes a write. It is `in_turn` if it went to the first disk of [`Self::iter`] that suited it.

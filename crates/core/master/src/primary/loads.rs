@@ -1,0 +1,62 @@
+//! How busy each disk and its node's link are, from their heartbeats.
+//!
+//! Every figure is a part of what that drive or link has been measured to do, so none depends on the hardware's speed.
+
+use kvkeep_catalog::NamespaceNumber;
+use kvkeep_protocol::mount::{Gauge, Load};
+
+/// The weight of each heartbeat in the averages, which so cover about a second.
+const SMOOTHING: f64 = 0.25;
+/// From here on, a queue holds several transfers on average, and grows steeply.
+pub(super) const SATURATED: f64 = 0.75;
+
+#[derive(Default)]
+pub(super) struct Loads {
+    disks: Vec<DiskLoad>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DiskLoad {
+    /// The used part of the drive or of the link, whichever is busier, from 0 to 1.
+    pub reading: f64,
+    pub writing: f64,
+}
+
+impl DiskLoad {
+    pub fn busy(self) -> f64 {
+        self.reading.max(self.writing)
+    }
+}
+
+impl Loads {
+    pub fn heard(&mut self, number: NamespaceNumber, load: &Load) {
+        let index = number.0 as usize;
+        if self.disks.len() <= index {
+            self.disks.resize(index + 1, DiskLoad::default());
+        }
+        let disk = &mut self.disks[index];
+        disk.reading = smoothed(disk.reading, demand(load.send).max(demand(load.read)));
+        disk.writing = smoothed(disk.writing, demand(load.receive).max(demand(load.write)));
+    }
+
+    /// The disk has been mounted again, perhaps on other hardware, or its number is free for another.
+    pub fn forget(&mut self, number: NamespaceNumber) {
+        if let Some(disk) = self.disks.get_mut(number.0 as usize) {
+            *disk = DiskLoad::default();
+        }
+    }
+
+    pub fn of(&self, number: NamespaceNumber) -> DiskLoad {
+        self.disks.get(number.0 as usize).copied().unwrap_or_default()
+    }
+}
+
+/// The part of its rate that it needs to keep up, and to clear its queue within a second. A queue counts for no more
+/// than the whole rate, so that one burst does not look like saturation.
+fn demand(Gauge { rate, moved, queued }: Gauge) -> f64 {
+    if rate == 0 { 0.0 } else { (moved.min(rate) as f64 + queued.min(rate) as f64) / rate as f64 }
+}
+
+fn smoothed(average: f64, sample: f64) -> f64 {
+    (average + (sample - average) * SMOOTHING).min(1.0)
+}

@@ -1,0 +1,167 @@
+//! Which disks suit one copy. Nothing here changes anything.
+
+use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber};
+use kvkeep_namespace::{Namespaces, Serving, Visibility};
+use kvkeep_protocol::{
+    Time,
+    mount::Health,
+    objects::{NoRoom, Reserved},
+};
+
+use super::{Need, Prefer, Reachability, pools::Pools};
+use crate::context::Context;
+
+/// A need, beside all that decides which disks suit it.
+pub(super) struct Search<'a> {
+    pub need: &'a Need<'a>,
+    pub pools: &'a Pools,
+    now: Time,
+    catalog: &'a Catalog,
+    namespaces: &'a Namespaces,
+    /// `None` once no disk is left that the writer is known to reach.
+    reachability: Option<&'a Reachability>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(
+        cx: &Context<'a>,
+        namespaces: &'a Namespaces,
+        pools: &'a Pools,
+        reachability: &'a Reachability,
+        need: &'a Need<'a>,
+    ) -> Self {
+        Self { need, pools, now: cx.now, catalog: cx.catalog, namespaces, reachability: Some(reachability) }
+    }
+
+    /// Where the copy would go if every disk had room.
+    pub fn first_choice(&mut self) -> Result<NamespaceNumber, Reserved> {
+        if let Some(disk) = self.preferred().or_else(|| self.next_in_turn()) {
+            return Ok(disk);
+        }
+        // The writer may reach none of the disks. A try is better than a refusal.
+        self.reachability = None;
+        self.preferred().or_else(|| self.next_in_turn()).ok_or_else(|| self.why_nowhere())
+    }
+
+    fn preferred(&self) -> Option<NamespaceNumber> {
+        match self.need.prefer {
+            Prefer::OwnDisk(own) => self.is_welcome(own).then_some(own),
+            Prefer::Node(node) => self.pools.earliest_on(node, |disk| self.is_welcome(disk)),
+            Prefer::Apart(_) => None,
+        }
+    }
+
+    fn next_in_turn(&self) -> Option<NamespaceNumber> {
+        let in_turn = || self.pools.in_turn(self.need.name.tenant);
+        let Some(first) = in_turn().find(|&disk| self.is_welcome(disk)) else {
+            return in_turn().find(|&disk| self.open(disk).is_some());
+        };
+        let is_apart =
+            |disk| !matches!(self.need.prefer, Prefer::Apart(nodes) if nodes.contains(&self.pools[disk].node));
+        if is_apart(first) {
+            return Some(first);
+        }
+        let apart = self.pools.beside(first).in_turn().find(|&disk| is_apart(disk) && self.is_welcome(disk));
+        apart.or(Some(first))
+    }
+
+    /// A disk that can take the copy with no eviction: `first`, or else another of its pool.
+    pub fn free_room(&self, first: NamespaceNumber, has_claim: bool) -> Option<NamespaceNumber> {
+        // A put that has waited need not leave room for those that came after it.
+        let claimed = if has_claim { 0 } else { self.pools[first].claimed };
+        if self.has_room_beside(first, claimed) {
+            return Some(first);
+        }
+        if self.need.is_own(first) {
+            return None;
+        }
+        let pool = self.pools.beside(first);
+        let mut roomy = pool.in_turn().filter(|&disk| self.has_room(disk));
+        if !pool.is_full {
+            // Even a disk that the writer would avoid is better than an eviction.
+            return roomy.clone().find(|&disk| self.is_welcome(disk)).or_else(|| roomy.next());
+        }
+        // The gaps of a full pool are only headroom, and not worth leaving a stripe or a claim for.
+        let is_tied = has_claim || matches!(self.need.prefer, Prefer::Node(_));
+        if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
+    }
+
+    /// Whether to wait for a disk that is in quarantine and has room, rather than evict on `first`.
+    pub fn is_room_opening(&self, first: NamespaceNumber) -> bool {
+        !self.need.is_own(first)
+            && !self.pools.beside(first).is_full
+            && self.awaits_opening(|spare| spare >= self.need.bytes)
+    }
+
+    /// The disks that may evict for the copy, beginning with `first`.
+    pub fn evicting_from(&self, first: NamespaceNumber) -> impl Iterator<Item = NamespaceNumber> {
+        let pool = (!self.need.is_own(first)).then(|| self.pools.beside(first).in_turn());
+        let others = pool.into_iter().flatten().filter(move |&disk| disk != first && self.is_welcome(disk));
+        std::iter::once(first).chain(others)
+    }
+
+    fn mounted(&self, number: NamespaceNumber) -> &Mounted {
+        &self.catalog.namespace(number).mounted
+    }
+
+    /// Whether the disk could ever take the copy.
+    fn allows(&self, mounted: &Mounted) -> bool {
+        let Need { name, bytes, beside, .. } = *self.need;
+        bytes <= mounted.disk.geometry.data.length
+            && mounted.owner.is_none_or(|owner| owner == name.tenant)
+            && beside.iter().all(|&other| self.mounted(other).disk.host != mounted.disk.host)
+            && !mounted.draining
+    }
+
+    /// The disk, if it can take the copy once it has room.
+    pub fn open(&self, number: NamespaceNumber) -> Option<&Serving> {
+        let serving = self.namespaces.get(number)?.writable(self.mounted(number))?;
+        let is_cut_off = (self.reachability.zip(self.need.writer))
+            .is_some_and(|(reach, writer)| reach.excludes(self.now, writer, self.need.name.tenant, number));
+        (self.allows(self.mounted(number)) && !is_cut_off).then_some(serving)
+    }
+
+    /// Whether the disk can take the copy now, and leave the room that others have claimed.
+    pub fn has_room(&self, number: NamespaceNumber) -> bool {
+        self.has_room_beside(number, self.pools[number].claimed)
+    }
+
+    fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
+        self.open(number).is_some_and(|serving| {
+            serving.free_bytes() >= self.need.bytes + claimed
+                && serving.can_allocate(self.catalog.namespace(number), self.need.bytes)
+        })
+    }
+
+    fn is_welcome(&self, number: NamespaceNumber) -> bool {
+        self.open(number).is_some() && !self.need.avoid.contains(&self.mounted(number).id)
+    }
+
+    /// Whether a disk that is in quarantine will take the copy when it opens, with this many bytes to spare.
+    fn awaits_opening(&self, spare: impl Fn(u64) -> bool) -> bool {
+        self.namespaces.iter().any(|(number, namespace)| {
+            let logged = self.catalog.namespace(number);
+            matches!(namespace.visibility(), Visibility::Soon)
+                && self.allows(&logged.mounted)
+                && spare(logged.mounted.disk.geometry.data.length.saturating_sub(logged.usage.bytes))
+        })
+    }
+
+    /// The answer when no disk is open to the copy.
+    fn why_nowhere(&self) -> Reserved {
+        // A node that is restarting, or only starved of CPU or I/O, is usually back within the put's deadline.
+        let is_returning = self.namespaces.iter().any(|(number, namespace)| {
+            (namespace.silent || matches!(namespace.health, Health::Stalled | Health::Behind))
+                && !self.mounted(number).is_dormant()
+                && self.allows(self.mounted(number))
+        });
+        let any_size = Search { need: &Need { bytes: 0, ..*self.need }, ..*self };
+        if is_returning || self.awaits_opening(|_| true) || self.catalog.namespaces().len() == 0 {
+            Reserved::Later
+        } else if self.namespaces.iter().any(|(number, _)| any_size.open(number).is_some()) {
+            Reserved::Refused(NoRoom::LargerThanDisks)
+        } else {
+            Reserved::Refused(NoRoom::TooFewHosts)
+        }
+    }
+}
