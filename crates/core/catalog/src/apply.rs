@@ -70,7 +70,16 @@ pub struct Removal {
 }
 
 impl Usage {
-    fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
+    pub(crate) fn add(&mut self, more: &Self) {
+        self.records += more.records;
+        self.bytes += more.bytes;
+        self.uncompressed += more.uncompressed;
+        self.extents += more.extents;
+        self.expiring += more.expiring;
+        self.replicated += more.replicated;
+    }
+
+    pub(crate) fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
         self.records = step(self.records, 1);
         self.bytes = step(self.bytes, record.footprint());
         self.uncompressed = step(self.uncompressed, record.size());
@@ -385,7 +394,7 @@ impl Catalog {
     }
 
     /// Stores and counts a record. The caller indexes it and marks its range.
-    pub(crate) fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
+    fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("the number was just looked up");
         let slot = self.pages.insert(&mut namespace.list, home, record, extents);
         let record = self.pages.record(slot);

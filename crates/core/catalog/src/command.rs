@@ -152,7 +152,7 @@ pub struct PolicyHint {
 }
 
 /// What the writer asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     /// Zero for never.
     pub expires_unix_s: u32,

@@ -1,20 +1,29 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`] since
-//! version 2, and for each namespace its [`Mounted`] and then lists of [`Row`]s, the last of them empty.
+//! version 2, and for each namespace its [`Mounted`] and then its records in [sections](crate::section), ended by a
+//! count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
     io::{self, Write},
+    iter,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, MountGeneration, TenantId, admin::StoredExtent, few};
+use kvkeep_protocol::{
+    Extent, ExtentGeneration, MountGeneration, TenantId,
+    admin::StoredExtent,
+    tasks::{join, map_all, shares},
+};
 
 use crate::{
-    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot, Task, Terms,
-    history::History, pages::FrozenPage, run_in_turn, tasks::shares,
+    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot,
+    history::History,
+    pages::FrozenPage,
+    run_in_turn,
+    section::{self, SECTION_PAGES},
 };
 
 /// One namespace's records at one moment.
@@ -73,17 +82,6 @@ pub(crate) struct Additions {
     pub namespaces: Vec<(String, bool, ExtentGeneration)>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Row {
-    pub tenant: u16,
-    pub identity: Identity,
-    pub generation: ExtentGeneration,
-    pub terms: Terms,
-    pub rank: u32,
-    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
-    pub extents: Few<Extent>,
-}
-
 /// The whole catalog at one moment. Using it lets go of each page in turn, so that fewer have to be copied.
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -93,32 +91,54 @@ pub struct Image {
     namespaces: Vec<Frozen>,
 }
 
+/// What a snapshot holds of a namespace, in order.
+enum Part {
+    Start(Box<Mounted>),
+    Section(Vec<FrozenPage>),
+    End,
+}
+
+impl Part {
+    fn all_of(Frozen { mounted, pages, .. }: Frozen) -> impl Iterator<Item = Self> {
+        let mut pages = pages.into_iter();
+        let sections = iter::repeat_with(move || Vec::from_iter(pages.by_ref().take(SECTION_PAGES)));
+        let sections = sections.take_while(|pages| !pages.is_empty()).map(Self::Section);
+        iter::once(Self::Start(mounted.into())).chain(sections).chain([Self::End])
+    }
+}
+
 impl Image {
     /// `rank` is what the eviction policy knows of a record.
-    pub fn write(self, out: &mut impl Write, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
+    pub fn write(self, out: &mut (impl Write + Send), rank: impl Fn(Slot) -> u32 + Sync) -> io::Result<()> {
+        self.write_with(out, run_in_turn, rank)
+    }
+
+    /// While one thread writes some sections, others encode the next.
+    pub fn write_with(
+        self,
+        out: &mut (impl Write + Send),
+        run_all: RunAll,
+        rank: impl Fn(Slot) -> u32 + Sync,
+    ) -> io::Result<()> {
+        const PARTS_AT_ONCE: usize = 16;
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts).serialize(out)?;
-        let mut bytes = Vec::new();
-        for Frozen { mounted, pages, .. } in self.namespaces {
-            mounted.serialize(out)?;
-            for page in pages {
-                let row = |(slot, record): (Slot, &Record)| Row {
-                    tenant: record.tenant.0,
-                    identity: record.identity(),
-                    generation: record.generation,
-                    terms: record.terms(),
-                    rank: rank(slot),
-                    extents: page.extents(record).collect(),
-                };
-                let rows: Vec<_> = page.records().map(row).collect();
-                if !rows.is_empty() {
-                    bytes.clear();
-                    rows.serialize(&mut bytes)?;
-                    out.write_all(&bytes)?;
-                }
+        let encode = |part| match part {
+            Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
+            Part::Section(pages) => section::encode(&pages, &rank),
+            Part::End => 0u32.to_le_bytes().to_vec(),
+        };
+        let mut parts = self.namespaces.into_iter().flat_map(Part::all_of);
+        let mut encoded: Vec<Vec<u8>> = Vec::new();
+        loop {
+            let next = Vec::from_iter(parts.by_ref().take(PARTS_AT_ONCE));
+            let write = || encoded.iter().try_for_each(|bytes| out.write_all(bytes));
+            let (written, next) = join(run_all, write, || map_all(run_all, next, encode));
+            written?;
+            if next.is_empty() {
+                return Ok(());
             }
-            Vec::<Row>::new().serialize(out)?;
+            encoded = next;
         }
-        Ok(())
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -149,11 +169,9 @@ impl Catalog {
     pub fn image_with(&self, run_all: RunAll) -> Image {
         let tenants = self.frozen_tenants();
         let numbers: Vec<_> = self.namespaces().map(|(number, _)| number).collect();
-        let mut frozen: Vec<_> = shares(&numbers).map(|share| (share, Vec::new())).collect();
         let freeze = |&number: &NamespaceNumber| self.freeze_with(number, tenants.clone());
-        let tasks = frozen.iter_mut().map(|(share, out)| Box::new(|| out.extend(share.iter().map(freeze))) as Task);
-        run_all(&mut tasks.collect::<Vec<_>>());
-        let namespaces: Vec<_> = frozen.into_iter().flat_map(|(_, out)| out).collect();
+        let frozen = map_all(run_all, shares(&numbers), |share| Vec::from_iter(share.iter().map(freeze)));
+        let namespaces: Vec<_> = frozen.into_iter().flatten().collect();
         let header = Header {
             position: self.position,
             history: self.history.clone(),

@@ -16,7 +16,7 @@ mod pages;
 mod prefetch;
 mod record;
 mod rows;
-mod tasks;
+mod section;
 mod unapplied;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -35,16 +35,17 @@ pub use command::*;
 pub use compact::Move;
 pub use doubts::{Doubts, Trust};
 pub use image::{Frozen, Image};
-pub use paged::Paged;
+pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
+pub use load::Ranks;
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
-pub use tasks::{RunAll, Task, run_in_turn};
 pub use unapplied::Unapplied;
 
 use crate::{
     history::History,
     image::FrozenTenants,
     index::Index,
+    paged::Paged,
     pages::{PageList, Pages},
 };
 

@@ -1,57 +1,71 @@
-//! Reading a catalog back from a snapshot. One thread decodes the records, and others follow it to derive the rest.
+//! Reading a catalog back from a snapshot.
+//!
+//! One thread reads sections while others turn those before into pages. Then all derive the index and the occupied
+//! ranges, each for its share of the namespaces.
 
-use std::io::{self, BufRead};
+use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use kvkeep_protocol::{
     Extent,
-    limits::{MAX_DISK_BYTES, MAX_EXTENTS},
+    limits::MAX_DISK_BYTES,
+    tasks::{join, map_all, shares},
 };
 use kvkeep_space::Occupied;
+use rustc_hash::FxHashMap;
 
 use crate::{
-    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber,
+    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber, Usage,
     command::{check_version, well_formed},
-    image::{Additions, Header, Row},
-    index::{Index, IndexPart, hash},
-    pages::FrozenPage,
+    image::{Additions, Header},
+    index::{Index, IndexPart},
+    pages::{FilledPage, PageFiller},
+    rows::PAGE_RECORDS,
+    section::{Row, Section},
 };
 
-/// No sound [`Row`] is longer.
-const LONGEST_ROW_BYTES: usize = size_of::<Row>() + MAX_EXTENTS * size_of::<Extent>();
-/// The namespaces are decoded in this many shares. While one is, other threads work on the share before it.
-const SHARES: u32 = 32;
+/// Enough to keep several threads busy, and few enough that the same 50 MB of buffers are used over and over.
+const SECTIONS_AT_ONCE: usize = 32;
 
-/// One namespace's records, with their ranks in the same order.
+/// What the eviction policy knew of each record of a snapshot.
+#[derive(Debug, Default)]
+pub struct Ranks {
+    by_page: Vec<Vec<u32>>,
+}
+
+impl Ranks {
+    #[inline]
+    pub fn of(&self, slot: Slot) -> u32 {
+        self.by_page[slot.page()][slot.row()]
+    }
+}
+
+/// One section's records.
 struct Decoded {
     home: NamespaceNumber,
-    pages: Vec<FrozenPage>,
-    ranks: Vec<u32>,
+    pages: Vec<FilledPage>,
+    ranks: Vec<Vec<u32>>,
+    usage_by_tenant: FxHashMap<u16, Usage>,
+}
+
+/// The part of a snapshot that follows its header.
+struct Sections<R> {
+    input: R,
+    version: u8,
+    namespaces_left: u32,
+    /// The namespace whose sections come next.
+    current: Option<NamespaceNumber>,
 }
 
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot holds {what}"))
 }
 
-/// Decodes straight from the buffer where it can, which spares a call and a copy for each field.
-fn read_row(input: &mut impl BufRead) -> io::Result<Row> {
-    let Some(mut rest) = input.fill_buf()?.get(..LONGEST_ROW_BYTES) else { return Row::deserialize_reader(input) };
-    let row = Row::deserialize(&mut rest)?;
-    let used = LONGEST_ROW_BYTES - rest.len();
-    input.consume(used);
-    Ok(row)
-}
-
 impl Catalog {
-    /// Reads what [`Image::write`](crate::Image::write) wrote, and calls `loaded` with each record and its rank.
+    /// Reads what [`Image::write`](crate::Image::write) wrote, with the rank of each record.
     ///
     /// Records that overlap or lie out of bounds are kept: the next rebuild drops them through the log.
-    pub fn read(
-        input: &mut (impl BufRead + Send),
-        hash_seed: u64,
-        run_all: RunAll,
-        mut loaded: impl FnMut(NamespaceNumber, (Slot, &Record), u32) + Send,
-    ) -> io::Result<Self> {
+    pub fn read(input: &mut (impl Read + Send), hash_seed: u64, run_all: RunAll) -> io::Result<(Self, Ranks)> {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
         let Header { position, history, last_mount, objects, quotas, namespaces } = Header::deserialize_reader(input)?;
@@ -66,25 +80,8 @@ impl Catalog {
             let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
             catalog.tenants[usize::from(number.0)].quota = quota;
         }
-        let (mut unread, mut share, mut parts) = (namespaces, Vec::new(), Vec::new());
-        while unread > 0 || !share.is_empty() {
-            let (count, mut next, mut derived) = (unread.min(namespaces.div_ceil(SHARES)), Ok(Vec::new()), None);
-            run_all(&mut [
-                Box::new(|| next = (0..count).map(|_| catalog.read_namespace(input, run_all)).collect()),
-                Box::new(|| derived = Some(derive(hash_seed, &share))),
-                Box::new(|| {
-                    for Decoded { home, pages, ranks } in &share {
-                        let records = pages.iter().flat_map(FrozenPage::records);
-                        records.zip(ranks).for_each(|(record, &rank)| loaded(*home, record, rank));
-                    }
-                }),
-            ]);
-            let (part, ranges) = derived.expect("every task has run");
-            share.iter().zip(ranges).for_each(|(it, occupied)| catalog.namespace_mut(it.home).occupied = occupied);
-            parts.push(part);
-            (unread, share) = (unread - count, next?);
-        }
-        catalog.pages.drop_spare();
+        let ranks =
+            catalog.read_records(Sections { input, version, namespaces_left: namespaces, current: None }, run_all)?;
         for (tenant, added) in catalog.tenants.iter_mut().zip(added.tenants) {
             (tenant.name, tenant.purged_below) = added;
             catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
@@ -95,51 +92,107 @@ impl Catalog {
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }
-        catalog.index = Index::of(parts, run_all);
-        Ok(catalog)
+        catalog.derive_all(run_all);
+        Ok((catalog, ranks))
     }
 
-    fn read_namespace(&mut self, input: &mut impl BufRead, run_all: RunAll) -> io::Result<Decoded> {
-        let mounted = Mounted::deserialize_reader(input)?;
-        if !mounted.disk.geometry.is_valid() || self.namespace_number(mounted.id).is_some() {
-            return Err(invalid("an impossible namespace"));
-        }
-        let (home, mut ranks) = (self.add_namespace(mounted), Vec::new());
-        while let rows @ 1.. = u32::deserialize_reader(input)? {
-            for at in 0..rows {
-                let row = read_row(input)?;
-                let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
-                if usize::from(row.tenant) >= self.tenants.len()
-                    || !well_formed(row.identity.size, &row.extents)
-                    || !row.extents.iter().all(addressable)
-                {
-                    return Err(invalid("an impossible record"));
-                }
-                let record = Record::new(TenantNumber(row.tenant), row.identity, row.generation, row.terms);
-                if at == 0 {
-                    // No more than there are already, since the count of objects has not been checked.
-                    self.pages.make_ahead(self.objects.saturating_sub(self.records).min(self.records), record, run_all);
-                }
-                self.store(home, record, &row.extents);
-                ranks.push(row.rank);
+    fn read_records(&mut self, mut sections: Sections<impl Read + Send>, run_all: RunAll) -> io::Result<Ranks> {
+        let tenants = self.tenants.len();
+        let mut ranks = Ranks::default();
+        let mut undecoded = sections.read_some(self)?;
+        while !undecoded.is_empty() {
+            let decode_all = || map_all(run_all, undecoded, |(home, section)| decode(home, section, tenants));
+            let (next, decoded) = join(run_all, || sections.read_some(self), decode_all);
+            for section in decoded {
+                self.add_section(section?, &mut ranks);
             }
+            undecoded = next?;
         }
-        Ok(Decoded { home, pages: self.pages.freeze(&self.namespace(home).list), ranks })
+        Ok(ranks)
+    }
+
+    fn add_section(&mut self, section: Decoded, ranks: &mut Ranks) {
+        let namespace = self.namespaces[section.home.0 as usize].as_mut().expect("it came before its sections");
+        for (page, page_ranks) in section.pages.into_iter().zip(section.ranks) {
+            let number = self.pages.add(&mut namespace.list, section.home, page);
+            assert_eq!(number, ranks.by_page.len(), "a new catalog numbers its pages in order");
+            ranks.by_page.push(page_ranks);
+        }
+        for (tenant, usage) in section.usage_by_tenant {
+            namespace.usage.add(&usage);
+            self.tenants[usize::from(tenant)].used += usage.bytes;
+            self.tenants[usize::from(tenant)].uncompressed += usage.uncompressed;
+            self.records += usage.records;
+        }
+    }
+
+    /// Builds the index, and the ranges that each namespace has occupied.
+    fn derive_all(&mut self, run_all: RunAll) {
+        let numbers = Vec::from_iter(self.namespaces().map(|(number, _)| number));
+        let (parts, ranges): (Vec<_>, Vec<_>) =
+            map_all(run_all, shares(&numbers), |share| self.derive(share)).into_iter().unzip();
+        for (number, occupied) in numbers.into_iter().zip(ranges.into_iter().flatten()) {
+            self.namespace_mut(number).occupied = occupied;
+        }
+        self.index = Index::of(parts, run_all);
+    }
+
+    fn derive(&self, share: &[NamespaceNumber]) -> (IndexPart, Vec<Occupied>) {
+        let namespaces = share.iter().map(|&number| self.namespace(number));
+        let mut part = IndexPart::expecting(namespaces.clone().map(|it| it.usage.records as usize).sum());
+        let (mut ranges, mut extents) = (Vec::new(), Vec::new());
+        for namespace in namespaces {
+            for page in self.pages.freeze(&namespace.list) {
+                for (slot, record) in page.records() {
+                    part.add(self.hash(record.tenant, record.key), slot);
+                    extents.extend(page.extents(record));
+                }
+            }
+            ranges.push(Occupied::of(extents.drain(..)));
+        }
+        (part, ranges)
     }
 }
 
-/// These namespaces' part of the index, and the ranges that each has occupied.
-fn derive(hash_seed: u64, share: &[Decoded]) -> (IndexPart, Vec<Occupied>) {
-    let (mut part, mut ranges) = (IndexPart::expecting(share.iter().map(|it| it.ranks.len()).sum()), Vec::new());
-    for Decoded { pages, ranks, .. } in share {
-        let mut extents = Vec::with_capacity(ranks.len());
-        for page in pages {
-            for (slot, record) in page.records() {
-                part.add(hash(hash_seed, record.tenant, record.key), slot);
-                extents.extend(page.extents(record));
+impl<R: Read> Sections<R> {
+    /// Adds the namespaces that it comes to. Gives no section only at the end.
+    fn read_some(&mut self, catalog: &mut Catalog) -> io::Result<Vec<(NamespaceNumber, Section)>> {
+        let mut sections = Vec::new();
+        while sections.len() < SECTIONS_AT_ONCE {
+            if let Some(home) = self.current {
+                match Section::read(&mut self.input, self.version)? {
+                    Some(section) => sections.push((home, section)),
+                    None => self.current = None,
+                }
+            } else if self.namespaces_left > 0 {
+                let mounted = Mounted::deserialize_reader(&mut self.input)?;
+                if !mounted.disk.geometry.is_valid() || catalog.namespace_number(mounted.id).is_some() {
+                    return Err(invalid("an impossible namespace"));
+                }
+                self.namespaces_left -= 1;
+                self.current = Some(catalog.add_namespace(mounted));
+            } else {
+                break;
             }
         }
-        ranges.push(Occupied::of(extents.into_iter()));
+        Ok(sections)
     }
-    (part, ranges)
+}
+
+fn decode(home: NamespaceNumber, section: Section, tenants: usize) -> io::Result<Decoded> {
+    let mut filler = PageFiller::default();
+    let mut ranks = Vec::new();
+    let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
+    section.for_each_row(|Row { tenant, identity, generation, terms, rank, extents }| {
+        let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
+        if usize::from(tenant) >= tenants || !well_formed(identity.size, &extents) || !extents.iter().all(addressable) {
+            return Err(invalid("an impossible record"));
+        }
+        let record = filler.push(Record::new(TenantNumber(tenant), identity, generation, terms), &extents);
+        usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
+        ranks.push(rank);
+        Ok(())
+    })?;
+    let ranks = ranks.chunks(PAGE_RECORDS).map(<[u32]>::to_vec).collect();
+    Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant })
 }

@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 #[derive(Debug)]
-pub struct Paged<T>(Vec<Vec<T>>);
+pub(crate) struct Paged<T>(Vec<Vec<T>>);
 
 impl<T> Default for Paged<T> {
     fn default() -> Self {
@@ -15,7 +15,6 @@ impl<T> Paged<T> {
     /// Just under 256 KiB: mimalloc rounds an exact fit up to its next size, which wastes a fifth.
     const PAGE: usize = ((256 << 10) - 1) / size_of::<T>();
 
-    #[expect(clippy::len_without_is_empty)]
     pub fn len(&self) -> usize {
         self.0.last().map_or(0, |last| (self.0.len() - 1) * Self::PAGE + last.len())
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
-    NamespaceNumber, Paged, Record, RunAll, Slot, Task,
+    NamespaceNumber, Paged, Record, Slot,
     command::total_length,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
@@ -24,11 +24,11 @@ const VIEWED_PAGES_TRIED: usize = 4;
 const MOST_VACANCIES_PER_PAGE: usize = 40;
 
 impl Slot {
-    fn page(self) -> usize {
+    pub(crate) fn page(self) -> usize {
         self.0 as usize / PAGE_SLOTS
     }
 
-    fn row(self) -> usize {
+    pub(crate) fn row(self) -> usize {
         self.0 as usize % PAGE_SLOTS
     }
 }
@@ -75,12 +75,64 @@ pub(crate) struct FrozenPage {
 }
 
 impl FrozenPage {
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn extents(&self, record: &Record) -> impl Iterator<Item = Extent> + Clone {
         extents(record, || &self.spill)
     }
 
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> + Clone {
         self.rows.iter().map(|(row, record)| (Slot(self.first.0 + row as u32), record))
+    }
+}
+
+/// Gathers a snapshot's records into pages, on any thread.
+#[derive(Default)]
+pub(crate) struct PageFiller {
+    records: Vec<Record>,
+    spill: Vec<Blocks>,
+    filled: Vec<FilledPage>,
+}
+
+pub(crate) struct FilledPage {
+    rows: Rows,
+    records: usize,
+    spill: Spill,
+}
+
+impl PageFiller {
+    /// Gives the record as it is stored.
+    #[inline]
+    pub fn push(&mut self, mut record: Record, extents: &[Extent]) -> Record {
+        record.extent_count = extents.len() as u8;
+        record.footprint = total_length(extents) as u32;
+        if let [only] = extents {
+            record.at = Blocks::of(only).0;
+        } else {
+            record.at = self.spill.len() as u32;
+            self.spill.extend(extents.iter().map(Blocks::of));
+        }
+        self.records.push(record);
+        if self.records.len() == PAGE_RECORDS {
+            self.end_page();
+        }
+        record
+    }
+
+    fn end_page(&mut self) {
+        let spill = (!self.spill.is_empty()).then(|| Arc::new(self.spill.clone()));
+        self.filled.push(FilledPage { rows: Rows::of(&self.records), records: self.records.len(), spill });
+        self.records.clear();
+        self.spill.clear();
+    }
+
+    pub fn finish(mut self) -> Vec<FilledPage> {
+        if !self.records.is_empty() {
+            self.end_page();
+        }
+        self.filled
     }
 }
 
@@ -109,8 +161,6 @@ pub(crate) struct Pages {
     live: Paged<RowSet>,
     spills: Vec<Spill>,
     unowned: Vec<usize>,
-    /// Made ahead while a snapshot is loaded.
-    spare: Vec<Rows>,
 }
 
 impl Pages {
@@ -206,14 +256,13 @@ impl Pages {
             } else {
                 // It goes in here, so that the round of the others carries on where it left off.
                 list.filling = list.pages.len().min(list.filling + 1);
-                list.pages.insert(list.filling, self.new_page(namespace, !list.pages.is_empty()));
+                list.pages.insert(list.filling, self.new_page(Page { namespace, rows: Rows::default() }));
                 list.vacancies += PAGE_RECORDS;
             }
         }
     }
 
-    fn new_page(&mut self, namespace: NamespaceNumber, will_fill: bool) -> usize {
-        let page = Page { namespace, rows: self.spare.pop_if(|_| will_fill).unwrap_or_default() };
+    fn new_page(&mut self, page: Page) -> usize {
         if let Some(number) = self.unowned.pop() {
             self.pages[number] = page;
             return number;
@@ -225,21 +274,15 @@ impl Pages {
         self.pages.len() - 1
     }
 
-    /// Makes pages for up to this many records, on several threads, unless some are left. The first touch of new memory
-    /// costs more than filling it.
-    pub fn make_ahead(&mut self, records: u64, vacant: Record, run_all: RunAll) {
-        const PAGES_PER_TASK: usize = 256;
-        if self.spare.is_empty() {
-            let mut lots: Vec<Vec<Rows>> = Vec::new();
-            lots.resize_with(records as usize / PAGE_RECORDS / PAGES_PER_TASK, Vec::new);
-            let make = |lot: &mut Vec<Rows>| lot.resize_with(PAGES_PER_TASK, || Rows::full_sized(vacant));
-            run_all(&mut lots.iter_mut().map(|lot| Box::new(move || make(lot)) as Task).collect::<Vec<_>>());
-            self.spare = lots.into_iter().flatten().collect();
-        }
-    }
-
-    pub fn drop_spare(&mut self) {
-        self.spare = Vec::new();
+    /// Adds a page of a snapshot, and gives its number.
+    pub fn add(&mut self, list: &mut PageList, namespace: NamespaceNumber, filled: FilledPage) -> usize {
+        let page = self.new_page(Page { namespace, rows: filled.rows });
+        self.live[page] = RowSet::first(filled.records);
+        self.spills[page] = filled.spill;
+        list.filling = list.pages.len();
+        list.pages.push(page);
+        list.vacancies += PAGE_RECORDS - filled.records;
+        page
     }
 
     pub fn remove(&mut self, list: &mut PageList, slot: Slot) {

@@ -30,6 +30,11 @@ pub(crate) const PAGE_RECORDS: usize = PAGE_SLOTS - 1;
 pub(crate) struct RowSet([u64; PAGE_SLOTS / 64]);
 
 impl RowSet {
+    /// The rows before `end`.
+    pub fn first(end: usize) -> Self {
+        Self(std::array::from_fn(|word| !u64::MAX.unbounded_shl(end.saturating_sub(word * 64) as u32)))
+    }
+
     pub fn has(&self, row: usize) -> bool {
         self.0[row / 64] >> (row % 64) & 1 == 1
     }
@@ -65,9 +70,8 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
-    /// With room for a whole page. What a vacant row holds is never read.
-    pub fn full_sized(vacant: Record) -> Self {
-        Self { cells: (0..PAGE_RECORDS).map(|_| Cell(vacant.into())).collect(), viewed: Box::default() }
+    pub fn of(records: &[Record]) -> Self {
+        Self { cells: records.iter().map(|&record| Cell(record.into())).collect(), viewed: Box::default() }
     }
 
     #[inline]
@@ -130,6 +134,10 @@ pub(crate) struct FrozenRows {
 }
 
 impl FrozenRows {
+    pub fn len(&self) -> usize {
+        self.live.count()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (usize, &Record)> + Clone {
         let cells = self.cells.iter().enumerate().filter(|&(row, _)| self.live.has(row));
         // SAFETY: `freeze` put these rows in `viewed`, and they stay there while this shares the cells.

@@ -155,7 +155,8 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
 
     let mut bytes = Vec::new();
     image.write(&mut bytes, |_| 5).unwrap();
-    let mut loaded = Catalog::read(&mut &bytes[..], 2, run_in_turn, |_, _, rank| assert_eq!(rank, 5)).unwrap();
+    let (mut loaded, ranks) = Catalog::read(&mut &bytes[..], 2, run_in_turn).unwrap();
+    assert!((1..2000).flat_map(|key| loaded.copies(name(key))).all(|slot| ranks.of(slot) == 5));
     assert_eq!((dump(&loaded), loaded.holder(name(2)).unwrap().object), (before, 1002.into()));
     loaded.apply(9999, &Command::Save(save(5000, &[6])), &mut Vec::new());
     assert!(loaded.holder(name(5000)).is_none(), "a loaded catalog still refuses overlaps");
@@ -165,7 +166,7 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
 fn format_version_1_still_opens() {
     let commands = Command::decode_entry(include_bytes!("fixtures/version-1.entry")).unwrap();
     let from_snapshot =
-        Catalog::read(&mut &include_bytes!("fixtures/version-1.snapshot")[..], 1, run_in_turn, |_, _, _| {}).unwrap();
+        Catalog::read(&mut &include_bytes!("fixtures/version-1.snapshot")[..], 1, run_in_turn).unwrap().0;
     for catalog in [after(commands), from_snapshot] {
         assert_eq!(dump(&catalog), [(5, 1001.into()), (6, 1002.into()), (7, 1001.into())]);
         assert_eq!(catalog.tenants()[0].quota, Some(1 << 20));
@@ -176,10 +177,8 @@ fn format_version_1_still_opens() {
 fn a_later_format_is_refused_by_its_version() {
     let mut bytes = snapshot(&after([]));
     bytes[0] = FORMAT_VERSION + 1;
-    let errors = [
-        Catalog::read(&mut &bytes[..], 1, run_in_turn, |_, _, _| {}).unwrap_err(),
-        Command::decode_entry(&bytes).unwrap_err(),
-    ];
+    let errors =
+        [Catalog::read(&mut &bytes[..], 1, run_in_turn).unwrap_err(), Command::decode_entry(&bytes).unwrap_err()];
     assert!(errors.iter().all(|error| error.to_string().contains(&format!("format version {}", bytes[0]))));
 }
 
@@ -216,4 +215,64 @@ fn a_namespace_that_shrinks_gives_its_pages_back() {
         catalog.apply(100_000, &command, &mut Vec::new());
     }
     assert_eq!((catalog.records(), catalog.slot_limit()), (1999 + 7000, limit));
+}
+
+/// Runs the tasks last to first.
+fn run_backwards(tasks: &mut [Task]) {
+    tasks.iter_mut().rev().for_each(|task| task());
+}
+
+#[test]
+fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
+    const KEYS: u64 = 80_000;
+    let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 43 }, max_extents: 1 << 20 };
+    let disk = Disk { address: "node:1".into(), host: "a".into(), geometry, write_budget: None };
+    let (namespace, mount) = (2.into(), MountGeneration(2));
+    let mut commands = vec![
+        Command::Mount { namespace, instance: 2.into(), replaces: None, disk, owner: None },
+        Command::Reported { namespace, mount },
+    ];
+    let tenant = |key: u64| TenantId::of(["acme", "other"][(key / 7 % 2) as usize]);
+    // Each field changes at a period of its own, so that rows have every mix of fields in common with the row before.
+    let mut end = 4096;
+    for key in 1..KEYS {
+        let blocks = if key % 1009 == 0 { 70_000 } else { 1 + key / 3 % 4 };
+        let mut next_extent = |_| {
+            end += 4096 * (blocks + u64::from(key % 5 == 0));
+            Extent { offset: end - 4096 * blocks, length: 4096 * blocks }
+        };
+        let extents: Few<_> = (0..1 + u64::from(key % 11 == 0)).map(&mut next_extent).collect();
+        let size = 4096 * blocks * extents.len() as u64 + key / 2 % 3;
+        let counter = key + key / 13 + (u64::from(key % 17 == 0) << 33);
+        let place = Place { namespace, mount, generation: ExtentGeneration::new(Epoch(1), counter), extents };
+        let terms =
+            Terms { expires_unix_s: (key / 19 % 3) as u32, copies: 1 + (key / 23 % 2) as u8, pinned: key % 29 == 0 };
+        let identity = Identity { key: u128::from(key).into(), object: u128::from(!key).into(), size };
+        commands.push(Command::Save(Save {
+            tenant: tenant(key),
+            identity,
+            places: vec![place].into(),
+            terms,
+            ..save(1, &[1])
+        }));
+    }
+    let catalog = after(commands);
+    assert_eq!(catalog.records(), KEYS - 1);
+
+    let rank = |slot: Slot| slot.0 / 31;
+    let mut bytes = Vec::new();
+    catalog.image().write_with(&mut bytes, run_backwards, rank).unwrap();
+    let (loaded, ranks) = Catalog::read(&mut &bytes[..], 2, run_backwards).unwrap();
+    for key in 1..KEYS {
+        let name = Name { tenant: tenant(key), key: u128::from(key).into() };
+        let [before, after] = [&catalog, &loaded].map(|catalog| catalog.copies(name).next().unwrap());
+        let fields = |catalog: &Catalog, slot| {
+            let record = catalog.record(slot);
+            (record.identity(), record.generation, record.terms(), Vec::from_iter(catalog.extents(slot)))
+        };
+        assert_eq!((fields(&loaded, after), ranks.of(after)), (fields(&catalog, before), rank(before)));
+    }
+    let usage = |catalog: &Catalog| Vec::from_iter(catalog.namespaces().map(|(_, namespace)| namespace.usage));
+    assert_eq!((usage(&loaded), loaded.tenants()), (usage(&catalog), catalog.tenants()));
+    assert!(bytes.len() < 48 * KEYS as usize, "{} bytes", bytes.len());
 }

@@ -28,7 +28,7 @@ mod replica;
 pub use api::*;
 pub use disk::{
     DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore, SnapshotWriter,
-    StoreBatch, Stored, TransferDone, TransferJob, open,
+    StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

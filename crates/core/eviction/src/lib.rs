@@ -28,6 +28,7 @@ pub use history::Rank;
 pub use kvkeep_catalog::Slot;
 pub use pins::PIN_LIFETIME;
 pub use policy::{End, Policy, Victims};
+pub use table::LoadedQueues;
 pub use view::View;
 
 /// The master's dense number, below [`Queue::LIMIT`], for a set of copies that compete for the same space.

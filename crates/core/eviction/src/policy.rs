@@ -4,7 +4,7 @@
 
 mod victims;
 
-use kvkeep_protocol::{KeyDigest, Time};
+use kvkeep_protocol::{KeyDigest, Time, tasks::RunAll};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 pub use victims::{End, Victims};
@@ -18,7 +18,7 @@ use crate::{
     model::Model,
     pins::{PinClock, Size},
     shadow::ShadowLru,
-    table::{Entry, MAX_WALK, State, Table},
+    table::{Entry, LoadedQueues, MAX_WALK, State, Table},
     view::{self, View},
 };
 
@@ -147,7 +147,27 @@ impl Policy {
         self.table.stored(slot).map_or(Rank::default(), |entry| Rank::new(entry.history(), self.age(entry.used)))
     }
 
-    /// Inserts a record of a snapshot. Any order will do.
+    /// Makes room for the records of a snapshot, whose slots are all below the limit.
+    pub fn reserve(&mut self, slot_limit: u32, run_all: RunAll) {
+        self.table.reserve(slot_limit, run_all);
+    }
+
+    /// Loads every record of some queues, each with its footprint. Threads may load other queues meanwhile. Pass the
+    /// result to [`Self::add_queues`].
+    pub fn load_queues(&self, records: impl Iterator<Item = (Slot, Queue, u64, Rank)>) -> LoadedQueues {
+        let mut queues = LoadedQueues::default();
+        records.for_each(|(slot, queue, bytes, rank)| {
+            let entry = Entry::live(queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
+            self.table.load(&mut queues, slot, entry);
+        });
+        queues
+    }
+
+    pub fn add_queues(&mut self, queues: LoadedQueues) {
+        self.table.add_queues(queues);
+    }
+
+    /// Inserts a record with a past, and no links.
     pub fn load(&mut self, slot: Slot, queue: Queue, bytes: u64, rank: Rank) {
         self.table.insert(slot, queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
     }

@@ -5,6 +5,8 @@
 
 use std::{ops::Index, sync::Arc};
 
+use kvkeep_protocol::tasks::{RunAll, map_all};
+
 pub struct Shared<T> {
     pages: Vec<Arc<[T]>>,
     len: usize,
@@ -42,8 +44,24 @@ impl<T> Shared<T> {
     {
         self.len = self.len.max(len);
         while self.pages.len() * Self::PAGE < len {
-            self.pages.push((0..Self::PAGE).map(|_| T::default()).collect());
+            self.pages.push(Self::new_page());
         }
+    }
+
+    /// The same on several threads. The first touch of new memory costs more than filling it.
+    pub fn grow_with(&mut self, len: usize, run_all: RunAll)
+    where
+        T: Default + Send + Sync,
+    {
+        self.len = self.len.max(len);
+        self.pages.extend(map_all(run_all, self.pages.len()..len.div_ceil(Self::PAGE), |_| Self::new_page()));
+    }
+
+    fn new_page() -> Arc<[T]>
+    where
+        T: Default,
+    {
+        (0..Self::PAGE).map(|_| T::default()).collect()
     }
 
     /// Adds the pages that `original`, of which this is a clone, has gained.

@@ -9,9 +9,10 @@ use std::{ops::Deref, sync::atomic::Ordering::Relaxed};
 
 use entries::Cell;
 pub use entries::{Entries, MAX_WALK};
-use kvkeep_protocol::{Geometry, prefetch};
+use kvkeep_protocol::{Geometry, prefetch, tasks::RunAll};
 pub use links::Descendant;
 use links::{FORKED, Fork};
+use rustc_hash::FxHashMap;
 
 use crate::{Queue, Slot, history::History, pins::Size};
 
@@ -51,6 +52,13 @@ pub struct Entry {
 impl Entry {
     const VACANT: Self =
         Self { used: 0, queue_and_history: 0, state_size_position: u32::MAX, before: NO_SLOT, child: NO_SLOT };
+
+    pub fn live(queue: Queue, size: Size, history: History, used: u32) -> Self {
+        assert!(queue.0 < Queue::LIMIT, "{queue:?} is out of range");
+        let queue_and_history = queue.0 << History::BITS | history.pack();
+        let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
+        Self { used, queue_and_history, state_size_position, ..Self::VACANT }
+    }
 
     pub fn history(self) -> History {
         History::unpack(self.queue_and_history)
@@ -96,6 +104,25 @@ struct Members {
     lists: [Vec<Slot>; 3],
     pinned_bytes: u64,
 }
+
+impl Members {
+    fn enlist(&mut self, entries: &Entries, slot: Slot, entry: Entry, list: List) {
+        if list == List::Pinned {
+            self.pinned_bytes += entry.size().bytes();
+        }
+        let slots = &mut self.lists[list as usize];
+        if slots.len() == slots.capacity() {
+            // Doubling would waste up to four bytes a record.
+            slots.reserve_exact(slots.len() / 8 + 16);
+        }
+        set_position(entries, slot, slots.len());
+        slots.push(slot);
+    }
+}
+
+/// Whole queues that one thread has loaded from a snapshot.
+#[derive(Default)]
+pub struct LoadedQueues(FxHashMap<usize, Members>);
 
 impl Deref for Table {
     type Target = Entries;
@@ -145,16 +172,37 @@ impl Table {
 
     /// Replaces whatever the slot held.
     pub fn insert(&mut self, slot: Slot, queue: Queue, size: Size, history: History, used: u32) {
-        assert!(queue.0 < Queue::LIMIT, "{queue:?} is out of range");
+        let entry = Entry::live(queue, size, history, used);
         self.remove(slot);
         self.grow_to(slot);
         if self.queues.len() <= queue.0 as usize {
             self.queues.resize_with(queue.0 as usize + 1, Members::default);
         }
         self.records += 1;
-        let queue_and_history = queue.0 << History::BITS | history.pack();
-        let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
-        self.replace(slot, Entry { used, queue_and_history, state_size_position, ..Entry::VACANT });
+        self.replace(slot, entry);
+    }
+
+    /// Makes room for [`Self::load`].
+    pub fn reserve(&mut self, slot_limit: u32, run_all: RunAll) {
+        assert!(slot_limit <= NO_SLOT, "{slot_limit} slots are too many");
+        self.entries.cells.grow_with(slot_limit as usize, run_all);
+    }
+
+    /// Fills a vacant slot, whose queue is then added by [`Self::add_queues`]. Threads may do so side by side.
+    pub fn load(&self, queues: &mut LoadedQueues, slot: Slot, entry: Entry) {
+        self.cell(slot).replace(entry);
+        let list = entry.list().expect("a loaded entry is live");
+        queues.0.entry(entry.queue()).or_default().enlist(&self.entries, slot, entry, list);
+    }
+
+    /// They must be new to the table.
+    pub fn add_queues(&mut self, queues: LoadedQueues) {
+        for (queue, members) in queues.0 {
+            self.queues.resize_with(self.queues.len().max(queue + 1), Members::default);
+            self.records += members.lists.iter().map(Vec::len).sum::<usize>();
+            self.pinned_bytes += members.pinned_bytes;
+            self.queues[queue] = members;
+        }
     }
 
     fn grow_to(&mut self, slot: Slot) {
@@ -206,18 +254,10 @@ impl Table {
     }
 
     fn enlist(&mut self, slot: Slot, entry: Entry, list: List) {
-        let members = &mut self.queues[entry.queue()];
         if list == List::Pinned {
-            members.pinned_bytes += entry.size().bytes();
             self.pinned_bytes += entry.size().bytes();
         }
-        let slots = &mut members.lists[list as usize];
-        if slots.len() == slots.capacity() {
-            // Doubling would waste up to four bytes a record.
-            slots.reserve_exact(slots.len() / 8 + 16);
-        }
-        set_position(&self.entries, slot, slots.len());
-        slots.push(slot);
+        self.queues[entry.queue()].enlist(&self.entries, slot, entry, list);
     }
 
     fn unlist(&mut self, entry: Entry, list: List) {

@@ -20,7 +20,7 @@ pub struct Config {
     pub hot_bytes_per_s: u64,
     /// The eviction policy leaves the master's thread only for a turn of this many notes or more.
     pub least_policy_turn: usize,
-    /// For loading a snapshot, and freezing the records for one.
+    /// For freezing the records, and for writing and loading snapshots.
     pub run_all: RunAll,
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufReader};
 
-use kvkeep_catalog::{Catalog, Image, RunAll};
+use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, run_in_turn};
 use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
 use kvkeep_eviction::View;
 
@@ -16,10 +16,8 @@ pub struct State {
 
 impl State {
     pub(crate) fn new(seed: &[u8; 32]) -> Self {
-        Self {
-            catalog: Catalog::new(derive_word(seed, "index")),
-            ranking: Ranking::new(derive_word(seed, "policy"), 0),
-        }
+        let catalog = Catalog::new(derive_word(seed, "index"));
+        Self { ranking: Ranking::new(derive_word(seed, "policy"), &catalog, &Ranks::default(), run_in_turn), catalog }
     }
 }
 
@@ -28,6 +26,7 @@ pub struct SnapshotJob {
     pub(crate) image: Image,
     /// Each is read as its record is written, so a few have changed or gone by then, which costs only hits.
     pub(crate) ranks: View,
+    pub(crate) run_all: RunAll,
 }
 
 pub struct SnapshotWritten {
@@ -38,7 +37,7 @@ pub struct SnapshotWritten {
 impl SnapshotJob {
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
-            self.image.write(&mut writer, |slot| self.ranks.rank(slot).0)?;
+            self.image.write_with(&mut writer, self.run_all, |slot| self.ranks.rank(slot).0)?;
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes }
@@ -53,13 +52,9 @@ pub struct LoadJob {
 
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
-        let mut ranking = Ranking::new(derive_word(&self.seed, "policy"), self.meta.index());
-        let mut reader = BufReader::with_capacity(1 << 16, store.read(&self.meta)?);
-        let catalog =
-            Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all, |home, record, rank| {
-                ranking.load(home, record, rank);
-            })?;
-        ranking.refresh_view();
+        let mut reader = BufReader::new(store.read(&self.meta)?);
+        let (catalog, ranks) = Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all)?;
+        let ranking = Ranking::new(derive_word(&self.seed, "policy"), &catalog, &ranks, self.run_all);
         Ok(State { catalog, ranking })
     }
 }

@@ -32,6 +32,6 @@ impl Master {
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
         let image = self.lookups.read().image_with(self.config.run_all);
         let ranks = self.ranking.view.clone();
-        self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks }));
+        self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks, run_all: self.config.run_all }));
     }
 }

@@ -16,6 +16,7 @@ mod peer;
 mod prefetch;
 pub mod probe;
 mod problem;
+pub mod tasks;
 mod time;
 
 pub use checksum::Identity;

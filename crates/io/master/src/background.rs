@@ -33,7 +33,7 @@ pub struct Background {
     pub policy: Sender<PolicyTurn>,
 }
 
-/// For loading a snapshot and freezing the records for one.
+/// For opening the folder, freezing the records, and writing and loading snapshots.
 pub fn run_all(tasks: &mut [Task]) {
     tasks.par_iter_mut().with_max_len(1).for_each(|task| task());
 }

@@ -29,7 +29,7 @@ pub fn open(path: &Path) -> anyhow::Result<Opened> {
             bail!("another master is running on it");
         }
         let directory = Arc::new(Directory { path: path.to_owned(), handle });
-        let opened = kvkeep_consensus::open(directory.clone())?;
+        let opened = kvkeep_consensus::open_with(directory.clone(), crate::background::run_all)?;
         // Only now is it known to be ours. A mounted volume may belong to another user, and its files are private anyway.
         if let Err(error) = directory.handle.set_permissions(Permissions::from_mode(0o700)) {
             tracing::warn!(%error, "cannot make the data directory private");

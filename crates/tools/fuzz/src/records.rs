@@ -28,12 +28,16 @@ pub const ENTRIES: Target = Target {
 
 pub const SNAPSHOTS: Target = Target {
     name: "snapshots",
-    seeds: || vec![SNAPSHOT.to_vec()],
+    seeds: || {
+        let mut rewritten = Vec::new();
+        read(SNAPSHOT).expect("the fixture opens").image().write(&mut rewritten, |slot| slot.0).unwrap();
+        vec![SNAPSHOT.to_vec(), rewritten]
+    },
     run: |bytes| read(bytes).map(|catalog| round_trip(&catalog)).is_some(),
 };
 
 fn read(mut snapshot: &[u8]) -> Option<Catalog> {
-    Catalog::read(&mut snapshot, 1, kvkeep_catalog::run_in_turn, |_, _, _| {}).ok()
+    Catalog::read(&mut snapshot, 1, kvkeep_catalog::run_in_turn).ok().map(|(catalog, _)| catalog)
 }
 
 fn dump(catalog: &Catalog) -> Vec<StoredExtent> {

@@ -16,7 +16,7 @@ pub trait Folder: Send + Sync {
 }
 
 /// Any part of what was appended may be lost at a power loss until `sync` returns.
-pub trait File: Send {
+pub trait File: Send + Sync {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

@@ -16,7 +16,10 @@ mod transfer;
 use std::{io, sync::Arc};
 
 pub use folder::{File, Folder};
-use kvkeep_protocol::probe;
+use kvkeep_protocol::{
+    probe,
+    tasks::{RunAll, run_in_turn},
+};
 pub use memory::MemoryFolder;
 pub(crate) use segment::{HardState, Record};
 pub use snapshot::{SnapshotReader, SnapshotStore, SnapshotWriter};
@@ -63,6 +66,11 @@ pub struct Restored {
 
 /// Reads and checks a master's folder. A folder that is refused is left as it was.
 pub fn open(folder: Arc<dyn Folder>) -> Result<Opened, DiskError> {
+    open_with(folder, run_in_turn)
+}
+
+/// [`open`], on several threads.
+pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, DiskError> {
     let (mut segments, mut snapshots, mut partials, mut used) = (Vec::new(), Vec::new(), Vec::new(), false);
     for name in folder.list()? {
         if let Some(number) = segment::parse_name(&name) {
@@ -84,8 +92,8 @@ pub fn open(folder: Arc<dyn Folder>) -> Result<Opened, DiskError> {
     partials.iter().try_for_each(|name| folder.remove(name))?;
 
     let mut store = SnapshotStore::new(folder.clone());
-    let snapshot = store.newest_sound(snapshots)?;
-    let (mut log_store, replayed) = LogStore::replay(folder.clone(), &segments)?;
+    let snapshot = store.newest_sound(snapshots, run_all)?;
+    let (mut log_store, replayed) = LogStore::replay(folder.clone(), &segments, run_all)?;
     // A killed process may have left names that only the page cache knows.
     folder.sync()?;
 

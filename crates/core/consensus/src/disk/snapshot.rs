@@ -2,9 +2,12 @@
 //!
 //! No byte reaches a reader before its block's checksum, which is bound to the snapshot and the offset, has passed.
 
-use std::{io, sync::Arc};
+use std::{io, mem, sync::Arc};
 
-use kvkeep_protocol::probe;
+use kvkeep_protocol::{
+    probe,
+    tasks::{RunAll, map_all, shares},
+};
 use twox_hash::XxHash3_64;
 
 use super::{
@@ -76,7 +79,8 @@ impl SnapshotStore {
     fn reader(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, SnapshotReader)> {
         let file = self.folder.open(name)?;
         let (size, offset) = (file.size()?, FILE_HEADER_BYTES as u64);
-        let mut reader = SnapshotReader { file, last, size, offset, block: Vec::new(), taken: 0 };
+        let mut reader =
+            SnapshotReader { file, last, size, offset, block: Vec::new(), taken: 0, unchecked: Vec::new() };
         reader.read_block()?;
         reader.taken = reader.block.len();
         match borsh::from_slice::<SnapshotMeta>(&reader.block) {
@@ -86,18 +90,31 @@ impl SnapshotStore {
     }
 
     /// Checks every block, and returns the metadata and the file's size.
-    pub(super) fn verify(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, u64)> {
-        let (meta, mut reader) = self.reader(name, last)?;
-        while !reader.block.is_empty() {
-            reader.read_block()?;
+    pub(super) fn verify(&self, name: &str, last: Position, run_all: RunAll) -> io::Result<(SnapshotMeta, u64)> {
+        let (meta, reader) = self.reader(name, last)?;
+        let mut offsets = vec![reader.offset];
+        while let Some(&offset) = offsets.last()
+            && let (length @ 1.., _) = reader.block_header(offset)?
+        {
+            offsets.push(offset + BLOCK_HEADER_BYTES as u64 + length);
         }
+        let check = |share: &[u64]| {
+            let (_, mut reader) = self.reader(name, last)?;
+            reader.offset = share[0];
+            share.iter().try_for_each(|_| reader.read_block())
+        };
+        map_all(run_all, shares(&offsets), check).into_iter().collect::<io::Result<()>>()?;
         Ok((meta, reader.size))
     }
 
-    pub(super) fn newest_sound(&self, mut found: Vec<Position>) -> io::Result<Option<(SnapshotMeta, u64)>> {
+    pub(super) fn newest_sound(
+        &self,
+        mut found: Vec<Position>,
+        run_all: RunAll,
+    ) -> io::Result<Option<(SnapshotMeta, u64)>> {
         found.sort_unstable();
         for last in found.into_iter().rev() {
-            match self.verify(&name(last), last) {
+            match self.verify(&name(last), last, run_all) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     probe::reached("consensus: damaged snapshot set aside");
                     tracing::error!(file = name(last), %error, "setting a snapshot aside and falling back");
@@ -194,24 +211,33 @@ pub struct SnapshotReader {
     /// Empty at the end.
     block: Vec<u8>,
     taken: usize,
+    /// Room for the next block.
+    unchecked: Vec<u8>,
 }
 
 impl SnapshotReader {
-    fn read_block(&mut self) -> io::Result<()> {
-        let body = self.offset + BLOCK_HEADER_BYTES as u64;
-        let left = self.size.checked_sub(body).ok_or_else(|| damaged("it ends early"))?;
+    /// The length and the checksum of the block that lies there.
+    fn block_header(&self, offset: u64) -> io::Result<(u64, u64)> {
+        let left = self.size.checked_sub(offset + BLOCK_HEADER_BYTES as u64).ok_or_else(|| damaged("it ends early"))?;
         let mut header = [0; BLOCK_HEADER_BYTES];
-        self.file.read_at(self.offset, &mut header)?;
+        self.file.read_at(offset, &mut header)?;
         let length = le_u64(&header);
         if length > left.min(BLOCK_BYTES as u64) || (length == 0 && left > 0) {
             return Err(damaged("a block has a wrong length"));
         }
-        let mut block = vec![0; length as usize];
-        self.file.read_at(body, &mut block)?;
-        if checksum(self.last, self.offset, &block) != le_u64(&header[8..]) {
+        Ok((length, le_u64(&header[8..])))
+    }
+
+    fn read_block(&mut self) -> io::Result<()> {
+        let (length, expected) = self.block_header(self.offset)?;
+        let body = self.offset + BLOCK_HEADER_BYTES as u64;
+        self.unchecked.resize(length as usize, 0);
+        self.file.read_at(body, &mut self.unchecked)?;
+        if checksum(self.last, self.offset, &self.unchecked) != expected {
             return Err(damaged("a block fails its checksum"));
         }
-        (self.block, self.taken, self.offset) = (block, 0, body + length);
+        mem::swap(&mut self.block, &mut self.unchecked);
+        (self.taken, self.offset) = (0, body + length);
         Ok(())
     }
 }

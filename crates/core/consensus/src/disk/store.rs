@@ -5,7 +5,10 @@
 
 use std::{io, sync::Arc};
 
-use kvkeep_protocol::probe::{self, Guard};
+use kvkeep_protocol::{
+    probe::{self, Guard},
+    tasks::{RunAll, map_all},
+};
 
 use super::{
     FORMAT_VERSION, File, Folder, PARTIAL, file_header,
@@ -15,6 +18,8 @@ use super::{
 use crate::{LOG_MEMORY_BYTES, LogIndex, log::Log};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
+/// A start reads this many side by side, and holds them in memory meanwhile.
+const SEGMENTS_AT_ONCE: usize = 8;
 
 /// One write to the log.
 #[derive(Debug)]
@@ -70,26 +75,32 @@ impl Replayed {
     }
 }
 
+fn read_segment(folder: &dyn Folder, number: u64) -> io::Result<Vec<(Record, Place)>> {
+    let name = segment::name(number);
+    let mut file = folder.open(&name)?;
+    // A killed process may have left frames that only the page cache holds, and we are about to vouch for them.
+    file.sync()?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let mut records = Vec::new();
+    let skipped = segment::read(&bytes, number, |record, place| records.push((record, place)));
+    if skipped > 0 {
+        probe::reached("consensus: unreadable log bytes skipped");
+        tracing::warn!(file = name, skipped, "skipped log bytes that a crash tore or the disk damaged");
+    }
+    Ok(records)
+}
+
 impl LogStore {
-    pub(super) fn replay(folder: Arc<dyn Folder>, numbers: &[u64]) -> io::Result<(Self, Replayed)> {
+    pub(super) fn replay(folder: Arc<dyn Folder>, numbers: &[u64], run_all: RunAll) -> io::Result<(Self, Replayed)> {
         let (mut replayed, mut segments) = (Replayed::default(), Vec::new());
-        for &number in numbers {
-            let name = segment::name(number);
-            let mut file = folder.open(&name)?;
-            // A killed process may have left frames that only the page cache holds, and we are about to vouch for them.
-            file.sync()?;
-            let mut bytes = vec![0; file.size()? as usize];
-            file.read_at(0, &mut bytes)?;
-            let mut start = None;
-            let skipped = segment::read(&bytes, number, |record, place| {
-                start.get_or_insert(record.after.index);
-                replayed.add(record, place);
-            });
-            if skipped > 0 {
-                probe::reached("consensus: unreadable log bytes skipped");
-                tracing::warn!(file = name, skipped, "skipped log bytes that a crash tore or the disk damaged");
+        for numbers in numbers.chunks(SEGMENTS_AT_ONCE) {
+            let read = map_all(run_all, numbers, |&number| read_segment(&*folder, number));
+            for (&number, records) in numbers.iter().zip(read) {
+                let records = records?;
+                segments.push((number, records.first().map_or(LogIndex::MAX, |(record, _)| record.after.index)));
+                records.into_iter().for_each(|(record, place)| replayed.add(record, place));
             }
-            segments.push((number, start.unwrap_or(LogIndex::MAX)));
         }
         Ok((
             Self {

@@ -5,6 +5,8 @@ use std::io;
 use bytes::Bytes;
 use kvkeep_protocol::Address;
 
+use kvkeep_protocol::tasks::run_in_turn;
+
 use super::{PARTIAL, SnapshotStore, snapshot};
 use crate::{
     LogIndex,
@@ -86,7 +88,7 @@ impl SnapshotStore {
         }
         if !is_last {
             self.incoming = Some(file);
-        } else if self.verify(&partial, meta.last)?.0 == *meta {
+        } else if self.verify(&partial, meta.last, run_in_turn)?.0 == *meta {
             self.install(&partial, meta.last)?;
         } else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "it is not the snapshot that was announced"));

@@ -91,10 +91,10 @@ impl Consensus {
         self.outputs.push_back(Output::LoadSnapshot(meta));
     }
 
-    /// Grows with the state, so that writing snapshots costs at most six times what writing the log does. A longer
-    /// log would take longer to replay than the snapshot takes to load.
+    /// Grows with the state, so that snapshots write at most 2.25 times what the log does: 690 bytes in all for a put and
+    /// its eviction. A longer log would write less, and take a start longer to replay.
     fn snapshot_interval(&self) -> u64 {
-        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 6))
+        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 9 * 4))
     }
 
     pub(super) fn is_log_full(&self) -> bool {

@@ -13,9 +13,7 @@ mod turn;
 use std::{collections::HashMap, mem};
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, Move, Name, NamespaceNumber, PolicyHint, Record, Slot, TenantNumber,
-};
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Move, Name, PolicyHint, Ranks, RunAll, Slot, TenantNumber};
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 
@@ -60,31 +58,21 @@ pub(crate) struct Ranking {
 }
 
 impl Ranking {
-    pub fn new(seed: u64, origin: u64) -> Self {
-        let ranker = Box::new(Ranker::new(seed));
+    /// For an empty catalog, or one that has just been read from a snapshot.
+    pub fn new(seed: u64, catalog: &Catalog, ranks: &Ranks, run_all: RunAll) -> Self {
+        let mut ranker = Box::new(Ranker::new(seed));
+        ranker.load(catalog, ranks, run_all);
         Self {
             view: ranker.policy.view(),
             ranker: Some(ranker),
             notes: Notes::default(),
             spare_notes: Notes::default(),
             orders: Vec::new(),
-            origin,
+            origin: catalog.mark().position,
             early: HashMap::with_hasher(FixedState::with_seed(seed)),
             newest: None,
             news: Vec::new(),
             demand: HashMap::with_hasher(FixedState::with_seed(seed)),
-        }
-    }
-
-    /// For a record of a snapshot, before the first turn.
-    pub fn load(&mut self, home: NamespaceNumber, (slot, record): (Slot, &Record), rank: u32) {
-        let ranker = self.ranker.as_mut().expect("no turn has begun");
-        ranker.load(NewCopy::of(home, slot, record), Rank(rank));
-    }
-
-    pub fn refresh_view(&mut self) {
-        if let Some(ranker) = &self.ranker {
-            ranker.policy.refresh(&mut self.view);
         }
     }
 
@@ -143,8 +131,8 @@ impl Ranking {
         self.news.append(&mut ranker.read_log.unlogged);
         ranker.demand.drain(..).for_each(|(name, bytes)| self.add_demand(name, bytes));
         self.spare_notes = notes;
+        ranker.policy.refresh(&mut self.view);
         self.ranker = Some(ranker);
-        self.refresh_view();
         Some(advice)
     }
 

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Name, Slot};
+use kvkeep_catalog::{Catalog, Name, Ranks, Slot};
 use kvkeep_eviction::{End, Policy, Queue, Rank, Used};
-use kvkeep_protocol::{TenantId, Time};
+use kvkeep_protocol::{
+    TenantId, Time,
+    tasks::{RunAll, map_all},
+};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
-    notes::{NewCopy, Note, Notes},
+    notes::{Note, Notes},
     queues::Queues,
     read_log::ReadLog,
 };
@@ -42,8 +46,20 @@ impl Ranker {
         }
     }
 
-    pub(super) fn load(&mut self, copy: NewCopy, rank: Rank) {
-        self.policy.load(copy.slot, self.queues.of(copy.home, copy.tenant), copy.footprint.into(), rank);
+    /// Takes in every record of a snapshot, with a task for each disk.
+    pub(super) fn load(&mut self, catalog: &Catalog, ranks: &Ranks, run_all: RunAll) {
+        self.policy.reserve(catalog.slot_limit(), run_all);
+        let (policy, queues) = (&self.policy, Mutex::new(&mut self.queues));
+        let load_disk = |home| {
+            let mut known = FxHashMap::default();
+            let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant));
+            let frozen = catalog.freeze(home);
+            let records = frozen.records();
+            policy.load_queues(records.map(|(slot, it)| (slot, queue(it.tenant), it.footprint(), Rank(ranks.of(slot)))))
+        };
+        for loaded in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
+            self.policy.add_queues(loaded);
+        }
     }
 
     /// Leaves the notes empty.
@@ -90,7 +106,8 @@ impl Ranker {
             }
             Note::Copied { copy, original } => {
                 let rank = original.map(|original| self.policy.rank(original));
-                self.load(copy, rank.unwrap_or_default());
+                let queue = self.queues.of(copy.home, copy.tenant);
+                self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
             }
             Note::Adopted { parent, child } => {
                 self.policy.adopt(parent, child);

@@ -184,7 +184,7 @@ impl Oracle {
         if self.is_blind() {
             let mut image = Vec::new();
             primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
-            self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn, |_, _, _| {}).expect("it was just written");
+            self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn).expect("it was just written").0;
             self.upkeep.history = History::FoundAt(self.catalog.mark().position);
             // The survivor may have held saves that only now commit.
             let held = |(object, value): &(&ObjectId, &std::rc::Rc<super::Value>)| {

@@ -1,0 +1,201 @@
+//! A snapshot's records, in sections that are encoded and decoded apart from each other.
+//!
+//! A section is a count of rows, a count of bytes, and the rows. A row is a byte of flags, the key and the object id,
+//! and then only those fields that differ from the row before. That is 33 bytes for a block that follows its parent,
+//! and seldom over 51.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, few, limits::BLOCK_BYTES};
+
+use crate::{Slot, Terms, pages::FrozenPage};
+
+/// A section has the rows of this many pages at most: about 1.5 MB, and a millisecond of work.
+pub(crate) const SECTION_PAGES: usize = 64;
+
+// The flags, in the order of the fields that they add.
+/// The tenant's number in 16 bits, and the [`Terms`].
+const NEW_TERMS: u8 = 1;
+const NEW_SIZE: u8 = 1 << 1;
+const NEW_RANK: u8 = 1 << 2;
+/// The generation's upper 32 bits.
+const NEW_EPOCH: u8 = 1 << 3;
+/// The generation's lower 32 bits. Otherwise they are one more than before.
+const NEW_COUNTER: u8 = 1 << 4;
+/// A count in 8 bits, and each extent's first block and length in 32. Otherwise there is one, and it is short.
+const LISTED_EXTENTS: u8 = 1 << 5;
+/// The one extent's first block. Otherwise it begins where the last such extent ended.
+const NEW_START: u8 = 1 << 6;
+/// The one extent's length in blocks, in 16 bits.
+const NEW_LENGTH: u8 = 1 << 7;
+
+/// One record. Before version 3 it was stored just like this.
+#[derive(BorshDeserialize)]
+pub(crate) struct Row {
+    pub tenant: u16,
+    pub identity: Identity,
+    pub generation: ExtentGeneration,
+    pub terms: Terms,
+    pub rank: u32,
+    #[borsh(deserialize_with = "few::read")]
+    pub extents: Few<Extent>,
+}
+
+/// The fields of the last row, which the next may leave out.
+#[derive(Default)]
+struct Previous {
+    owner_and_terms: (u16, Terms),
+    size: u32,
+    rank: u32,
+    epoch: u32,
+    next_counter: u32,
+    next_start: u32,
+    length: u16,
+}
+
+/// Writes one row.
+struct Encoder<'a> {
+    out: &'a mut Vec<u8>,
+    flags: u8,
+}
+
+impl Encoder<'_> {
+    fn put(&mut self, value: impl BorshSerialize) {
+        value.serialize(self.out).expect("writing to memory cannot fail");
+    }
+
+    fn put_if_new<T: BorshSerialize + PartialEq + Copy>(&mut self, flag: u8, previous: &mut T, value: T) {
+        if std::mem::replace(previous, value) != value {
+            self.flags |= flag;
+            self.put(value);
+        }
+    }
+}
+
+fn blocks(bytes: u64) -> u32 {
+    (bytes / BLOCK_BYTES) as u32
+}
+
+fn extent(start: u32, length: u32) -> Extent {
+    Extent { offset: u64::from(start) * BLOCK_BYTES, length: u64::from(length) * BLOCK_BYTES }
+}
+
+/// Gives nothing if the pages hold no record, since a count of zero ends a namespace.
+pub(crate) fn encode(pages: &[FrozenPage], rank: impl Fn(Slot) -> u32) -> Vec<u8> {
+    const HEADER_BYTES: usize = 8;
+    let rows: usize = pages.iter().map(FrozenPage::len).sum();
+    if rows == 0 {
+        return Vec::new();
+    }
+    let mut out = Vec::with_capacity(HEADER_BYTES + rows * 52);
+    out.resize(HEADER_BYTES, 0);
+    let mut previous = Previous::default();
+    for page in pages {
+        for (slot, record) in page.records() {
+            let flags_at = out.len();
+            let mut row = Encoder { out: &mut out, flags: 0 };
+            row.put((0u8, record.key, record.object));
+            row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.terms()));
+            row.put_if_new(NEW_SIZE, &mut previous.size, record.size() as u32);
+            row.put_if_new(NEW_RANK, &mut previous.rank, rank(slot));
+            row.put_if_new(NEW_EPOCH, &mut previous.epoch, (record.generation.0 >> 32) as u32);
+            row.put_if_new(NEW_COUNTER, &mut previous.next_counter, record.generation.0 as u32);
+            previous.next_counter = previous.next_counter.wrapping_add(1);
+            let mut extents = page.extents(record);
+            if let (1, Ok(length)) = (record.extent_count(), u16::try_from(blocks(record.footprint()))) {
+                let only = extents.next().expect("it has one extent");
+                row.put_if_new(NEW_START, &mut previous.next_start, blocks(only.offset));
+                row.put_if_new(NEW_LENGTH, &mut previous.length, length);
+                previous.next_start = previous.next_start.wrapping_add(length.into());
+            } else {
+                row.flags |= LISTED_EXTENTS;
+                row.put(record.extent_count() as u8);
+                extents.for_each(|extent| row.put((blocks(extent.offset), blocks(extent.length))));
+            }
+            let flags = row.flags;
+            out[flags_at] = flags;
+        }
+    }
+    let header = [rows as u32, (out.len() - HEADER_BYTES) as u32].map(u32::to_le_bytes);
+    out[..HEADER_BYTES].copy_from_slice(header.as_flattened());
+    out
+}
+
+/// Some of one namespace's records, not yet checked.
+pub(crate) enum Section {
+    Packed {
+        rows: u32,
+        bytes: Vec<u8>,
+    },
+    /// From before version 3.
+    Plain(Vec<Row>),
+}
+
+impl Section {
+    /// Gives `None` at the end of a namespace.
+    pub fn read(input: &mut impl Read, version: u8) -> io::Result<Option<Self>> {
+        /// Room is taken ahead only up to this, since the length has not been checked.
+        const USUAL_BYTES: u32 = 4 << 20;
+        let rows = u32::deserialize_reader(input)?;
+        if rows == 0 {
+            return Ok(None);
+        } else if version < 3 {
+            let rows = (0..rows).map(|_| Row::deserialize_reader(input));
+            return Ok(Some(Self::Plain(rows.collect::<io::Result<_>>()?)));
+        }
+        let length = u32::deserialize_reader(input)?;
+        let mut bytes = vec![0; length.min(USUAL_BYTES) as usize];
+        input.read_exact(&mut bytes)?;
+        input.take(length.saturating_sub(USUAL_BYTES).into()).read_to_end(&mut bytes)?;
+        Ok(Some(Self::Packed { rows, bytes }))
+    }
+
+    /// Stops at the first error.
+    pub fn for_each_row(self, mut visit: impl FnMut(Row) -> io::Result<()>) -> io::Result<()> {
+        let (rows, bytes) = match self {
+            Self::Plain(rows) => return rows.into_iter().try_for_each(visit),
+            Self::Packed { rows, bytes } => (rows, bytes),
+        };
+        let (mut input, mut previous) = (&bytes[..], Previous::default());
+        for _ in 0..rows {
+            visit(decode_row(&mut input, &mut previous)?)?;
+        }
+        match input {
+            [] => Ok(()),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot holds a section of the wrong length")),
+        }
+    }
+}
+
+#[inline]
+fn take_if<T: BorshDeserialize + Copy>(input: &mut &[u8], flag: u8, previous: &mut T) -> io::Result<T> {
+    if flag != 0 {
+        *previous = T::deserialize(input)?;
+    }
+    Ok(*previous)
+}
+
+#[inline]
+fn decode_row(input: &mut &[u8], previous: &mut Previous) -> io::Result<Row> {
+    let (flags, key, object): (u8, _, _) = BorshDeserialize::deserialize(input)?;
+    let (tenant, terms) = take_if(input, flags & NEW_TERMS, &mut previous.owner_and_terms)?;
+    let size = take_if(input, flags & NEW_SIZE, &mut previous.size)?.into();
+    let rank = take_if(input, flags & NEW_RANK, &mut previous.rank)?;
+    let epoch = take_if(input, flags & NEW_EPOCH, &mut previous.epoch)?;
+    let counter = take_if(input, flags & NEW_COUNTER, &mut previous.next_counter)?;
+    previous.next_counter = counter.wrapping_add(1);
+    let mut extents = Few::new();
+    if flags & LISTED_EXTENTS == 0 {
+        let start = take_if(input, flags & NEW_START, &mut previous.next_start)?;
+        let length = take_if(input, flags & NEW_LENGTH, &mut previous.length)?.into();
+        previous.next_start = start.wrapping_add(length);
+        extents.push(extent(start, length));
+    } else {
+        for _ in 0..u8::deserialize(input)? {
+            extents.push(extent(u32::deserialize(input)?, u32::deserialize(input)?));
+        }
+    }
+    let generation = ExtentGeneration(u64::from(epoch) << 32 | u64::from(counter));
+    Ok(Row { tenant, identity: Identity { key, object, size }, generation, terms, rank, extents })
+}
