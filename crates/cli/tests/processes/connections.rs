@@ -1,8 +1,8 @@
 //! A client's connections to nodes: how few it makes, and what it does when they lead nowhere.
 
-use std::thread;
+use std::{thread, time::Duration};
 
-use kvkeep::{Client, Config, Disk, Settings};
+use kvkeep::{Client, Config, Disk, PutOptions, Settings};
 use kvkeep_cluster::{Cluster, PATIENCE, Port, Process, Value, usage::Resources};
 use kvkeep_protocol::admin::ClusterStatus;
 
@@ -94,6 +94,50 @@ fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_ca
     eventually("a put to land there", || Ok(save()? == disk.id))?;
     rig.wait_for("the warning to go", |status| !names_it(status))?;
     rig.finish()
+}
+
+#[test]
+fn a_path_that_drops_only_large_packets_is_avoided_and_named_until_it_is_mended() -> Result<()> {
+    for drops_large in [[true, true], [false, true], [true, false]] {
+        let (rig, firewalls) = behind_firewalls(Cluster::plan(in_ram(spec(3)))?)?;
+        let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[MB / 2]));
+        let everywhere = Objects::new("everywhere", 12, &[MB / 2]);
+        everywhere.put(&rig.client.with_options(PutOptions { copies: 3, ..PutOptions::default() }))?;
+        let mut numbers = 0..;
+        // Each call has one try, and so must itself find another way. Says whether the save went to the disk.
+        let mut load_and_save = || {
+            assert_eq!(count(&everywhere.try_get(&rig.client)?, Status::Hit), everywhere.len());
+            let object = series.numbered(numbers.next());
+            assert_eq!(object.try_put(&rig.client)?[0].status, Status::Saved);
+            anyhow::Ok(rig.locate(&object.keys()[0])?.copies[0].namespace == disk.id)
+        };
+        let names_it = |status: &ClusterStatus| status.problems.iter().any(|it| it.kind == "disk_unreachable");
+        eventually("a put to land there", &mut load_and_save)?;
+        let mut only_there = (0..).map(|number| series.numbered([number]));
+        let only_there =
+            only_there.find(|it| rig.locate(&it.keys()[0]).unwrap().copies[0].namespace == disk.id).unwrap();
+
+        firewalls[0].flows().drops_large = drops_large;
+        eventually("the warning", || {
+            load_and_save()?;
+            only_there.try_get(&rig.client)?;
+            Ok(names_it(&rig.status()?))
+        })?;
+        let printed = rig.run(&["status"]).succeeds();
+        assert!(printed.contains(&format!("is unreachable for some clients at {}", disk.address)), "{printed}");
+        // New sessions open all the while, and must not be taken for a cure.
+        let dialled = firewalls[0].flows().dialled;
+        while firewalls[0].flows().dialled < dialled + 3 {
+            assert!(!load_and_save()? && names_it(&rig.status()?));
+            thread::sleep(Duration::from_millis(50));
+        }
+
+        firewalls[0].flows().drops_large = [false; 2];
+        eventually("a put to land there again", &mut load_and_save)?;
+        rig.wait_for("the warning to go", |status| !names_it(status))?;
+        rig.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

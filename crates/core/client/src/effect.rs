@@ -26,14 +26,27 @@ pub enum Effect {
     Start(Job),
     /// From here on the transfer must not touch its buffer. Its end need not be reported.
     Stop(TransferId),
-    /// Open a session to this node, unless one is open or opening.
-    Connect(Address),
+    /// Open a session to this node, unless one is open or opening, and send a ping on it.
+    Ping(Address),
     /// This many lanes of the node's session should now carry large objects.
     Width(Address, usize),
     /// Close this node's session, without reporting that.
     Disconnect(Address),
     /// Every transfer of the call has ended or been stopped.
     Done(CallId, Result<Outcome, CallError>),
+}
+
+/// What has come from a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// A session has opened, or some bytes have come.
+    Bytes,
+    /// In this tick the node said that it is alive, but sent no chunk and got nothing from this client.
+    Idle,
+    /// In this tick it sent a chunk, or said that bytes are reaching it.
+    Progress,
+    /// The answer to a ping, which shows that large packets pass both ways.
+    Pong,
 }
 
 /// One copy of one object, to read or write.

@@ -19,5 +19,5 @@ mod timing;
 mod transfers;
 
 pub use call::{Answer, Call, CallError, Cause, Location, Outcome, PutOptions, Status};
-pub use effect::{CallId, Effect, Failure, Job};
+pub use effect::{CallId, Effect, Failure, Job, Sign};
 pub use machine::{Machine, Settings};

@@ -13,7 +13,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Call, CallError, CallId, Cause, Effect, Failure, Outcome,
+    Call, CallError, CallId, Cause, Effect, Failure, Outcome, Sign,
     context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
@@ -177,14 +177,15 @@ impl Machine {
         self.advance(call);
     }
 
-    /// A session to this node has opened, or some bytes have come from it. Say so at least before each [`Self::tick`].
-    pub fn heard(&mut self, node: &Address) {
-        self.cx.transfers.nodes.heard(node);
+    /// Say what has come from each node at least before each [`Self::tick`].
+    pub fn heard(&mut self, node: &Address, sign: Sign) {
+        self.cx.transfers.nodes.heard(node, sign);
     }
 
     /// This node's session has broken, or if not `was_open`, could not be opened.
     pub fn disconnected(&mut self, now: Time, node: &Address, was_open: bool) {
         self.cx.now = now;
+        self.cx.transfers.nodes.closed(node);
         self.cx.transfers.fail(now, node, Failure::Broken, !was_open, &mut self.cx.effects);
     }
 
@@ -204,8 +205,7 @@ impl Machine {
         self.cx.transfers.tick(now, &mut self.cx.effects);
         self.deliver_ends();
         if self.cx.transfers.nodes.probe_at().is_some_and(|at| at <= now) {
-            let (nodes, disks) = self.cx.transfers.nodes.probe(now);
-            self.cx.effects.extend(nodes.into_iter().map(Effect::Connect));
+            let disks = self.cx.transfers.probe(now, &mut self.cx.effects);
             self.cx.masters.tell(Request::Unreachable(disks), &mut self.cx.effects);
         }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();

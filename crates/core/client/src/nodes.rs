@@ -2,6 +2,9 @@
 //!
 //! A node with transfers says something at every tick, however busy it is, so silence means that it or the way to it is
 //! dead. Silence is counted in ticks, not read off a clock, so a client that was itself paused blames no one.
+//!
+//! Those messages are short, and a path with a wrong MTU drops only large packets. So a node whose transfers wait is also
+//! sent a large ping, and one that has been in doubt is trusted again only once it has answered one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,11 +16,12 @@ use kvkeep_protocol::{
     limits::{BULK_BYTES, MAX_BATCH, SILENT_AFTER, TRANSFER_TICK},
 };
 
-use crate::Failure;
+use crate::{Failure, Sign};
 
 /// Several missed ticks. A node this quiet holds up no other, and is given up if it fell silent before.
 const QUIET_AFTER: Duration = Duration::from_millis(200);
-/// A node that can't be reached is dialled this often, until nothing has wanted it for [`FORGET_AFTER`].
+/// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
+/// [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// What one lane is expected to carry, in bytes a second, which is under half of what a core can. More lanes than a
@@ -72,8 +76,56 @@ struct Node {
     /// When the rate last took account of time.
     counted_to: Time,
     quiet_for: Duration,
-    /// It fell silent, and has not been heard since.
+    /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
+    has_session: bool,
+    /// Some transfer has run for [`QUIET_AFTER`], as of this tick.
+    is_slow: bool,
+    next_ping: Time,
+    /// While a ping is unanswered: how long the node has been alive with nothing moving either way.
+    ping_ignored_for: Option<Duration>,
+}
+
+/// What to do about a node.
+#[derive(Clone, Copy)]
+pub(crate) enum Action {
+    Ping,
+    /// End its transfers.
+    Fail(Failure),
+    /// End its transfers and its session, and ping it on a new one. A machine that vanished, a firewall that forgot the
+    /// flow, or a packet that never passes leaves a session that carries nothing and never breaks.
+    Redial(Failure),
+}
+
+impl Node {
+    fn ping(&mut self, now: Time) -> Action {
+        self.next_ping = now + PROBE_PERIOD;
+        self.ping_ignored_for = Some(Duration::ZERO);
+        Action::Ping
+    }
+
+    fn redial(&mut self, now: Time, failure: Failure) -> Action {
+        self.ping(now);
+        self.has_session = false;
+        Action::Redial(failure)
+    }
+
+    /// For a node with transfers. One that is unreachable is left to [`Nodes::probe`] to ping.
+    fn tick(&mut self, now: Time, is_unreachable: bool) -> Option<Action> {
+        self.quiet_for += TRANSFER_TICK;
+        let needs_proof = std::mem::take(&mut self.is_slow) || self.is_silent;
+        let waited = self.quiet_for.max(self.ping_ignored_for.unwrap_or_default());
+        if self.is_silent && waited >= QUIET_AFTER {
+            Some(Action::Fail(Failure::Silent))
+        } else if waited >= SILENT_AFTER {
+            self.is_silent = true;
+            Some(self.redial(now, Failure::Broken))
+        } else if needs_proof && !is_unreachable && self.ping_ignored_for.is_none() && now >= self.next_ping {
+            Some(self.ping(now))
+        } else {
+            None
+        }
+    }
 }
 
 impl Nodes {
@@ -99,6 +151,8 @@ impl Nodes {
         let node = self.nodes.entry(address.clone()).or_default();
         if node.transfers == 0 {
             node.quiet_for = Duration::ZERO;
+            // The driver may have closed the idle session, with a ping on it.
+            node.ping_ignored_for.take_if(|_| !node.is_silent && now >= node.next_ping);
         }
         if node.bytes == 0 {
             node.counted_to = now;
@@ -116,12 +170,37 @@ impl Nodes {
         }
     }
 
-    pub fn heard(&mut self, address: &Address) {
-        if let Some(node) = self.nodes.get_mut(address) {
-            (node.quiet_for, node.is_silent) = (Duration::ZERO, false);
+    pub fn heard(&mut self, address: &Address, sign: Sign) {
+        let Some(node) = self.nodes.get_mut(address) else { return };
+        node.quiet_for = Duration::ZERO;
+        node.has_session = true;
+        match (sign, &mut node.ping_ignored_for) {
+            (Sign::Idle, Some(ignored_for)) => *ignored_for += TRANSFER_TICK,
+            // The ping or its answer may be waiting behind what moves.
+            (Sign::Progress, Some(ignored_for)) => *ignored_for = Duration::ZERO,
+            (Sign::Pong, _) => {
+                node.ping_ignored_for = None;
+                node.is_silent = false;
+                if self.unreachable.remove(address).is_some() {
+                    self.probe_at = Time::default();
+                }
+            }
+            _ => {}
         }
-        if self.unreachable.remove(address).is_some() {
-            self.probe_at = Time::default();
+    }
+
+    /// Its session has broken or could not be opened, and any ping is lost with it.
+    pub fn closed(&mut self, address: &Address) {
+        if let Some(node) = self.nodes.get_mut(address) {
+            node.has_session = false;
+            node.ping_ignored_for = None;
+        }
+    }
+
+    /// Call it for each running transfer before a tick.
+    pub fn has_waited(&mut self, address: &Address, waited: Duration) {
+        if waited >= QUIET_AFTER {
+            self.nodes.get_mut(address).expect("it began").is_slow = true;
         }
     }
 
@@ -133,28 +212,40 @@ impl Nodes {
         }
     }
 
-    /// Gives the nodes whose transfers must be given up, and how those end.
-    pub fn tick(&mut self) -> Vec<(Address, Failure)> {
-        let mut silent = Vec::new();
+    pub fn tick(&mut self, now: Time) -> Vec<(Address, Action)> {
+        let mut actions = Vec::new();
         for (address, node) in self.nodes.iter_mut().filter(|(_, node)| node.transfers > 0) {
-            node.quiet_for += TRANSFER_TICK;
-            if node.quiet_for >= if node.is_silent { QUIET_AFTER } else { SILENT_AFTER } {
-                let was_silent = std::mem::replace(&mut node.is_silent, true);
-                silent.push((address.clone(), if was_silent { Failure::Silent } else { Failure::Broken }));
+            if let Some(action) = node.tick(now, self.unreachable.contains_key(address)) {
+                actions.push((address.clone(), action));
             }
         }
-        silent
+        actions
     }
 
     pub fn probe_at(&self) -> Option<Time> {
         (self.has_reported || !self.unreachable.is_empty()).then_some(self.probe_at)
     }
 
-    /// Gives the nodes to dial, and the disks that the masters should keep this client's puts from.
-    pub fn probe(&mut self, now: Time) -> (Vec<Address>, Vec<(NamespaceId, Address)>) {
+    /// Tries again each node that can't be reached.
+    pub fn probe(&mut self, now: Time) -> Vec<(Address, Action)> {
         self.unreachable.retain(|_, (_, wanted_at)| now - *wanted_at < FORGET_AFTER);
-        (self.probe_at, self.has_reported) = (now + PROBE_PERIOD, !self.unreachable.is_empty());
+        self.probe_at = now + PROBE_PERIOD;
+        self.has_reported = !self.unreachable.is_empty();
+        let mut actions = Vec::new();
+        for address in self.unreachable.keys() {
+            let node = self.nodes.get_mut(address).expect("a transfer to it began");
+            if now >= node.next_ping {
+                let is_stuck = node.has_session && node.ping_ignored_for.is_some();
+                actions
+                    .push((address.clone(), if is_stuck { node.redial(now, Failure::Silent) } else { node.ping(now) }));
+            }
+        }
+        actions
+    }
+
+    /// Those that the masters should keep this client's puts from.
+    pub fn unreachable_disks(&self) -> Vec<(NamespaceId, Address)> {
         let disks = self.unreachable.iter().flat_map(|(at, (disks, _))| disks.iter().map(|&disk| (disk, at.clone())));
-        (self.unreachable.keys().cloned().collect(), disks.take(MAX_BATCH).collect())
+        disks.take(MAX_BATCH).collect()
     }
 }

@@ -6,13 +6,17 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
-    Address, Time,
+    Address, NamespaceId, Time,
     data::{Begin, DataRequest, Refusal, TransferId},
     limits::{BULK_BYTES, TRANSFER_TICK},
     probe,
 };
 
-use crate::{CallId, Effect, Failure, Job, nodes::Nodes, timing::Terms};
+use crate::{
+    CallId, Effect, Failure, Job,
+    nodes::{Action, Nodes},
+    timing::Terms,
+};
 
 pub(crate) struct Transfers {
     pub nodes: Nodes,
@@ -191,6 +195,27 @@ impl Transfers {
         }
     }
 
+    fn act(&mut self, now: Time, node: Address, action: Action, out: &mut Vec<Effect>) {
+        if let Action::Fail(failure) | Action::Redial(failure) = action {
+            probe::reached("client: a node fell silent");
+            self.fail(now, &node, failure, failure == Failure::Silent, out);
+        }
+        if let Action::Redial(_) = action {
+            out.push(Effect::Disconnect(node.clone()));
+        }
+        if let Action::Redial(_) | Action::Ping = action {
+            out.push(Effect::Ping(node));
+        }
+    }
+
+    /// Tries the nodes that can't be reached, and gives their disks.
+    pub fn probe(&mut self, now: Time, out: &mut Vec<Effect>) -> Vec<(NamespaceId, Address)> {
+        for (node, action) in self.nodes.probe(now) {
+            self.act(now, node, action, out);
+        }
+        self.nodes.unreachable_disks()
+    }
+
     pub fn tick_at(&self) -> Option<Time> {
         self.tick_at
     }
@@ -199,13 +224,13 @@ impl Transfers {
         if self.tick_at.is_none_or(|at| at > now) {
             return;
         }
-        for (node, failure) in self.nodes.tick() {
-            probe::reached("client: a node fell silent");
-            self.fail(now, &node, failure, failure == Failure::Silent, out);
-            // A machine that vanished, or a firewall that forgot the flow, leaves a session that never breaks.
-            if failure == Failure::Broken {
-                out.extend([Effect::Disconnect(node.clone()), Effect::Connect(node)]);
+        for transfer in self.all.values() {
+            if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
+                self.nodes.has_waited(node, now - running.since);
             }
+        }
+        for (node, action) in self.nodes.tick(now) {
+            self.act(now, node, action, out);
         }
         for transfer in self.all.values_mut().filter(|transfer| transfer.keeps_turn) {
             if transfer.job.node.as_ref().is_some_and(|node| self.nodes.is_quiet(node)) {

@@ -36,6 +36,8 @@ pub enum ToNode {
     Chunk(ChunkHeader),
     /// The client has all of this read, or no longer wants this transfer.
     End(TransferId),
+    /// Asks for a [`FromNode::Pong`]. [`PING_PADDING`] follows the frame.
+    Ping,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,8 +50,16 @@ pub enum FromNode {
     Ended(TransferId, WriteReply),
     /// Sent at each [`TRANSFER_TICK`](crate::limits::TRANSFER_TICK) while the session has transfers, so that its client
     /// can tell a busy node from a dead one.
-    Alive,
+    Alive {
+        /// Whether any bytes have come from the client since the last tick.
+        has_heard: bool,
+    },
+    /// [`PING_PADDING`] follows the frame.
+    Pong,
 }
+
+/// More than a jumbo frame holds. A path that drops large packets passes every other short message, and so looks well.
+pub const PING_PADDING: &[u8] = &[0; 9216];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Begin {

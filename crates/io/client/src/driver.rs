@@ -6,16 +6,13 @@
 use std::{
     collections::HashMap,
     mem,
-    sync::{
-        Arc, Condvar, Mutex, MutexGuard,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Condvar, Mutex, MutexGuard, atomic::AtomicU32},
     thread,
     time::{Duration, Instant},
 };
 
 use kvkeep_client_core::{
-    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings, Status,
+    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings, Sign, Status,
     chunks::{Download, Encoding},
 };
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
@@ -37,7 +34,7 @@ use crate::{
     gate::Gate,
     local_cache::{Block, Local, Patience},
     planning::{Planning, Progress},
-    session::Session,
+    session::{Event, Session},
     sessions::Sessions,
     transfer::{Body, Transfer},
 };
@@ -231,7 +228,11 @@ impl Driver {
                 Some(_) => {
                     state.check_own_disk();
                     let State { machine, sessions, .. } = &mut *state;
-                    sessions.all().filter(|it| it.heard.swap(false, Relaxed)).for_each(|it| machine.heard(&it.node));
+                    for session in sessions.all() {
+                        if let Some(sign) = session.take_sign() {
+                            machine.heard(&session.node, sign);
+                        }
+                    }
                     machine.tick(now);
                     self.carry_out(state);
                     self.lock()
@@ -327,8 +328,12 @@ impl Driver {
         let node = &session.node;
         let was_open = match Box::pin(self.endpoint.connect_data(node, self.tenant)).await {
             Ok(lane) => {
-                self.on_session(session, |state| state.machine.heard(node));
-                let Err(error) = session.run(lane, number, &|id, outcome| self.transferred(id, outcome)).await;
+                self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
+                let on_event = |event| match event {
+                    Event::Ended(id, outcome) => self.transferred(id, outcome),
+                    Event::Ponged => self.on_session(session, |state| state.machine.heard(node, Sign::Pong)),
+                };
+                let Err(error) = session.run(lane, number, &on_event).await;
                 tracing::debug!(%node, %error, "a connection to a node ended");
                 true
             }
@@ -406,7 +411,11 @@ impl State {
             }
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
-            Effect::Connect(node) => drop(self.sessions.to(&node)),
+            Effect::Ping(node) => {
+                let session = self.sessions.to(&node);
+                session.ping();
+                deferred.flush(session);
+            }
             Effect::Width(node, width) => self.sessions.widen(&node, width),
             Effect::Disconnect(node) => self.sessions.close(&node),
             Effect::Done(call, result) => {

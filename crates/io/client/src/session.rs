@@ -9,14 +9,17 @@ use std::{
     convert::Infallible,
     io, mem,
     ops::RangeInclusive,
-    sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use kvkeep_client_core::Failure;
+use kvkeep_client_core::{Failure, Sign};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address, chunk_count,
-    data::{Begin, FromNode, ToNode, TransferId},
+    data::{Begin, FromNode, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
 use tokio::sync::Notify;
@@ -24,8 +27,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::transfer::{Body, Transfer};
 
-/// Told of each transfer that ends, unless it was stopped first.
-pub(crate) type OnEnd<'a> = &'a (dyn Fn(TransferId, Result<(), Failure>) + Sync);
+/// What the driver must hear of at once.
+pub(crate) enum Event {
+    /// Not for a transfer that was stopped first.
+    Ended(TransferId, Result<(), Failure>),
+    Ponged,
+}
+
+pub(crate) type OnEvent<'a> = &'a (dyn Fn(Event) + Sync);
 
 /// Those likeliest to be read go first, and then the oldest.
 type Writes = BTreeMap<(Reverse<u8>, TransferId), Arc<Transfer>>;
@@ -36,7 +45,11 @@ pub(crate) struct Session {
     state: Mutex<State>,
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
-    pub heard: Arc<AtomicBool>,
+    heard: Arc<AtomicBool>,
+    /// The node has said that it is alive.
+    said_alive: AtomicBool,
+    /// A chunk has come, or the node has said that bytes are reaching it.
+    has_moved: AtomicBool,
 }
 
 #[derive(Default)]
@@ -70,8 +83,8 @@ impl State {
 
 impl Session {
     pub fn new(node: Address, number: u128) -> Self {
-        let (state, closed, heard) = Default::default();
-        Self { node, number, state, closed, heard }
+        let (state, closed, heard, said_alive, has_moved) = Default::default();
+        Self { node, number, state, closed, heard, said_alive, has_moved }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -80,6 +93,23 @@ impl Session {
 
     pub fn is_idle(&self) -> bool {
         self.state().transfers.is_empty()
+    }
+
+    /// The best that has come from the node since the last call.
+    pub fn take_sign(&self) -> Option<Sign> {
+        let signs = [(&*self.heard, Sign::Bytes), (&self.said_alive, Sign::Idle), (&self.has_moved, Sign::Progress)];
+        let mut best = None;
+        for (flag, sign) in signs {
+            if flag.swap(false, Relaxed) {
+                best = Some(sign);
+            }
+        }
+        best
+    }
+
+    /// Nothing is sent until [`Self::flush`].
+    pub fn ping(&self) {
+        self.state().unsent.push(ToNode::Ping);
     }
 
     /// Nothing is sent until [`Self::flush`].
@@ -117,26 +147,27 @@ impl Session {
     }
 
     /// Moves one lane's bytes, until it breaks.
-    pub async fn run(&self, mut lane: Lane, number: u8, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+    pub async fn run(&self, mut lane: Lane, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         lane.receiver.report_to(self.heard.clone());
         lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
         tokio::select! {
             biased;
-            ended = self.receive(&mut lane.receiver, on_end) => ended,
-            ended = self.send(&mut lane.sender, number, on_end) => ended,
+            ended = self.receive(&mut lane.receiver, on_event) => ended,
+            ended = self.send(&mut lane.sender, number, on_event) => ended,
         }
     }
 
-    async fn receive(&self, lane: &mut LaneReceiver, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+    async fn receive(&self, lane: &mut LaneReceiver, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         loop {
             match lane.next().await? {
                 FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
                     let mut staging = Scratch::take();
                     let stored = &mut staging[..header.length as usize];
                     lane.body(stored).await?;
+                    self.has_moved.store(true, Relaxed);
                     let transfer = self.state().transfers.get(&header.transfer).cloned();
                     let outcome = transfer.and_then(|transfer| transfer.deliver(&header, stored));
-                    outcome.into_iter().for_each(|outcome| on_end(header.transfer, outcome));
+                    outcome.into_iter().for_each(|outcome| on_event(Event::Ended(header.transfer, outcome)));
                 }
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
                 FromNode::Credit(id) => self.credit(id),
@@ -146,10 +177,15 @@ impl Session {
                     let is_write = state.transfers.get(&id).is_some_and(|it| matches!(it.body, Body::Write(_)));
                     if (is_write || reply.is_err()) && Self::forget(&mut state, id) {
                         drop(state);
-                        on_end(id, reply.map_err(Failure::Refused));
+                        on_event(Event::Ended(id, reply.map_err(Failure::Refused)));
                     }
                 }
-                FromNode::Alive => {}
+                FromNode::Alive { has_heard: true } => self.has_moved.store(true, Relaxed),
+                FromNode::Alive { has_heard: false } => self.said_alive.store(true, Relaxed),
+                FromNode::Pong => {
+                    lane.body(&mut Scratch::take()[..PING_PADDING.len()]).await?;
+                    on_event(Event::Ponged);
+                }
             }
         }
     }
@@ -162,14 +198,14 @@ impl Session {
         state.wake(if is_bulk { state.bulk_lanes() } else { 0..=0 });
     }
 
-    async fn send(&self, lane: &mut LaneSender, number: u8, on_end: OnEnd<'_>) -> io::Result<Infallible> {
+    async fn send(&self, lane: &mut LaneSender, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         let work = self.state().lanes.entry(number).or_default().clone();
         let mut writing: Option<(Arc<Transfer>, u32)> = None;
         loop {
             if number == 0 {
                 let unsent = mem::take(&mut self.state().unsent);
                 for message in unsent {
-                    lane.send(&message).await?;
+                    lane.send_with(&message, if message == ToNode::Ping { PING_PADDING } else { &[] }).await?;
                 }
             }
             let next = writing.take().or_else(|| Some((self.state().next_write(number)?, 0)));
@@ -182,7 +218,7 @@ impl Session {
             match transfer.encode(index, &mut staging) {
                 Ok(header) => lane.send_with(&ToNode::Chunk(header), &staging[..header.length as usize]).await?,
                 Err(failure) => {
-                    on_end(transfer.id, Err(failure));
+                    on_event(Event::Ended(transfer.id, Err(failure)));
                     continue;
                 }
             }

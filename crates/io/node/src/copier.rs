@@ -72,7 +72,7 @@ async fn fetch(
                 let chunk = writing.receive(header, &mut lane.receiver).await?;
                 writing.store(chunk).await?;
             }
-            FromNode::Alive => {}
+            FromNode::Alive { .. } => {}
             other => return Err(format!("the source said {other:?}").into()),
         }
     }

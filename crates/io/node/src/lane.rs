@@ -6,13 +6,14 @@ use std::{convert::Infallible, io, sync::Arc};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
-    data::{ChunkHeader, FromNode, ToNode},
+    data::{ChunkHeader, FromNode, PING_PADDING, ToNode},
     limits::CHUNK_BYTES,
 };
 
 use crate::{disk_threads::Direction, session::Session, shared::Shared};
 
 pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane, index: u8) -> io::Result<()> {
+    lane.receiver.report_to(session.heard.clone());
     tokio::select! {
         biased;
         () = session.closed.cancelled() => Ok(()),
@@ -34,6 +35,10 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver) -> io::Result<
             }
             ToNode::Width(width) => session.set_width(width),
             ToNode::End(id) => session.end(id, None),
+            ToNode::Ping => {
+                lane.body(&mut Scratch::take()[..PING_PADDING.len()]).await?;
+                session.pong();
+            }
             ToNode::Chunk(_) => return Err(malformed("a chunk is too long")),
             ToNode::Join { .. } => return Err(malformed("a lane joined twice")),
         }
@@ -67,7 +72,7 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
     let (work, mut ahead) = (session.join(number), FuturesOrdered::new());
     loop {
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
-            lane.send(&message).await?;
+            lane.send_with(&message, if message == FromNode::Pong { PING_PADDING } else { &[] }).await?;
         }
         while let Some((id, reading, index)) = session.claim_chunk(number, ahead.len()) {
             ahead.push_back(async move {

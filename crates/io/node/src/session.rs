@@ -76,6 +76,8 @@ pub(crate) struct Session {
     peer: Principal,
     state: Mutex<State>,
     pub closed: CancellationToken,
+    /// Set whenever any bytes arrive.
+    pub heard: Arc<AtomicBool>,
     /// For each direction, whether a chunk has moved since the last tick.
     moved: [AtomicBool; 2],
 }
@@ -110,7 +112,16 @@ impl Session {
     pub fn new(shared: Arc<Shared>, schedulers: Arc<Schedulers>, name: SessionName, peer: Principal) -> Self {
         let (transfers, sending, unsent, lanes) = Default::default();
         let state = Mutex::new(State { transfers, sending, unsent, lanes, width: 1, last_busy: Instant::now() });
-        Self { shared, schedulers, name, peer, state, closed: CancellationToken::new(), moved: Default::default() }
+        Self {
+            shared,
+            schedulers,
+            name,
+            peer,
+            state,
+            closed: CancellationToken::new(),
+            heard: Arc::default(),
+            moved: Default::default(),
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -127,6 +138,10 @@ impl Session {
 
     pub fn join(&self, lane: u8) -> Arc<Notify> {
         self.state().lanes.entry(lane).or_default().clone()
+    }
+
+    pub fn pong(&self) {
+        self.say(self.state(), FromNode::Pong);
     }
 
     pub fn set_width(&self, width: u8) {
@@ -270,7 +285,7 @@ impl Session {
         }
         state.last_busy = now;
         if state.unsent.is_empty() {
-            self.say(state, FromNode::Alive);
+            self.say(state, FromNode::Alive { has_heard: self.heard.swap(false, Relaxed) });
         }
         Duration::ZERO
     }

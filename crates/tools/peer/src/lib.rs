@@ -52,7 +52,7 @@ impl Peer {
                 let message = self.lane.receiver.next().await?;
                 let mut body = vec![0; if let FromNode::Chunk(header) = message { header.length as usize } else { 0 }];
                 self.lane.receiver.body(&mut body).await?;
-                if message != FromNode::Alive {
+                if !matches!(message, FromNode::Alive { .. }) {
                     return Ok((message, body));
                 }
             }

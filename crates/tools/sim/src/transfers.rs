@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use kvkeep_client_core::{
-    Failure, Job,
+    Failure, Job, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_node::CopyOrder;
@@ -124,15 +124,19 @@ impl World {
         Some(transfer)
     }
 
-    /// A client opens a session, only to see whether it can.
-    pub fn probe(&mut self, host: HostId, node: Address) {
+    pub fn ping(&mut self, host: HostId, node: Address) {
         let node = host_at(&node);
-        self.send(host, self.process(node), Duration::ZERO, move |world| world.say_alive(node, host));
+        self.send(host, self.process(node), Duration::ZERO, move |world| world.give_sign(node, host, Sign::Pong));
     }
 
     pub fn say_alive(&mut self, node: HostId, peer: HostId) {
+        self.give_sign(node, peer, Sign::Idle);
+    }
+
+    fn give_sign(&mut self, node: HostId, peer: HostId, sign: Sign) {
         if self.client_hosts().contains(&peer) {
-            let hear = move |world: &mut World| world.drive_client(peer, |client, _| client.heard(&address(node)));
+            let hear =
+                move |world: &mut World| world.drive_client(peer, |client, _| client.heard(&address(node), sign));
             self.send(node, self.process(peer), Duration::ZERO, hear);
         }
     }
@@ -167,7 +171,7 @@ impl World {
                 self.drive_client(host, |client, now| client.disconnected(now, &address, was_open));
             }
             Purpose::Job(job) => self.drive_client(host, |client, now| {
-                client.heard(&address(node));
+                client.heard(&address(node), Sign::Progress);
                 client.transferred(now, job.begin.id, result);
             }),
             Purpose::Fetch { order, source, .. } if result.is_err() => self.fetch_for_copy(host, order, source + 1),

@@ -10,6 +10,9 @@ use std::{
 use anyhow::Result;
 use kvkeep_cluster::{Process, relay::interpose};
 
+/// More than a handshake's flight.
+const LARGE: usize = 4096;
+
 #[derive(Clone, Default)]
 pub struct Firewall(Arc<Mutex<Flows>>);
 
@@ -23,6 +26,9 @@ pub struct Flows {
     pub bytes: usize,
     /// Flows below this number carry nothing.
     pub lost_below: usize,
+    /// From the node, and to it. As on a path with a wrong MTU, a flow carries nothing more that way once it has been given
+    /// more than one small packet's worth at once.
+    pub drops_large: [bool; 2],
 }
 
 impl Firewall {
@@ -61,12 +67,14 @@ impl Firewall {
         flow
     }
 
-    fn carry(&self, flow: usize, mut from: &TcpStream, mut to: &TcpStream, counts: bool) {
+    fn carry(&self, flow: usize, mut from: &TcpStream, mut to: &TcpStream, to_node: bool) {
         let mut buffer = vec![0; 64 << 10];
+        let mut is_stuck = false;
         loop {
             let length = from.read(&mut buffer).unwrap_or(0);
-            self.flows().bytes += if counts { length } else { 0 };
-            let passes = flow >= self.flows().lost_below;
+            self.flows().bytes += if to_node { length } else { 0 };
+            is_stuck |= length > LARGE && self.flows().drops_large[usize::from(to_node)];
+            let passes = !is_stuck && flow >= self.flows().lost_below;
             if length == 0 || passes && to.write_all(&buffer[..length]).is_err() {
                 return drop(passes.then(|| to.shutdown(Shutdown::Write)));
             }

@@ -49,20 +49,48 @@ fn a_silent_session_is_replaced_once_and_then_the_node_is_reported_until_it_is_h
     let mut stage = Stage::new();
     let call = load(&mut stage, &[1]);
     stage.wait_ms(905);
-    assert_eq!((&stage.disconnected[..], &stage.dialled[..]), (&[node(1)][..], &[node(1)][..]));
+    assert_eq!((&stage.disconnected[..], &stage.pinged[..]), (&[node(1)][..], &[node(1), node(1)][..]));
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
     stage.wait_ms(210);
     assert_eq!(stage.answers(call), [Cause::Unreachable.into()]);
     stage.wait_ms(2000);
-    assert_eq!((unreachable_lists(&stage), stage.dialled.len()), (vec![1; 3], 4));
+    assert_eq!((unreachable_lists(&stage), stage.pinged.len()), (vec![1; 3], 4));
 
     let call = load(&mut stage, &[1]);
     stage.wait_ms(210);
     assert_eq!(stage.statuses(call), [Unavailable]);
     stage.sent.clear();
-    stage.machine.heard(&node(1));
+    stage.machine.heard(&node(1), Sign::Pong);
     stage.wait_ms(5000);
     assert_eq!((unreachable_lists(&stage), stage.machine.wake_at()), (vec![0], None));
+}
+
+#[test]
+fn a_node_that_moves_nothing_is_waited_for_while_it_answers_pings() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1]);
+    for _ in 0..8 {
+        stage.idle_ms(500);
+        stage.machine.heard(&node(1), Sign::Pong);
+    }
+    assert!(stage.result(call).is_none() && stage.disconnected.is_empty());
+    assert_eq!(stage.pinged.len(), 4);
+}
+
+#[test]
+fn a_node_that_is_alive_but_answers_no_ping_is_reported_however_many_sessions_open() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1]);
+    stage.idle_ms(1150);
+    assert_eq!(stage.disconnected, [node(1)]);
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+    stage.idle_ms(250);
+    assert_eq!(stage.answers(call), [Cause::Unreachable.into()]);
+    for _ in 0..5 {
+        stage.machine.heard(&node(1), Sign::Bytes);
+        stage.wait_ms(1000);
+    }
+    assert_eq!((unreachable_lists(&stage), stage.disconnected.len()), (vec![1; 6], 6));
 }
 
 #[test]

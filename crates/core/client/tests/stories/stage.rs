@@ -18,7 +18,7 @@ pub struct Stage {
     pub sent: Vec<Sent>,
     pub running: Vec<Job>,
     pub width: usize,
-    pub dialled: Vec<Address>,
+    pub pinged: Vec<Address>,
     pub disconnected: Vec<Address>,
     /// The sizes of each put.
     sizes: Vec<(CallId, Vec<u64>)>,
@@ -69,8 +69,8 @@ impl Stage {
     /// Master 0 leads epoch 1.
     pub fn new() -> Self {
         let machine = Machine::new(Settings::default(), [7; 32]);
-        let (now, sent, running, dialled, disconnected, sizes, done) = Default::default();
-        let mut stage = Self { machine, now, sent, running, width: 0, dialled, disconnected, sizes, done };
+        let (now, sent, running, pinged, disconnected, sizes, done) = Default::default();
+        let mut stage = Self { machine, now, sent, running, width: 0, pinged, disconnected, sizes, done };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
         stage
     }
@@ -85,7 +85,7 @@ impl Stage {
                 Effect::TryLocalCache(..) | Effect::LeaveLocalCache(..) => panic!("it has no local cache"),
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
-                Effect::Connect(node) => self.dialled.push(node),
+                Effect::Ping(node) => self.pinged.push(node),
                 Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),
                 Effect::Plan(call) => {
@@ -174,10 +174,19 @@ impl Stage {
         self.now = end;
     }
 
+    /// Every node with transfers says that it is alive, and nothing more.
+    pub fn idle_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 50 {
+            let nodes = std::collections::BTreeSet::from_iter(self.running.iter().flat_map(|job| job.node.clone()));
+            nodes.iter().for_each(|node| self.machine.heard(node, Sign::Idle));
+            self.wait_ms(50);
+        }
+    }
+
     /// Every node is heard, and no transfer ends.
     pub fn trickle_ms(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
-            self.running.iter().flat_map(|job| &job.node).for_each(|node| self.machine.heard(node));
+            self.running.iter().flat_map(|job| &job.node).for_each(|node| self.machine.heard(node, Sign::Progress));
             self.wait_ms(1);
         }
     }

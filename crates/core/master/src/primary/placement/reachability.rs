@@ -1,4 +1,4 @@
-//! Disks whose node heartbeats, but which some clients can't connect to.
+//! Disks whose node heartbeats, but which some clients can't connect to, or can't move large packets to and from.
 //!
 //! A report keeps the reporter's own puts away. It also puts the disk in doubt for the rest of that tenant: one client at
 //! a time tries it, and a put that commits there opens it to all. So a client that is cut off, or lies, can't close a
@@ -102,7 +102,7 @@ impl Reachability {
             let mounted = &catalog.namespace(disk).mounted;
             let message = format!(
                 "Disk {} is unreachable for some clients at {}, so their saves avoid it. Check the node's --advertise \
-                 address, and the network in between.",
+                 address, and that the network in between passes packets as large as its MTU.",
                 mounted.id, mounted.disk.address
             );
             Problem::new("disk_unreachable", mounted.id, message)
