@@ -3,6 +3,7 @@
 mod bad_input;
 mod bench_io;
 mod chaos;
+mod clocks;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

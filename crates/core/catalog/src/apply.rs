@@ -164,6 +164,7 @@ impl Catalog {
                 }
             }
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
+            Command::WallClockLead(seconds) => self.wall_clock_lead_s = seconds,
             Command::Purge { tenant, below } => {
                 if let Some(number) = self.tenant_number(tenant) {
                     self.last_purge = self.last_purge.max(below);

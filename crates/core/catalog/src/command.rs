@@ -129,6 +129,8 @@ pub enum Command {
     },
     /// Makes a tenant known, so that a purge can name it.
     Enrol(TenantId),
+    /// The masters' wall clocks are at most this many seconds ahead of the catalog's clock.
+    WallClockLead(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -141,6 +141,7 @@ pub struct Catalog {
     history: History,
     doubts: Doubts,
     clock_unix_s: u32,
+    wall_clock_lead_s: i64,
     times_forced: Option<u32>,
     last_purge: ExtentGeneration,
     /// By number. A forgotten namespace leaves a hole for the next.
@@ -168,6 +169,7 @@ impl Catalog {
             history: History::default(),
             doubts: Doubts::default(),
             clock_unix_s: 0,
+            wall_clock_lead_s: 0,
             times_forced: None,
             last_purge: ExtentGeneration(0),
             namespaces: Vec::new(),
@@ -201,6 +203,11 @@ impl Catalog {
     /// The latest second that the log has reached. It never goes back.
     pub fn clock_unix_s(&self) -> u32 {
         self.clock_unix_s
+    }
+
+    /// What the last [`Command::WallClockLead`] said.
+    pub fn wall_clock_lead_s(&self) -> i64 {
+        self.wall_clock_lead_s
     }
 
     /// What the last [`Command::Forced`] said.

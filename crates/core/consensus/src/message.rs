@@ -20,6 +20,8 @@ pub struct PeerMessage {
     pub(crate) sender: Standing,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
+    /// The sender's wall clock. Consensus only passes it on.
+    pub(crate) unix_s: u32,
     pub(crate) body: Body,
 }
 

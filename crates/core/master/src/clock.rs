@@ -1,22 +1,95 @@
-//! The time by which objects expire.
+//! The cluster's time, in seconds, by which objects expire and dormant disks are forgotten.
 //!
-//! It is the wall clock, unless the log's clock is ahead of that because some primary's ran fast. Then it runs on from
-//! the log's, so that a time to live lasts as long as ever. Only what the primary logs of it takes effect.
+//! A primary counts it on its monotonic clock, so setting a wall clock changes nothing. Wall clocks serve only at a
+//! promotion, to tell how long the cluster has gone without a primary. For that the log holds how far they are ahead
+//! of the cluster's time.
+//!
+//! Invariant: one wrong wall clock among several never moves the time on. Where the masters disagree, the log gets the
+//! latest time that it may be, and a promotion goes by the earliest.
 
-use kvkeep_protocol::Time;
+use std::time::Duration;
+
+use kvkeep_catalog::{Catalog, Command};
+use kvkeep_protocol::{
+    Time,
+    probe::{self, Guard},
+};
+
+/// Readings are whole seconds and arrive a little late, so clocks that agree still differ by up to this much.
+const ROUNDING_S: i64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Clock {
-    /// A reading of the log's clock, and when it was taken.
+    /// The cluster's time, and when that was.
     anchor: (u32, Time),
+    /// What the log last said: its time, and the wall clocks' lead.
+    logged: (u32, i64),
+    /// The lead that this master last proposed. `None` unless it is the primary.
+    proposed_lead_s: Option<i64>,
+    /// How long the machine has been suspended, which a monotonic clock leaves out.
+    pub suspended: Duration,
+}
+
+/// The cluster's time, for threads that have only the wall clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    pub unix_s: u32,
+    pub wall_unix_s: u32,
+}
+
+impl Reading {
+    /// It is too late for one tick after the wall clock has been set, so no miss may rest on it.
+    pub fn at(self, wall_unix_s: u32) -> u32 {
+        self.unix_s.saturating_add(wall_unix_s.saturating_sub(self.wall_unix_s))
+    }
 }
 
 impl Clock {
-    pub fn read(&mut self, now: Time, wall_unix_s: u32, logged_unix_s: u32) -> u32 {
-        let run_on = self.anchor.0.saturating_add((now - self.anchor.1).as_secs() as u32);
-        if logged_unix_s > run_on {
-            self.anchor = (logged_unix_s, now);
-        }
-        wall_unix_s.max(run_on).max(logged_unix_s)
+    pub fn read(&self, now: Time) -> u32 {
+        let (unix_s, since) = self.anchor;
+        unix_s.saturating_add((now + self.suspended - since).as_secs() as u32)
     }
+
+    /// For a standby, which counts on from each new time in the log.
+    pub fn follow(&mut self, now: Time, catalog: &Catalog) {
+        let logged = (catalog.clock_unix_s(), catalog.wall_clock_lead_s());
+        if logged != self.logged || logged.0 > self.read(now) {
+            self.anchor = (logged.0, now + self.suspended);
+        }
+        self.logged = logged;
+        self.proposed_lead_s = None;
+    }
+
+    /// Call at a promotion, with the wall clocks of the masters that can be heard, in order.
+    pub fn take_over(&mut self, now: Time, catalog: &Catalog, wall_clocks: &[u32]) {
+        self.follow(now, catalog);
+        let lead_s = catalog.wall_clock_lead_s();
+        self.proposed_lead_s = Some(lead_s);
+        let Some((earliest, _)) = bounds(wall_clocks) else { return };
+        let by_wall_clocks = (earliest - lead_s - ROUNDING_S).clamp(0, u32::MAX.into()) as u32;
+        if by_wall_clocks > self.read(now) {
+            self.anchor = (by_wall_clocks, now + self.suspended);
+        }
+    }
+
+    /// For the primary. Gives a command if the wall clocks' lead is no longer what the log says.
+    pub fn check_lead(&mut self, now: Time, catalog: &Catalog, wall_clocks: &[u32]) -> Option<Command> {
+        self.logged = (catalog.clock_unix_s(), catalog.wall_clock_lead_s());
+        let lead_s = bounds(wall_clocks)?.1 - i64::from(self.read(now));
+        let proposed = self.proposed_lead_s.as_mut()?;
+        if (*proposed - ROUNDING_S..=*proposed).contains(&lead_s) {
+            return None;
+        }
+        *proposed = lead_s;
+        Some(Command::WallClockLead(lead_s))
+    }
+}
+
+/// The earliest and the latest that it may be, if most of these clocks are right, or one of two.
+fn bounds(in_order: &[u32]) -> Option<(i64, i64)> {
+    let last = in_order.len().checked_sub(1)?;
+    if probe::broken(Guard::ClocksAgree) {
+        return Some((in_order[last].into(), in_order[0].into()));
+    }
+    Some((in_order[last / 2].into(), in_order[last.div_ceil(2)].into()))
 }

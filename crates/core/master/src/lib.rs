@@ -26,7 +26,7 @@ mod snapshotting;
 mod status;
 mod tenant_names;
 
-use std::{collections::BTreeMap, io, mem, ops::Deref, vec};
+use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
@@ -67,16 +67,18 @@ pub struct Master {
     seed: [u8; 32],
     forced_at_start: u32,
     clock: clock::Clock,
-    unix_s: u32,
+    /// The clock's reading at the last tick.
+    time: clock::Reading,
 }
 
 impl Master {
     /// `seed` must be secret, and fresh at each start.
-    pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, unix_s: u32) -> Self {
+    pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, wall_unix_s: u32) -> Self {
         let mut doubt = Vec::new();
         Command::Doubt.append_to(&mut doubt);
         let group = kvkeep_consensus::Config { doubt: Some(doubt.into()), ..config.consensus.clone() };
-        let consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
+        let mut consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
+        consensus.set_wall_clock(wall_unix_s);
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
@@ -98,7 +100,7 @@ impl Master {
             tenant_names: Default::default(),
             seed,
             clock: Default::default(),
-            unix_s,
+            time: clock::Reading { unix_s: 0, wall_unix_s },
         }
     }
 
@@ -161,12 +163,23 @@ impl Master {
         }
     }
 
-    /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock serves only for times to live and
-    /// the retention of dormant disks.
-    pub fn tick(&mut self, now: Time, unix_s: u32) {
-        let logged_unix_s = self.catalog().clock_unix_s();
-        let unix_s = self.clock.read(now, unix_s, logged_unix_s);
-        if mem::replace(&mut self.unix_s, unix_s) != unix_s {
+    /// How long the machine has spent suspended in all. Times to live count that too.
+    pub fn set_time_suspended(&mut self, total: Duration) {
+        self.clock.suspended = total;
+    }
+
+    /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock only tells a new primary how long
+    /// there has been none.
+    pub fn tick(&mut self, now: Time, wall_unix_s: u32) {
+        self.consensus.set_wall_clock(wall_unix_s);
+        if let Role::Primary(_) = self.role {
+            let lead = self.clock.check_lead(now, &self.lookups.read(), &self.consensus.wall_clocks());
+            lead.iter().for_each(|command| self.out.propose(command));
+        } else {
+            self.clock.follow(now, &self.lookups.read());
+        }
+        let time = clock::Reading { unix_s: self.clock.read(now), wall_unix_s };
+        if mem::replace(&mut self.time, time).unix_s != time.unix_s {
             self.log_tenant_names();
         }
         self.news = true;
@@ -199,7 +212,7 @@ impl Master {
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.lookups.publish(&self.consensus, self.role.source(), self.unix_s);
+        self.lookups.publish(&self.consensus, self.role.source(), self.time);
         if mem::take(&mut self.news) {
             self.announce();
         }

@@ -117,13 +117,14 @@ impl Master {
                     tracing::info!(epoch = %catalog.epoch(), "promoted to primary");
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
                     let secret = derive(&self.seed, &format!("nonce {nonce}"));
+                    self.take_over_clock(now, catalog);
                     self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;
                 }
                 (Change::Inserted { .. }, _) => {}
                 (change, Role::Primary(primary)) => {
-                    let Self { unix_s, config, ranking, out, .. } = self;
-                    primary.observe(&mut Context { now, unix_s: *unix_s, config, catalog, ranking, out }, change);
+                    let Self { time, config, ranking, out, .. } = self;
+                    primary.observe(&mut Context { now, unix_s: time.unix_s, config, catalog, ranking, out }, change);
                 }
                 _ => {}
             }

@@ -23,7 +23,7 @@ use kvkeep_protocol::{
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::saving::Saving;
+use crate::{clock::Reading, saving::Saving};
 
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
@@ -46,7 +46,7 @@ struct Shared {
 struct Published {
     source: Source,
     status: RaftStatus,
-    unix_s: u32,
+    time: Reading,
 }
 
 /// What a master answers from, beside its catalog.
@@ -99,7 +99,7 @@ impl Lookups {
         // In this order, so that what was published fits the catalog.
         let (catalog, published) = (self.read(), self.published());
         let mut used = Vec::new();
-        let found = published.find_all(&catalog, tenant, lookup, unix_s.max(published.unix_s), &mut used);
+        let found = published.find_all(&catalog, tenant, lookup, published.time.at(unix_s), &mut used);
         drop(catalog);
         let status =
             RaftStatus { leads: matches!(published.source, Source::Primary { .. }), ..published.status.clone() };
@@ -129,15 +129,15 @@ impl Lookups {
     }
 
     /// `primary` is given if this master is the primary.
-    pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Source>, unix_s: u32) {
+    pub(crate) fn publish(&self, consensus: &Consensus, primary: Option<Source>, time: Reading) {
         let source = primary.unwrap_or_else(|| Source::of_standby(consensus, &self.read()));
-        *self.0.published.write() = Arc::new(Published { source, status: consensus.raft_status(), unix_s });
+        *self.0.published.write() = Arc::new(Published { source, status: consensus.raft_status(), time });
     }
 
     /// Replaces the source until the next [`Self::publish`], if it is a primary's. The term stays the one that it led in.
     pub(crate) fn update_primary(&self, source: Source) {
-        if let Published { source: Source::Primary { .. }, status, unix_s } = &*self.published() {
-            *self.0.published.write() = Arc::new(Published { source, status: status.clone(), unix_s: *unix_s });
+        if let Published { source: Source::Primary { .. }, status, time } = &*self.published() {
+            *self.0.published.write() = Arc::new(Published { source, status: status.clone(), time: *time });
         }
     }
 

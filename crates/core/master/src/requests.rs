@@ -50,7 +50,7 @@ impl Master {
         if request.batch_len() > MAX_BATCH {
             self.out.reply(caller, Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
         } else if let Request::Lookup(lookup) = request {
-            self.out.reply(caller, self.lookups.answer(tenant, &lookup, self.unix_s, || Duration::ZERO));
+            self.out.reply(caller, self.lookups.answer(tenant, &lookup, self.time.wall_unix_s, || Duration::ZERO));
         } else {
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read(), tenant, reads);

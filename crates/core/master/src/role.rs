@@ -1,6 +1,6 @@
 //! Promotion and stepping down. A master leads only from when its own `Promote` is applied, and tells every connection.
 
-use kvkeep_catalog::Command;
+use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
     Epoch, Time,
     control::{Announce, FromMaster},
@@ -29,7 +29,7 @@ impl Master {
     pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Context) -> T) -> Option<T> {
         let Role::Primary(primary) = &mut self.role else { return None };
         let (catalog, ranking) = (&*self.lookups.read(), &mut self.ranking);
-        let unix_s = self.unix_s.max(catalog.clock_unix_s());
+        let unix_s = self.time.unix_s.max(catalog.clock_unix_s());
         Some(act(primary, &mut Context { now, unix_s, config: &self.config, catalog, ranking, out: &mut self.out }))
     }
 
@@ -43,6 +43,14 @@ impl Master {
         });
         self.out.propose(&Command::Promote { nonce, at_least });
         self.role = Role::Promoting { nonce };
+    }
+
+    /// A new primary's first step, before it gives any object a time to live.
+    pub(crate) fn take_over_clock(&mut self, now: Time, catalog: &Catalog) {
+        let wall_clocks = self.consensus.wall_clocks();
+        self.clock.take_over(now, catalog, &wall_clocks);
+        self.clock.check_lead(now, catalog, &wall_clocks).iter().for_each(|command| self.out.propose(command));
+        self.time.unix_s = self.clock.read(now);
     }
 
     pub(crate) fn resign(&mut self, now: Time) {

@@ -73,7 +73,7 @@ impl Master {
         let (group, catalog) = (self.consensus.status(), &*self.catalog());
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
-        let departed = departed(catalog, self.unix_s);
+        let departed = departed(catalog, self.time.unix_s);
         let mut namespaces = Vec::new();
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);

@@ -37,6 +37,8 @@ pub enum Guard {
     ClientVerifies,
     /// Broken: each master expires objects by its own wall clock.
     LoggedClock,
+    /// Broken: a promotion believes the fastest wall clock.
+    ClocksAgree,
     /// Broken: a forced recovery keeps the records.
     RecoveryForgets,
     /// Broken: a mount takes over from an instance that still answers.

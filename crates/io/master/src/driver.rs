@@ -12,6 +12,7 @@ use anyhow::Context;
 use kvkeep_master::{Effect, Master};
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{Address, ConnectionId, Time};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
@@ -46,6 +47,12 @@ pub struct Driver {
 
 pub fn unix_seconds() -> u32 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs().try_into().unwrap_or(u32::MAX))
+}
+
+/// Since the machine started.
+fn time_suspended() -> Duration {
+    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
 }
 
 impl Driver {
@@ -114,6 +121,7 @@ impl Driver {
     }
 
     fn on_tick(&mut self, now: Time) {
+        self.master.set_time_suspended(time_suspended());
         self.master.tick(now, unix_seconds());
         self.peers.keep_only(self.master.consensus().peers());
         if let Some(cluster) = self.master.announced().cluster {

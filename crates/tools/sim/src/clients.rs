@@ -20,6 +20,9 @@ use crate::{
 
 /// Calls that one client has under way at once.
 const CONCURRENCY: usize = 6;
+/// Times to live. The second outlasts any run, with all the jumps of its monotonic clocks.
+const BRIEF_LIFE: Duration = Duration::from_secs(1);
+const LONG_LIFE: Duration = Duration::from_secs(3600);
 const HELD_LOCATIONS: usize = 16;
 
 pub struct ClientHost {
@@ -126,7 +129,7 @@ impl World {
         match (self.rng.random_range(0..20), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
-                let ttl = self.rng.random_ratio(1, 20).then_some(Duration::from_secs(1));
+                let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
                 Call::Put {
                     keys,
                     sizes,
@@ -154,8 +157,11 @@ impl World {
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
         let mut values = Vec::new();
         match &call {
-            Call::Put { sizes, .. } => {
-                values.extend(names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, &mut self.rng)));
+            Call::Put { sizes, options, .. } => {
+                let is_brief = options.ttl == Some(BRIEF_LIFE);
+                values.extend(
+                    names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, is_brief, &mut self.rng)),
+                );
             }
             Call::Remove { .. } => names.iter().for_each(|&name| self.oracle.removing(name)),
             _ => {}

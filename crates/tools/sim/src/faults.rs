@@ -161,7 +161,11 @@ impl World {
             Fault::ClockJump => {
                 let jump = self.up_to(Duration::from_secs(20));
                 self.hosts[host].skew += jump;
+                let host = self.plan.wrong_clock.unwrap_or(host);
                 self.hosts[host].wall_skew_s = self.rng.random_range(-1_000_000..1_000_000);
+                if self.plan.wrong_clock.is_none() || self.plan.masters == 1 {
+                    self.oracle.distrust_clocks();
+                }
             }
             Fault::Operate => self.operate()?,
             Fault::LoseHistory => self.lose_history()?,

@@ -64,17 +64,19 @@ pub struct Value {
     name: Name,
     pub bytes: Rc<Vec<u8>>,
     stored: Cell<bool>,
+    /// Its time to live ends within the run. No other's does.
+    is_brief: bool,
 }
 
 impl Value {
-    pub fn new(name: Name, size: u64, rng: &mut impl RngCore) -> Rc<Self> {
+    pub fn new(name: Name, size: u64, is_brief: bool, rng: &mut impl RngCore) -> Rc<Self> {
         let mut bytes = vec![0; size as usize];
         rng.fill_bytes(&mut bytes);
         // Two values in three look like bfloat16 with few exponents, and so compress.
         if !rng.next_u32().is_multiple_of(3) {
             bytes.iter_mut().skip(1).step_by(2).for_each(|high| *high = *high & 0x81 | 0x3e);
         }
-        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false) })
+        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false), is_brief })
     }
 }
 

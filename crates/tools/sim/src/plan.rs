@@ -37,6 +37,8 @@ pub struct Plan {
     pub link_speed: u64,
     /// How far apart the masters' wall clocks start.
     pub wall_skew_s: i32,
+    /// The only master whose wall clock may jump. With `None` any may, and objects may then expire early.
+    pub wrong_clock: Option<usize>,
     /// Copies in a page of a report.
     pub report_page: u32,
     /// The mean time that a disk takes.
@@ -87,6 +89,7 @@ impl Plan {
             local_cache: rng.random_ratio(1, 4),
             demote_silent: ms(any(rng, &[700, 1500, 30_000])),
             least_policy_turn: any(rng, &[0, 3, 64]),
+            wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
         };
         Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
     }

@@ -83,6 +83,7 @@ guards! {
     skipping_the_log_sync_is_caught: LogSync, under Blackout, breaks OneHistory;
     skipping_the_data_sync_is_caught: DataSync, under PowerCut, breaks NoLoss;
     expiring_by_each_wall_clock_is_caught: LoggedClock, under ClockJump Kill, breaks NoLoss RightBytes;
+    believing_one_wall_clock_is_caught: ClocksAgree, under ClockJump Kill, breaks NoLoss;
     keeping_records_after_lost_history_is_caught: RecoveryForgets, under LoseHistory, breaks RightBytes;
     taking_over_from_a_live_instance_is_caught: HolderAnswers, under ClonedDisk, breaks NoLoss;
     verifying_nowhere_is_caught: NodeVerifies ClientVerifies, under BitRot MisdirectedWrite, breaks OwnBytes;

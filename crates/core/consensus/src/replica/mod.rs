@@ -56,6 +56,8 @@ pub struct Consensus {
     /// How long this process has been awake. Every timer runs on it, so that a stall here is blamed on no peer.
     clock: Duration,
     last_now: Time,
+    /// The wall clock, which every message tells the peers.
+    unix_s: u32,
     next_hello: Duration,
     /// The last master of another cluster to speak, and when.
     foreigner: Option<(Address, Duration)>,
@@ -79,6 +81,8 @@ struct Peer {
     id: u64,
     standing: Standing,
     heard: Option<Duration>,
+    /// Its wall clock then.
+    unix_s: u32,
     /// Its link closed, and nothing has come since.
     closed: bool,
     /// It was still answering when its link closed, as when a process ends. A link also closes after long silence.
@@ -92,7 +96,16 @@ impl Peer {
     fn new(address: &Address) -> Self {
         let (standing, unheard) = Default::default();
         let voter_since = Position { term: u64::MAX, index: u64::MAX };
-        Self { id: raft_id(address), standing, heard: None, closed: false, hung_up: false, unheard, voter_since }
+        Self {
+            id: raft_id(address),
+            standing,
+            heard: None,
+            unix_s: 0,
+            closed: false,
+            hung_up: false,
+            unheard,
+            voter_since,
+        }
     }
 }
 
@@ -117,6 +130,7 @@ impl Consensus {
             peers: BTreeMap::new(),
             clock: Duration::ZERO,
             last_now: now,
+            unix_s: 0,
             next_hello: Duration::ZERO,
             foreigner: None,
             applied: 0,
@@ -150,6 +164,10 @@ impl Consensus {
         }
         self.tick_leading();
         self.tick_transfers();
+    }
+
+    pub fn set_wall_clock(&mut self, unix_s: u32) {
+        self.unix_s = unix_s;
     }
 
     pub fn receive(&mut self, now: Time, from: &Address, message: PeerMessage) {
@@ -246,6 +264,7 @@ impl Consensus {
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
         peer.hung_up = false;
+        peer.unix_s = message.unix_s;
         if restarted {
             self.leader_gone(from);
         }

@@ -65,8 +65,10 @@ fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Comma
     let Some(since) = mounted.dormant_since_unix_s else {
         return (unheard > cx.config.lease).then_some(Command::Expire { namespace, mount, unix_s: cx.unix_s });
     };
-    // The wall clock may have jumped, so part of the retention is also served on this primary's own clock.
+    // The cluster's time includes outages, in which no disk could return, so part of the retention must also pass under
+    // this primary. All of it must if there is one master, since no other clock vouches for how long an outage was.
     let retention = cx.config.retention;
-    let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > retention / 7;
+    let own_part = if cx.config.consensus.masters.len() > 1 { retention / 7 } else { retention };
+    let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > own_part;
     (!mounted.forgetting && has_run_out).then_some(Command::Forget { namespace, mount })
 }

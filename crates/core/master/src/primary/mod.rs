@@ -389,7 +389,6 @@ impl Primary {
             self.purges.review(cx, &self.namespaces, &mut self.sweeps);
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }
-        self.sweeps.review_expiry(cx);
     }
 
     /// Does once for a whole batch of events what would be wasteful for each.
@@ -413,6 +412,7 @@ impl Primary {
         }
         self.evict_ahead(cx);
         self.evictions.propose(cx, &mut self.namespaces);
+        self.sweeps.review_expiry(cx);
         self.sweeps.advance(cx, self.copies.is_idle());
         for used in cx.ranking.take_news() {
             if !cx.out.is_backed_up() {

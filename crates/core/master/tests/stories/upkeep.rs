@@ -114,6 +114,35 @@ fn a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile() {
 }
 
 #[test]
+fn setting_the_wall_clock_expires_nothing_even_after_a_restart_but_suspending_the_machine_does() {
+    let mut stage = Stage::with_nodes(1);
+    let brief = Reserve { ttl_s: 1800, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &brief);
+    stage.wall_skew_s = 3600;
+    stage.pass_ms(2000);
+    stage.restart();
+    stage.pass_ms(2000);
+    assert_eq!(stage.hits(0..1), 1);
+    stage.master.set_time_suspended(std::time::Duration::from_secs(1800));
+    stage.pass_ms(20);
+    assert_eq!(stage.find(0), Found::Miss);
+}
+
+#[test]
+fn a_sole_master_that_starts_with_a_fast_clock_forgets_no_disk_early() {
+    let mut stage = Stage::new(1, |config| config.retention = std::time::Duration::from_secs(70));
+    stage.put(0);
+    let node = stage.nodes.remove(&0.into()).unwrap();
+    stage.pass_ms(11_000);
+    stage.wall_skew_s = 1_000_000;
+    stage.restart();
+    stage.pass_ms(60_000);
+    stage.nodes.insert(0.into(), node);
+    stage.restart_node(0.into());
+    assert_eq!(stage.hits(0..1), 1);
+}
+
+#[test]
 fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole_time() {
     let mut stage = Stage::with_nodes(1);
     let put = |stage: &mut Stage, key| {
@@ -122,7 +151,8 @@ fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole
     };
     put(&mut stage, 0);
     // Until the log has the new time, no miss is given that another master could take back.
-    (stage.wall_skew_s, stage.hold_log) = (60, true);
+    stage.master.set_time_suspended(std::time::Duration::from_secs(60));
+    stage.hold_log = true;
     stage.pass_ms(20);
     assert_eq!(stage.find(0), Found::Later);
     stage.hold_log = false;
@@ -130,7 +160,6 @@ fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole
     let removal = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: None });
     assert_eq!(removal, Some(Reply::Removed(Removed::Miss)));
 
-    stage.wall_skew_s = 0;
     stage.restart();
     assert_eq!(stage.find(0), Found::Miss);
     put(&mut stage, 1);

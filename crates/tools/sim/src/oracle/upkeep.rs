@@ -21,6 +21,8 @@ pub(super) struct Upkeep {
     /// Until then a fault may explain a takeover or an eviction.
     upset_until: Duration,
     had_quota: bool,
+    /// More than one master's wall clock has been wrong, or the only one's.
+    distrusts_clocks: bool,
     /// The start of each value that each purge must erase.
     purged: BTreeMap<ExtentGeneration, BTreeSet<u64>>,
     /// An operator has been told that these are empty.
@@ -72,9 +74,17 @@ impl Oracle {
 
     pub(super) fn after(&mut self, command: &Command) {
         match *command {
-            Command::Clock(unix_s) => self.end_tenures(|oracle, name| {
-                oracle.catalog.holder(name).is_some_and(|record| record.terms().expired(unix_s))
-            }),
+            Command::Clock(unix_s) => {
+                let is_over =
+                    |oracle: &Self, name| oracle.catalog.holder(name).is_some_and(|it| it.terms().expired(unix_s));
+                let expired = self.tenures.keys().filter(|&&name| is_over(self, name));
+                let mut objects = expired.filter_map(|&name| Some(self.catalog.holder(name)?.object));
+                let early = objects.find(|object| !self.values[object].is_brief);
+                self.require(early.is_none() || self.upkeep.distrusts_clocks, Promise::NoLoss, || {
+                    format!("{early:?} expired early")
+                });
+                self.end_tenures(is_over);
+            }
             // The clock jumped between its grant and its commit.
             Command::Save(ref save) if save.terms.expired(self.catalog.clock_unix_s()) => {
                 self.after(&Command::Clock(self.catalog.clock_unix_s()));
@@ -109,7 +119,7 @@ impl Oracle {
     }
 
     pub(super) fn expires(&self, object: ObjectId) -> bool {
-        self.catalog.holder(self.values[&object].name).is_some_and(|record| record.terms().expires_unix_s != 0)
+        self.values[&object].is_brief
     }
 
     /// A node says that it has erased this disk. One that was restored or miswritten may hold anything.
@@ -131,6 +141,10 @@ impl Oracle {
         self.require(unerased.is_none() && unexpired.is_none(), Promise::Erased, || {
             format!("{unerased:?} was never erased, or {unexpired:?} never expired")
         });
+    }
+
+    pub fn distrust_clocks(&mut self) {
+        self.upkeep.distrusts_clocks = true;
     }
 
     pub fn may_forget(&mut self, namespace: NamespaceId) {
@@ -174,6 +188,8 @@ impl Oracle {
             history: History::Lost,
             upset_until: Duration::MAX,
             had_quota: true,
+            // The survivor is a sole master for a while.
+            distrusts_clocks: true,
             unwanted,
             ..Upkeep::default()
         };
