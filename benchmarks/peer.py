@@ -5,7 +5,9 @@ It gets the settings under which it did best: TCP in the clear with pooled conne
 machine, so that the machine's workers share its hot cache. That cache holds only objects of the memory tier, so the
 replay gives Mooncake memory where kvkeep has disks. Its `MC_` and `MOONCAKE_` variables override these settings.
 
-On separate machines, start `mooncake_master --default_kv_lease_ttl=1s` on one, and `peer.py lend HOST:PORT BYTES` on
+As `peer.py pool`, each worker machine lends that cache's memory to the pool instead, and so serves the others.
+
+On separate machines, start `mooncake_master --default_kv_lease_ttl=5s` on one, and `peer.py lend HOST:PORT BYTES` on
 each node. Then give each worker's replay that address as `--masters`.
 """
 
@@ -185,10 +187,11 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
     # On a shaped link, its default of four connections to each node makes two or three times as many bytes late.
     os.environ.setdefault("MC_TCP_LANES_PER_PEER", "1")
     os.environ.setdefault("MC_STORE_LOCAL_HOT_ADMISSION_THRESHOLD", "1")
-    if setup["local_cache_size"]:
+    lent = int((setup["local_cache_size"] or 0) / HIGH_WATERMARK) if setup["pool"] else 0
+    if setup["local_cache_size"] and not lent:
         os.environ["MC_STORE_LOCAL_HOT_CACHE_SIZE"] = str(setup["local_cache_size"])
         os.environ["MC_STORE_LOCAL_HOT_BLOCK_SIZE"] = str(setup["largest_block"])
-    store = connect(machine, NODE_PORT, master)
+    store = connect(machine, NODE_PORT, master, lent)
     with open(setup["memory"], "r+b") as file:
         memory = mmap.mmap(file.fileno(), 0)
     base = ctypes.addressof(ctypes.c_char.from_buffer(memory))
@@ -240,11 +243,12 @@ def lend(master: str, size: str) -> None:
 
 
 def main() -> None:
-    if len(sys.argv) > 1:
+    is_pool = sys.argv[1:] == ["pool"]
+    if len(sys.argv) > 1 and not is_pool:
         if len(sys.argv) != 4 or sys.argv[1] != "lend" or not sys.argv[3].isdigit():
-            sys.exit("usage: peer.py [lend HOST:PORT BYTES]")
+            sys.exit("usage: peer.py [pool | lend HOST:PORT BYTES]")
         return lend(*sys.argv[2:])
-    setup = json.loads(sys.stdin.readline())
+    setup = json.loads(sys.stdin.readline()) | {"pool": is_pool}
     with ExitStack() as stack:
         if setup.get("masters"):
             master, folder = setup["masters"][0], Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -253,8 +257,8 @@ def main() -> None:
             return
         machines, folder = setup["machines"], Path(setup["dir"])
         memory = int(setup["node_size"] / HIGH_WATERMARK)
-        # The default lease would hold all of so small a cache. A load that takes a second is late anyway.
-        servers = Servers(stack, machines, folder, memory, lease="1s", standby=setup["fault"] is not None)
+        # The default lease would hold all of so small a cache, and a shorter one fails loads that are on time.
+        servers = Servers(stack, machines, folder, memory, lease="5s", standby=setup["fault"] is not None)
         start_workers(stack, machines["workers"], servers.address, folder, setup)
         for line in sys.stdin:
             signals = {"kill-primary": signal.SIGKILL, "freeze-primary": signal.SIGSTOP}

@@ -27,6 +27,7 @@ fn a_trace_hits_what_it_should_on_a_running_cluster() -> Result<()> {
         let report = replay(&["--block-size", &size.to_string()]).json();
         let figures = ["blocks", "hit_blocks", "saved_blocks", "hit_bytes", "lru_hit_bytes", "wrong_bytes"];
         assert_eq!(figures.map(|name| report[name].as_u64().unwrap()), [7, 2, 5, 2 * size, 2 * size, 0]);
+        assert_eq!(report["found_on_time"], report["on_time_bytes"].as_f64().unwrap() / (2 * size) as f64);
     }
 
     replay(&["--fault", "kill-primary"]).fails(2, "cannot be used with");

@@ -230,7 +230,7 @@ impl Network {
         let sum = |machines: &[Machine], file, read: fn(&str) -> Option<u64>| -> Result<u64> {
             machines.iter().map(|machine| read(&machine.read(file)?).context("unexpected /proc format")).sum()
         };
-        let received = |table: &str| table.split_once("uplink:")?.1.split_whitespace().next()?.parse().ok();
+        let received = |table: &str| received_on(table, "uplink");
         let everyone = [&self.workers[..], &self.nodes].concat();
         Ok(Counters {
             bytes_to_workers: sum(&self.workers, "dev", received)?,
@@ -239,6 +239,17 @@ impl Network {
             segments_sent: sum(&everyone, "snmp", |table| tcp_counter(table, "OutSegs"))?,
             segments_resent: sum(&everyone, "snmp", |table| tcp_counter(table, "RetransSegs"))?,
         })
+    }
+
+    /// The bytes that have crossed each node's own link so far: from the node, and to it.
+    pub fn node_link_bytes(&self) -> Result<Vec<[u64; 2]>> {
+        let at_router = self.rack.read("dev")?;
+        let both_ways = |node: &Machine| {
+            let sent = received_on(&at_router, &node.ip.to_string());
+            let received = received_on(&node.read("dev")?, "uplink");
+            sent.zip(received).map(<[u64; 2]>::from).context("unexpected /proc format")
+        };
+        self.nodes.iter().map(both_ways).collect()
     }
 
     /// For a program that starts servers of its own: each machine's address and namespace.
@@ -281,6 +292,12 @@ impl Counters {
             segments_resent: join(self.segments_resent, other.segments_resent),
         }
     }
+}
+
+/// The bytes that a device has received, from `/proc/net/dev`.
+fn received_on(table: &str, device: &str) -> Option<u64> {
+    let counters = table.lines().find_map(|line| line.trim_start().strip_prefix(device)?.strip_prefix(':'))?;
+    counters.split_whitespace().next()?.parse().ok()
 }
 
 fn tcp_counter(snmp: &str, name: &str) -> Option<u64> {

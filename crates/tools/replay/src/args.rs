@@ -51,7 +51,8 @@ pub struct Args {
     /// Send every turn of a session to the same client. Otherwise requests go to the clients in turn
     #[arg(long)]
     pub affinity: bool,
-    /// Repeat at other speeds, to find the capacity: the most traffic at which the on-time share stays above 95%
+    /// Repeat at other speeds, to find the capacity: the most traffic at which 95% of LRU's hits, and of the
+    /// bytes found, come on time
     #[arg(long, conflicts_with = "masters")]
     pub sweep: bool,
 

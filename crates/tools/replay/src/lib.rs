@@ -4,6 +4,7 @@ mod args;
 mod buffers;
 mod drive;
 mod fault;
+mod links;
 mod losses;
 mod pass;
 mod peer;
@@ -86,6 +87,7 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         overlaps: runs().filter_map(|run| run.overlaps).reduce(|first, second| first + second),
         servers: measured.servers,
         cost: measured.cost,
+        node_links: measured.node_links,
         by_second: Second::all(outcomes, &lru[warmup..]),
     })
 }

@@ -14,6 +14,7 @@ use crate::{
     buffers::{Arena, Pool},
     drive::Replay,
     fault::Fault,
+    links::{NodeLinks, Reading},
     peer::Peer,
     score::Outcome,
     servers::Servers,
@@ -33,6 +34,8 @@ pub struct Measured {
     pub overlaps: Option<usize>,
     pub servers: Option<Servers>,
     pub cost: Cost,
+    /// If each node has a link of its own.
+    pub node_links: Option<NodeLinks>,
 }
 
 pub fn measure(
@@ -73,9 +76,11 @@ pub fn measure(
 
     replay.wind();
     let (first, last) = (requests[warmup].at, requests[requests.len() - 1].at);
+    let mut links_before = None;
     let (later, (cost, struck)) = replay.play(timed, args.workers.into(), label, || {
         replay.sleep_until(first);
         let cost = Cost::so_far(cluster.as_ref())?;
+        links_before = Reading::take(cluster.as_ref())?;
         let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
         ensure!(replay.sleep_until((first + last) / 2), "interrupted");
         let mut sent = replay.now();
@@ -90,6 +95,11 @@ pub fn measure(
     })?;
     outcomes.extend(later);
     let cost = Cost::so_far(cluster.as_ref())?.since(cost);
+    let link_bits = args.deployment.topology().and_then(|topology| topology.node_link);
+    let node_links = match (links_before, Reading::take(cluster.as_ref())?, link_bits) {
+        (Some(before), Some(after), Some(bits)) => Some(after.since(&before, bits)),
+        _ => None,
+    };
 
     let (mut checked, mut servers) = (None, None);
     if let Some((cluster, before)) = cluster.as_mut().zip(before) {
@@ -97,7 +107,7 @@ pub fn measure(
         checked = Some(overlaps(&cluster.dump()?).len());
         servers = Some(Servers::since(&before, cluster)?);
     }
-    Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost })
+    Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost, node_links })
 }
 
 fn spec(args: &Args) -> Spec {

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::{
     fault::Fault,
+    links::{NodeLinks, Use},
     losses::Losses,
     score::{ByNeed, Resumed, Second, Share, Times, Totals},
     servers::Servers,
@@ -34,6 +35,7 @@ pub struct Report {
     pub servers: Option<Servers>,
     /// After the warm-up, with the making and checking of bodies among the clients' CPU time.
     pub cost: Cost,
+    pub node_links: Option<NodeLinks>,
     /// With the LRU cache as the yardstick.
     pub by_second: Vec<Second>,
 }
@@ -50,6 +52,10 @@ pub struct FaultReport {
 
 pub fn percent(ratio: Option<f64>) -> String {
     ratio.map_or("n/a".into(), |ratio| format!("{:.1}%", ratio * 100.0))
+}
+
+pub fn link_use(Use { mean, busiest }: Use) -> String {
+    format!("{:.0}% used, the busiest {:.0}%", mean * 100.0, busiest * 100.0)
 }
 
 fn after(milliseconds: Option<f64>) -> String {
@@ -99,6 +105,7 @@ impl Report {
             ("on-time share", share(&self.on_time_share, "a fault-free LRU would hit")),
         ]);
         rows.extend(self.on_time_share_of_own_hits.iter().map(|own| ("", share(own, "kvkeep hit without the fault"))));
+        rows.push(("", format!("{} of the bytes that were found", percent(totals.found_on_time))));
         let of_lru = |bytes: u64| 100.0 * bytes as f64 / self.lru_hit_bytes as f64;
         let lost = self.lost_bytes.named().into_iter().filter(|(_, bytes)| *bytes > 0 && self.lru_hit_bytes > 0);
         let lost: Vec<_> = lost.map(|(cause, bytes)| format!("{:.2}% {cause}", of_lru(bytes))).collect();
@@ -114,6 +121,9 @@ impl Report {
             let [down, up] =
                 [network.bytes_to_workers, network.bytes_to_nodes].map(|bytes| bytes as f64 / 1e9 / seconds);
             ("links", format!("{down:.2} GB/s to the workers, {up:.2} GB/s to the nodes"))
+        }));
+        rows.extend(self.node_links.map(|NodeLinks { sending, receiving }| {
+            ("nodes' links", format!("sending {}; receiving {}", link_use(sending), link_use(receiving)))
         }));
         rows.extend(self.overlaps.map(|overlaps| ("overlaps", overlaps.to_string())));
         rows.push(("wrong bytes", format!("{} in {} checked", self.wrong_bytes, HumanBytes(totals.hit_bytes))));

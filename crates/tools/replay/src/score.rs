@@ -142,6 +142,8 @@ pub struct Totals {
     pub hit_rate: Option<f64>,
     pub hit_bytes: u64,
     pub on_time_bytes: u64,
+    /// Those over `hit_bytes`. Unlike a share of LRU's hits, compression and eviction can't lift it.
+    pub found_on_time: Option<f64>,
     pub saved_blocks: u64,
     pub unavailable_blocks: u64,
     pub declined_blocks: u64,
@@ -178,6 +180,7 @@ impl Totals {
             hit_rate: ratio((hit_blocks, blocks)),
             hit_bytes,
             on_time_bytes: sum(Outcome::on_time_bytes),
+            found_on_time: ratio((sum(Outcome::on_time_bytes), hit_bytes)),
             saved_blocks: sum(|o| o.saved_blocks),
             unavailable_blocks: sum(|o| o.unavailable_blocks),
             declined_blocks: sum(|o| o.declined_blocks),

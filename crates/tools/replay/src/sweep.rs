@@ -1,4 +1,5 @@
-//! Capacity: the most traffic at which the on-time share stays above 95%. Each speed is tried on a new cluster.
+//! Capacity: the most traffic at which the on-time share stays above 95%, and so does the part of the bytes found that came
+//! on time. Each speed is tried on a new cluster.
 
 use std::io::{Write, stderr, stdout};
 
@@ -7,7 +8,7 @@ use serde::Serialize;
 
 use crate::{
     Args,
-    report::{Report, percent},
+    report::{Report, link_use, percent},
 };
 
 const LEAST_SHARE: f64 = 0.95;
@@ -46,13 +47,17 @@ pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
             None => args.rate * speed,
         };
         let (offered, on_time, p99) = (totals.offered_gb_per_s, totals.on_time_gb_per_s, totals.load_p99_ms);
+        let found_on_time = totals.found_on_time;
+        let links = report.node_links.map(|links| format!(", links {}", link_use(links.sending))).unwrap_or_default();
         writeln!(
             progress,
-            "{requests_per_s:>8.1} requests/s {offered:>7.2} GB/s offered {on_time:>7.2} on time {:>7} of LRU's, p99 {p99:.0} ms",
-            percent(share)
+            "{requests_per_s:>8.1} requests/s {offered:>7.2} GB/s offered {on_time:>7.2} on time {:>7} of LRU's \
+             {:>6} of found, p99 {p99:.0} ms{links}",
+            percent(share),
+            percent(found_on_time)
         )?;
         steps.push(Step { requests_per_s, speed, report });
-        Ok(share > Some(LEAST_SHARE))
+        Ok(share > Some(LEAST_SHARE) && found_on_time > Some(LEAST_SHARE))
     })?;
     steps.sort_by(|first, second| first.speed.total_cmp(&second.speed));
     let capacity = steps.iter().find(|step| Some(step.speed) == best);
