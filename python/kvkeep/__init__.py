@@ -18,9 +18,9 @@ from kvkeep._errors import (
     RefusedError,
     ResourceError,
 )
-from kvkeep._native import MAX_KEY_BYTES, MAX_OBJECT_BYTES, Location, Span, __version__
+from kvkeep._native import MAX_KEY_BYTES, MAX_OBJECT_BYTES, Location, Prefix, Span, __version__
 from kvkeep._queue import Completion, Queue
-from kvkeep._types import Buffer, Key, Result, Status, last_cause
+from kvkeep._types import Buffer, Key, Origin, Result, Status, last_cause
 
 __all__ = [
     "MAX_KEY_BYTES",
@@ -43,6 +43,8 @@ __all__ = [
     "Key",
     "Location",
     "ObjectSizeError",
+    "Origin",
+    "Prefix",
     "Queue",
     "RefusedError",
     "ResourceError",

@@ -113,6 +113,9 @@ class AsyncClient:
     async def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return leading_hits(await self._run(Request(Kind.MATCH_PREFIX, keys, (), timeout)))
 
+    async def prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
+        return leading_hits(await self._run(Request(Kind.PREFETCH, keys, (), timeout)))
+
     async def exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[bool]:
         return hits(await self._run(Request(Kind.EXISTS, keys, (), timeout)))
 

@@ -8,9 +8,22 @@ from typing import Self
 
 from kvkeep import _native
 from kvkeep._errors import ConfigError
-from kvkeep._native import Kind, Location
+from kvkeep._native import Kind, Location, Prefix
 from kvkeep._queue import Queue
-from kvkeep._types import Buffer, Key, Request, Result, Status, hits, leading_hits, noted, statuses, to_results
+from kvkeep._types import (
+    Buffer,
+    Key,
+    Origin,
+    Request,
+    Result,
+    Status,
+    hits,
+    leading_hits,
+    noted,
+    statuses,
+    to_origins,
+    to_results,
+)
 
 
 class Client:
@@ -117,8 +130,8 @@ class Client:
 
     def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
         """The object, or `None` unless it is a hit."""
-        answer, body = self._native.get(key, timeout)
-        noted(to_results([answer]))
+        answers, body = self._native.get(key, timeout)
+        noted(to_results(answers))
         return body
 
     def get_into(self, key: Key, buffer: Buffer, *, timeout: float | None = None) -> Result:
@@ -138,6 +151,33 @@ class Client:
         """How many leading buffers now hold their object. Each must be exactly its object's size."""
         return leading_hits(self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout)))
 
+    def locate_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> Prefix:
+        """Begins a `load_prefix` whose buffers come a few at a time. It makes the only lookup that the load needs."""
+        answers, prefix = self._native.locate_prefix(keys, timeout)
+        noted(to_results(answers))
+        return prefix
+
+    def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[Origin]:
+        """Reads the blocks from `first` on, by the deadline of `locate_prefix`.
+
+        It returns where each came from, for the leading buffers that now hold their object.
+        """
+        answers = self._native.read_prefix(prefix, first, buffers)
+        noted(to_results(answers))
+        return list(filter(None, to_origins(answers)))
+
+    def prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
+        """Brings the longest cached prefix into the local cache. How many leading keys are then there."""
+        return leading_hits(self._run(Request(Kind.PREFETCH, keys, (), timeout)))
+
+    def origins(
+        self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None
+    ) -> list[Origin | None]:
+        """Where each key would be loaded from. With `prefix`, `None` from the first gap on. It is not a use."""
+        answers = self._native.run(Request(Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS, keys, (), timeout))
+        noted(to_results(answers))
+        return to_origins(answers)
+
     def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         """How many leading keys are cached: a hint for schedulers, which does not count as a use."""
         return leading_hits(self._run(Request(Kind.MATCH_PREFIX, keys, (), timeout)))
@@ -152,13 +192,13 @@ class Client:
 
     def locate(self, key: Key, *, timeout: float | None = None) -> Location | None:
         """The first half of a get."""
-        answer, location = self._native.locate(key, timeout)
-        noted(to_results([answer]))
+        answers, location = self._native.locate(key, timeout)
+        noted(to_results(answers))
         return location
 
     def read_into(self, location: Location, buffer: Buffer, *, timeout: float | None = None) -> Result:
         """Reads that very object, or gives `MISS` or `UNAVAILABLE`, however old the location is."""
-        return noted(to_results([self._native.read_into(location, buffer, timeout)]))[0]
+        return noted(to_results(self._native.read_into(location, buffer, timeout)))[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:
         """`REMOVED`, `MISS` or `UNAVAILABLE`."""

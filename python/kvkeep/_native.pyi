@@ -1,4 +1,4 @@
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from os import PathLike
 from typing import ClassVar, final
 
@@ -33,6 +33,12 @@ class Location:
     def namespaces(self) -> list[str]: ...
 
 @final
+class Prefix:
+    """A load that has had its lookup. Its length is how many leading keys were found."""
+
+    def __len__(self) -> int: ...
+
+@final
 class Kind:
     GET: ClassVar[Kind]
     LOAD_PREFIX: ClassVar[Kind]
@@ -41,6 +47,9 @@ class Kind:
     EXISTS: ClassVar[Kind]
     EXISTS_LOCALLY: ClassVar[Kind]
     MATCH_PREFIX: ClassVar[Kind]
+    ORIGINS: ClassVar[Kind]
+    PREFIX_ORIGINS: ClassVar[Kind]
+    PREFETCH: ClassVar[Kind]
     REMOVE: ClassVar[Kind]
 
 @final
@@ -56,9 +65,11 @@ class Client:
         local_cache: tuple[str | PathLike[str], int] | None,
     ) -> Client: ...
     def run(self, request: Request) -> list[RawAnswer]: ...
-    def locate(self, key: Key, timeout: float | None) -> tuple[RawAnswer, Location | None]: ...
-    def read_into(self, location: Location, buffer: Buffer, timeout: float | None) -> RawAnswer: ...
-    def get(self, key: Key, timeout: float | None) -> tuple[RawAnswer, bytes | None]: ...
+    def locate(self, key: Key, timeout: float | None) -> tuple[list[RawAnswer], Location | None]: ...
+    def read_into(self, location: Location, buffer: Buffer, timeout: float | None) -> list[RawAnswer]: ...
+    def locate_prefix(self, keys: Sequence[Key], timeout: float | None) -> tuple[list[RawAnswer], Prefix]: ...
+    def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[RawAnswer]: ...
+    def get(self, key: Key, timeout: float | None) -> tuple[list[RawAnswer], bytes | None]: ...
     def close(self) -> None: ...
 
 @final

@@ -10,7 +10,7 @@ from typing import Self
 from kvkeep import _native
 from kvkeep._errors import ClosedError, Error
 from kvkeep._native import Kind
-from kvkeep._types import Buffer, Key, Request, Result, Status, leading_hits, statuses, to_results
+from kvkeep._types import Buffer, Key, RawAnswer, Request, Status, leading_hits, statuses, to_origins, to_results
 
 _SIGNAL_PERIOD_S = 0.1
 
@@ -18,12 +18,14 @@ _SIGNAL_PERIOD_S = 0.1
 class Completion:
     """The end of a submitted call. Its buffers are the caller's again."""
 
-    __slots__ = ("error", "id", "results")
+    __slots__ = ("error", "id", "origins", "results")
 
-    def __init__(self, id: int, results: list[Result], error: Error | None) -> None:
+    def __init__(self, id: int, answers: list[RawAnswer], error: Error | None) -> None:
         self.id = id
-        self.results = results
+        self.results = to_results(answers)
         """One for each buffer, or for each key of a call without buffers. Empty if there is an error."""
+        self.origins = to_origins(answers)
+        """For each hit of a read, where its bytes came from. For `submit_origins`, where they would."""
         self.error = error
         """A mistake that came to light after submission, such as a buffer that is too small."""
 
@@ -93,6 +95,12 @@ class Queue:
     def submit_match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return self._submit(Request(Kind.MATCH_PREFIX, keys, (), timeout))
 
+    def submit_origins(self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None) -> int:
+        return self._submit(Request(Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS, keys, (), timeout))
+
+    def submit_prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
+        return self._submit(Request(Kind.PREFETCH, keys, (), timeout))
+
     def submit_remove(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return self._submit(Request(Kind.REMOVE, keys, (), timeout))
 
@@ -107,7 +115,7 @@ class Queue:
         while not (arrived := self._native.poll(min(left, _SIGNAL_PERIOD_S))):
             if (left := deadline - time.monotonic()) <= 0 or self._closed:
                 break
-        return [Completion(id, to_results(answers), error) for id, answers, error in arrived]
+        return [Completion(id, answers, error) for id, answers, error in arrived]
 
     def cancel(self, id: int) -> None:
         """Ends a call now, with what it has so far. It still completes, but no longer touches its buffers."""

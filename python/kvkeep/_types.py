@@ -53,6 +53,14 @@ class Status(enum.Enum):
         return f"Status.{self.name}"
 
 
+class Origin(enum.IntEnum):
+    """Where an object's bytes come from, nearest first."""
+
+    LOCAL = 1
+    """This machine's local cache."""
+    NODE = 2
+
+
 class Result(NamedTuple):
     """A status, the object's size on a hit, and the reason if it was unavailable."""
 
@@ -73,7 +81,7 @@ class Request(NamedTuple):
     pin: bool = False
 
 
-RawAnswer: TypeAlias = tuple[int, int, str | None]
+RawAnswer: TypeAlias = tuple[int, int, str | None, int]
 
 _STATUSES = tuple(Status)
 _last_cause: ContextVar[str | None] = ContextVar("kvkeep_last_cause", default=None)
@@ -85,7 +93,11 @@ def last_cause() -> str | None:
 
 
 def to_results(answers: Iterable[RawAnswer]) -> list[Result]:
-    return [Result(_STATUSES[status], size, cause) for status, size, cause in answers]
+    return [Result(_STATUSES[status], size, cause) for status, size, cause, _ in answers]
+
+
+def to_origins(answers: Iterable[RawAnswer]) -> list[Origin | None]:
+    return [Origin(origin) if _STATUSES[status] is Status.HIT else None for status, _, _, origin in answers]
 
 
 def noted(results: list[Result]) -> list[Result]:

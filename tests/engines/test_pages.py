@@ -9,11 +9,14 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from types import SimpleNamespace
 
 import modelled_cuda
 import pytest
 import torch
-from harness import wait_for
+from harness import PATIENT, wait_for
+from watched_cluster import WatchedCluster
 
 from kvkeep.adapter import staging
 from kvkeep.adapter.identity import Keyspace
@@ -25,7 +28,7 @@ on_gpu = pytest.mark.parametrize("site", [GPU], indirect=True)
 in_lanes = pytest.mark.parametrize("site", ["modelled", GPU], indirect=True)
 
 PAGES, OBJECTS = 96, 40
-REAL_BATCH_BYTES = staging._BATCH_BYTES
+REAL_SIZES = {name: getattr(staging, name) for name in ("_LOAD_BATCH_BYTES", "_SAVE_BATCH_BYTES", "_GPU_BUFFER_BYTES")}
 #: Two scattered pages each. 16 pages belong to no object.
 SAVED = [[95 - 2 * n, 2 * n] for n in range(OBJECTS)]
 LOADED = [[(7 * n) % 48, 48 + (11 * n) % 48] for n in range(OBJECTS)]
@@ -138,10 +141,15 @@ class Site:
             part.close()
 
 
+def use_sizes(monkeypatch, sizes):
+    for name, size in sizes.items():
+        monkeypatch.setattr(staging, name, size)
+
+
 @pytest.fixture(params=["cpu", "modelled", GPU])
 def site(options, request, monkeypatch):
-    # Two objects to a batch, so that every lane is used several times.
-    monkeypatch.setattr(staging, "_BATCH_BYTES", 64 << 10)
+    # Two objects to a batch and one to a GPU buffer, so that each is used several times.
+    use_sizes(monkeypatch, dict(zip(REAL_SIZES, (64 << 10, 64 << 10, 32 << 10), strict=True)))
     if request.param == "modelled":
         modelled_cuda.install(monkeypatch)
     site = Site(options, request.param)
@@ -196,7 +204,7 @@ def test_a_load_stops_at_a_hole(site, layout):
 
 
 def test_large_pages_cross_layouts_in_batches_of_the_real_size(site, monkeypatch):
-    monkeypatch.setattr(staging, "_BATCH_BYTES", REAL_BATCH_BYTES)
+    use_sizes(monkeypatch, REAL_SIZES)
     site.source, site.target = Pool(site.device, *large_and_mixed("LB")), Pool(site.device, *large_and_mixed("BL"))
     objects = [[DISCARD, LOADED[0][1]], *LOADED[1:]]
     before, expected = site.target.raw.clone(), site.target.after_loading(site.source, objects=objects)
@@ -206,6 +214,53 @@ def test_large_pages_cross_layouts_in_batches_of_the_real_size(site, monkeypatch
     site.target.raw.copy_(before)
     assert_stops_at_a_hole(site)
     site.client.remove_many(site.keys)
+
+
+@pytest.mark.parametrize("order", ["BHNC", "BNHC", "HBNC"])
+def test_layers_with_storage_of_their_own_take_one_kernel(site, order):
+    def pool():
+        sizes = {"B": PAGES, "H": 2, "N": 16, "C": 64}
+        storages = [torch.randn([sizes[axis] for axis in order], device=site.device).bfloat16() for _ in range(5)]
+        layers = [storage.permute([order.index(axis) for axis in "BHNC"]) for storage in storages]
+        return SimpleNamespace(layers=layers, pages=Pages(stack_layers(layers, PAGES)))
+
+    source, target = pool(), pool()
+    expected = [layer.clone() for layer in target.layers]
+    for layer, origin in zip(expected, source.layers, strict=True):
+        layer[torch.tensor(LOADED)] = origin[torch.tensor(SAVED)]
+    assert site.save(source) == site.load(target) == OBJECTS
+    assert all(map(torch.equal, target.layers, expected))
+    staged = torch.empty(target.pages.page_bytes, dtype=torch.uint8, device=site.device)
+    assert (len(target.pages.tensors), len(list(target.pages.selections([0], staged)))) == (5, 1)
+
+
+@in_lanes
+def test_the_lanes_take_48_mib_of_the_gpu(site, monkeypatch):
+    """vLLM leaves as little as 1 GiB free, and needs most of that itself."""
+    use_sizes(monkeypatch, REAL_SIZES)
+    empty, on_gpu = torch.empty, []
+
+    def counting(size, **options):
+        on_gpu.append(0 if options.get("pin_memory") else size)
+        return empty(size, **options)
+
+    monkeypatch.setattr(torch, "empty", counting)
+    staging.StagedMover(site.store, site.device, 16 << 20).close()
+    assert sum(on_gpu) == 48 << 20
+
+
+def test_a_prefix_costs_the_masters_one_lookup_and_a_reserve_for_each_save_batch(tmp_path, monkeypatch):
+    """At a 512th of the real sizes, the prefix is 20 batches of a load."""
+    use_sizes(monkeypatch, {name: size // 512 for name, size in REAL_SIZES.items()})
+    modelled_cuda.install(monkeypatch)
+    with WatchedCluster(tmp_path) as cluster:
+        for more in {}, {"local_cache": str(tmp_path / "local"), "local_cache_size": "8MiB"}:
+            with closing(Site({"masters": cluster.masters, **PATIENT, **more}, "modelled")) as site:
+                cluster.requests.clear()
+                assert site.save() == site.load() == OBJECTS
+                assert (cluster.requests["lookup"], cluster.requests["reserve"]) == (1, 2)
+                # A commit waits a while for the rest of its batch, and a busy machine may take longer.
+                assert cluster.requests["commit"] < 20
 
 
 def test_an_object_of_another_size_is_a_miss(site, internal_errors):
@@ -260,13 +315,14 @@ def test_calls_at_once_do_not_mix(site):
 def test_a_short_load_passes_a_long_one(site, monkeypatch):
     passed, batches = threading.Event(), []
 
-    def slow_until_passed(keys, buffers, deadline):
+    def slow_until_passed(keys, first, buffers):
         batches.append(keys[0])
         if keys[0] == b"short":
             passed.set()
-        return 0 if passed.wait(0.1) else len(keys)
+        return 0 if passed.wait(0.1) else len(buffers)
 
-    monkeypatch.setattr(site.store, "load", slow_until_passed)
+    monkeypatch.setattr(site.store, "locate", lambda keys, deadline: keys)
+    monkeypatch.setattr(site.store, "read", slow_until_passed)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)
         wait_for(lambda: len(batches) > 50, "the long load to be under way")
@@ -277,18 +333,18 @@ def test_a_short_load_passes_a_long_one(site, monkeypatch):
 @in_lanes
 def test_an_interrupted_load_has_stopped_when_it_raises(site, monkeypatch):
     assert site.save() == OBJECTS
-    load, running = site.store.load, []
+    read, running = site.store.read, []
 
-    def interrupt_once(keys, buffers, deadline):
-        running.append(keys)
-        if keys[0] == site.keys[0]:
+    def interrupt_once(prefix, first, buffers):
+        running.append(first)
+        if first == 0:
             time.sleep(0.2)
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
         time.sleep(0.5)
-        running.remove(keys)
-        return load(keys, buffers, deadline)
+        running.remove(first)
+        return read(prefix, first, buffers)
 
-    monkeypatch.setattr(site.store, "load", interrupt_once)
+    monkeypatch.setattr(site.store, "read", interrupt_once)
     previous = signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         with pytest.raises(KeyboardInterrupt):
@@ -383,16 +439,16 @@ def test_transfers_do_not_wait_for_later_steps(site, engine):
 @pytest.mark.parametrize("ending", ["deadline", "exception"])
 def test_a_load_that_ends_early_leaves_no_copy_in_flight(site, engine, ending, monkeypatch, internal_errors):
     assert site.save() == OBJECTS
-    slices = staging._Lane._slices
+    selections = Pages.selections
 
     def fail_after_queueing(*arguments):
-        yield from slices(*arguments)
+        yield from selections(*arguments)
         raise MemoryError
 
     before = site.target.raw.clone()
     with monkeypatch.context() as patch:
         if ending == "exception":
-            patch.setattr(staging._Lane, "_slices", fail_after_queueing)
+            patch.setattr(Pages, "selections", fail_after_queueing)
         stall(1)
         loaded = site.load(seconds=0.3 if ending == "deadline" else 60)
     at_return = seen_now(site.target)

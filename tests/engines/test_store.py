@@ -5,16 +5,21 @@ import os
 import signal
 import subprocess
 import time
+from collections import Counter
+from types import SimpleNamespace
 
 import pytest
-from harness import free_port, wait_for
+from harness import PATIENT, free_port, wait_for
+from watched_cluster import WatchedCluster
 
+from kvkeep import Origin, last_cause
 from kvkeep._local_cluster import KVKEEP
 from kvkeep.adapter.costs import GRACE_S, Costs
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.load_clock import LoadClock, Measurement
 from kvkeep.adapter.settings import Settings
-from kvkeep.adapter.store import Store
+from kvkeep.adapter.store import Store, hits_of
 
 KEYS = Keyspace().chain(range(3), 1)
 BODIES = [os.urandom(1000) for _ in KEYS]
@@ -38,7 +43,7 @@ def test_counts_what_it_moves(connect, options, caplog):
     store.announce("an engine", Keyspace())
     assert f"reached the masters at {options['masters']}; an engine" in caplog.text
     assert f"key space {Keyspace()}" in caplog.text
-    assert store.save(KEYS[:2], BODIES[:2], soon()) == store.match(KEYS) == 2
+    assert store.save(KEYS[:2], BODIES[:2], soon()) == len(store.match(KEYS)) == 2
     assert store.load(KEYS, [bytearray(1000) for _ in KEYS], soon()) == 2
     counts = counters.take()
     assert counts.pop("load_seconds") > 0
@@ -51,7 +56,7 @@ def test_counts_what_it_moves(connect, options, caplog):
 def test_copies_and_ttl_reach_the_cluster(connect, options):
     store = connect(options | {"ttl": 2})
     assert store.save(KEYS, BODIES, soon()) == 3
-    wait_for(lambda: store.match(KEYS) == 0, "the blocks to expire")
+    wait_for(lambda: len(store.match(KEYS)) == 0, "the blocks to expire")
     store = connect(options | {"copies": 2})
     assert store.save(KEYS, BODIES, soon()) == 3
     assert len(store.client.locate(KEYS[0]).addresses) == 2
@@ -63,7 +68,7 @@ def test_an_outage_is_reported_once_and_its_end_is_noticed(connect, cluster, opt
     for master in cluster.addresses:
         cluster.signal(master, signal.SIGSTOP)
     try:
-        assert [store.match(KEYS) for _ in range(100)] == [0] * 100
+        assert [len(store.match(KEYS)) for _ in range(100)] == [0] * 100
         assert not store.available
     finally:
         for master in cluster.addresses:
@@ -71,16 +76,31 @@ def test_an_outage_is_reported_once_and_its_end_is_noticed(connect, cluster, opt
     assert caplog.text.count("nothing is cached") == 1
     assert counters.take()["failed_lookups"] == 100
     wait_for(lambda: store.available, "the probe")
-    wait_for(lambda: store.match(KEYS) == 3, "a hit")
+    wait_for(lambda: len(store.match(KEYS)) == 3, "a hit")
 
 
 def test_starts_without_masters_and_says_so(connect, dead_options, caplog):
     store = connect(dead_options)
     store.announce("an engine", Keyspace())
     assert f"can't reach {dead_options['masters']}" in caplog.text
-    assert store.match(KEYS) == store.save(KEYS, BODIES, soon()) == 0
+    assert len(store.match(KEYS)) == store.save(KEYS, BODIES, soon()) == 0
     assert len(caplog.records) == 1
     assert counters.take()["dropped_saves"] == 3
+
+
+def test_runs_without_a_cluster_on_another_wire_version_until_it_matches(connect, tmp_path, caplog):
+    with WatchedCluster(tmp_path) as cluster:
+        cluster.wire_version = 99
+        store = connect({"masters": cluster.masters, **PATIENT, "disk": str(tmp_path / "lent"), "disk_size": "32MiB"})
+        store.announce("an engine", Keyspace())
+        assert (store.match(KEYS), store.save(KEYS, BODIES, soon())) == ([], 0)
+        [warning] = caplog.records
+        assert warning.levelname == "WARNING"
+        assert "wire version 99" in warning.message and "nothing is cached" in warning.message
+        cluster.wire_version = None
+        wait_for(lambda: store.save(KEYS, BODIES, soon()) == 3, "a save")
+        assert store.match(KEYS) == [Origin.NODE] * 3
+        assert "the masters answer again" in caplog.text
 
 
 def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
@@ -92,12 +112,12 @@ def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
     with subprocess.Popen([KVKEEP, "master", *flags, "--credentials", tmp_path / "ours"]) as master:
         try:
             good = connect(options | {"credentials": str(tmp_path / "ours")})
-            wait_for(lambda: good.client.remove("any").name == "MISS", "the master")
+            wait_for(lambda: good.client.exists(["any"]) and last_cause() is None, "the master")
             store = connect(options | {"credentials": str(tmp_path / "theirs")})
             with pytest.raises(Unsupported, match="refuse this client"):
                 store.announce("an engine", Keyspace())
             # One that is revoked later is an outage.
-            assert store.match(KEYS) == store.match(KEYS) == store.save(KEYS, BODIES, soon()) == 0
+            assert len(store.match(KEYS) + store.match(KEYS)) == store.save(KEYS, BODIES, soon()) == 0
             assert caplog.text.count("nothing is cached") == 1
         finally:
             master.kill()
@@ -120,20 +140,49 @@ def test_a_slow_link_loses_to_recomputing_until_it_recovers(connect, cluster):
     store = connect({"masters": cluster.masters, "tenant": "link"})
     assert store.save(KEYS, BODIES, soon()) == 3
     store.costs.computed(1000, 1.0)
-    assert store.load_deadline(KEYS, 1000, tokens=1000) <= time.monotonic() + 1 + GRACE_S
-    store.costs.loaded(3000, 5.0)
-    assert store.load_deadline(KEYS, 1000, tokens=1000) is None
-    wait_for(lambda: store.load_deadline(KEYS, 1000, tokens=1000), "the link to be measured again")
+    hits = hits_of(KEYS, 1000, store.match(KEYS))
+    assert store.load_timeout(hits, tokens=1000) == 1 + GRACE_S
+    store.costs.loaded(from_nodes(3000), 5.0)
+    assert store.load_timeout(hits, tokens=1000) is None
+    wait_for(lambda: store.load_timeout(hits, tokens=1000), "the link to be measured again")
+
+
+def from_nodes(size):
+    return Counter({Origin.NODE: size})
 
 
 def test_one_late_load_is_enough_to_stop_loading():
     costs = Costs(Settings.parse({"masters": "127.0.0.1:1"}))
     costs.computed(1000, 1.0)
     for _ in range(100):
-        costs.loaded(50e6, 0.01)
-    assert costs.load_timeout(1000, 50e6)
-    costs.loaded(2e6, 1.0)
-    assert costs.load_timeout(1000, 50e6) is None
+        costs.loaded(from_nodes(50e6), 0.01)
+    assert costs.pays_to_load(1000, from_nodes(50e6), Counter())
+    costs.loaded(from_nodes(2e6), 1.0)
+    assert not costs.pays_to_load(1000, from_nodes(50e6), Counter())
+
+
+def test_each_origin_has_its_own_rate_and_queue():
+    costs, local = Costs(Settings.parse({"masters": "127.0.0.1:1"})), Counter({Origin.LOCAL: 1e9})
+    costs.computed(1000, 1.0)
+    costs.loaded(local, 0.1)
+    costs.loaded(local + from_nodes(1e6), 0.6)
+    assert (costs.load_seconds(Origin.LOCAL, 1e9), costs.load_seconds(Origin.NODE, 1e6)) == pytest.approx((0.1, 0.5))
+    assert costs.pays_to_load(1000, local, queued=from_nodes(1e9))
+    assert costs.pays_to_load(1000, local + from_nodes(1e6), Counter())
+    assert not costs.pays_to_load(1000, local + from_nodes(2e6), Counter())
+
+
+def test_loads_side_by_side_count_their_time_once_for_each_origin(monkeypatch):
+    clock = LoadClock(Costs(Settings.parse({"masters": "127.0.0.1:1"})))
+    monkeypatch.setattr("kvkeep.adapter.load_clock.time", SimpleNamespace(monotonic=iter([0, 1, 2, 5, 6, 10]).__next__))
+    counters.take()
+    with clock.timing() as long:
+        long[Origin.NODE] = 100
+        for origin in Origin.LOCAL, Origin.NODE:
+            with clock.timing() as short:
+                short[origin] = 10
+    assert clock.take_totals() == [Measurement({Origin.LOCAL: 10}, 1), Measurement({Origin.NODE: 110}, 10)]
+    assert counters.take() == {"loaded_bytes": 120, "load_seconds": 10}
 
 
 def test_a_request_waits_for_a_lookup_as_long_as_that_pays():

@@ -136,22 +136,31 @@ def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
         assert_recovers(late, prompt, expected)
 
 
-def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
+def test_a_hit_behind_a_slow_link_is_recomputed_and_a_local_one_is_not(slow_cluster, tmp_path):
     model = models.llama(tmp_path / "model", **slow_cluster.WIDE)
-    with Vllm(
-        tmp_path / "log", slow_cluster.options, *FLAGS, "--skip-tokenizer-init", model=model, threads=1
-    ) as server:
-        expected = server.complete(prompt := tokens(next(SEEDS), 900))
-        server.settle()
+    options = slow_cluster.options | {"local_cache": str(tmp_path / "local"), "local_cache_size": "64MiB"}
+    with Vllm(tmp_path / "log", options, *FLAGS, "--skip-tokenizer-init", model=model, threads=1) as server:
+
+        def compute():
+            answer = server.complete(prompt := tokens(next(SEEDS), 900))
+            server.settle()
+            return prompt, answer
+
+        # A prompt's state is 21 MiB, so the local cache keeps only the last two or three.
+        far, *_, near = [compute() for _ in range(5)]
         slow_cluster.slow_down()
 
-        def declines():
+        def declines(prompt, expected):
+            before = server.metric("kvkeep_declined_loads_total")
             assert_same(server.complete(prompt), expected)
-            return server.metric("kvkeep_declined_loads_total")
+            return server.metric("kvkeep_declined_loads_total") > before
 
-        wait_for(declines, "a load to be declined")
+        wait_for(lambda: declines(*far), "a load to be declined")
         # The link's rate was learnt from a load that was cut short at what recomputing costs.
         assert server.metric("kvkeep_failed_loads_total") > 0
+        loaded = server.loaded_tokens()
+        assert not declines(*near)
+        assert server.loaded_tokens() - loaded == 896
 
 
 def test_no_block_stays_held(server):

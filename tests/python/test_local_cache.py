@@ -1,5 +1,6 @@
 """Workers that share a folder. A proxy before the only node counts what crosses the link."""
 
+import asyncio
 import os
 import random
 import shutil
@@ -13,7 +14,7 @@ import numpy as np
 import pytest
 from rig import KIB, MIB, PATIENCE, marked, states, value, wait_for
 
-from kvkeep import Client, ConfigError, Status
+from kvkeep import ArgumentError, AsyncClient, BufferSizeError, Client, ConfigError, Origin, Status
 
 BLOCK = 2 * MIB
 KEYS = [f"block-{number}" for number in range(8)]
@@ -232,3 +233,72 @@ def test_bad_settings_are_named(folder):
     ]:
         with pytest.raises(ConfigError, match=named):
             Client("127.0.0.1:1", **options)
+
+
+def test_a_prefetched_prefix_loads_without_the_network(machine):
+    router, worker = machine.client(), machine.client()
+    save(machine.remote, KEYS)
+    load(worker, KEYS[:1])
+    machine.remote.remove(KEYS[6])
+    assert worker.origins(KEYS, prefix=True) == [Origin.LOCAL] + [Origin.NODE] * 5 + [None] * 2
+    assert 5 / 1.5 < machine.fetched(lambda: router.prefetch(KEYS)) < 5 / 1.4
+    assert worker.origins(KEYS) == [Origin.LOCAL] * 6 + [None, Origin.NODE]
+    with machine.proxy.hold("replies", after=0):
+        assert router.prefetch(KEYS) == 6
+        load(worker, KEYS[:6])
+    assert machine.fetched(lambda: machine.remote.prefetch(KEYS)) == machine.remote.prefetch(KEYS) == 0
+
+
+def test_prefetch_by_queue_and_asyncio(machine):
+    client = machine.client()
+    save(machine.remote, KEYS)
+    with client.queue() as queue:
+        queue.submit_prefetch(KEYS[:3])
+        assert [completion.count for completion in queue.poll(None)] == [3]
+    assert asyncio.run(AsyncClient(client).prefetch([*KEYS, "absent"])) == 8
+    assert client.prefetch([]) == 0
+
+
+def test_a_prefetch_keeps_the_head_of_what_does_not_fit(machine):
+    client = machine.client(size=9 * MIB)
+    save(machine.remote, KEYS)
+    assert client.prefetch(KEYS) == 4
+    assert client.exists_locally(KEYS) == [True] * 4 + [False] * 4
+
+
+def test_a_prefetch_longer_than_the_writers_backlog_is_whole(machine):
+    keys, body = [f"long-{number}" for number in range(40)], value("long", 8 * MIB)
+    assert machine.remote.save_prefix(keys, [body] * 40) == [Status.SAVED] * 40
+    assert machine.client(size=400 * MIB).prefetch(keys) == 40
+
+
+def test_a_prefetch_that_is_cut_short_counts_what_it_has(machine):
+    client = machine.client()
+    save(machine.remote, KEYS)
+    assert client.prefetch(KEYS[:2]) == 2
+    with machine.proxy.hold("replies", after=0):
+        assert client.prefetch(KEYS, timeout=3) == 2
+
+
+def test_a_prefix_read_in_parts(machine):
+    client, buffers = machine.client(), [marked(BLOCK) for _ in KEYS]
+    save(client, KEYS[:2])
+    save(machine.remote, KEYS[2:6])
+    prefix = client.locate_prefix(KEYS)
+    assert len(prefix) == 6
+    assert client.read_prefix(prefix, 3, buffers[3:6]) == [Origin.NODE] * 3
+    assert client.read_prefix(prefix, 0, buffers[:3]) == [Origin.LOCAL, Origin.LOCAL, Origin.NODE]
+    assert buffers[:6] == [state(key) for key in KEYS[:6]]
+    with pytest.raises(ArgumentError):
+        client.read_prefix(prefix, 5, buffers[5:])
+    with pytest.raises(BufferSizeError):
+        client.read_prefix(prefix, 0, [marked(BLOCK + 1)])
+
+
+def test_a_prefix_past_its_deadline_gives_no_removed_object(machine):
+    client = machine.client()
+    save(client, KEYS[:1])
+    prefix = wait_for(lambda: client.locate_prefix(KEYS[:1], timeout=0.2))
+    assert client.remove(KEYS[0]) is Status.REMOVED
+    time.sleep(0.2)
+    assert client.read_prefix(prefix, 0, [marked(BLOCK)]) == []

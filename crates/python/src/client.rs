@@ -3,7 +3,7 @@
 
 use std::{path::PathBuf, time::Instant};
 
-use kvkeep::{Address, Answer, Config, Disk, LocalCache, Operation, Sink};
+use kvkeep::{Address, Config, Disk, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
@@ -46,6 +46,24 @@ impl Location {
     }
 }
 
+#[pyclass(frozen, module = "kvkeep")]
+pub struct Prefix(kvkeep::Prefix);
+
+#[pymethods]
+impl Prefix {
+    fn __len__(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// A call that ended without an error.
+struct Ended {
+    answers: Vec<RawAnswer>,
+    is_hit: bool,
+    location: Option<kvkeep::Location>,
+    prefix: kvkeep::Prefix,
+}
+
 /// The path, size, listen address and advertised address.
 type LentDisk = (PathBuf, Option<u64>, Option<String>, Option<String>);
 
@@ -53,11 +71,7 @@ fn address(text: &str) -> PyResult<Address> {
     text.parse::<Address>().map_err(|error| ConfigError::new_err(error.to_string()))
 }
 
-fn run(
-    py: Python<'_>,
-    client: &kvkeep::Client,
-    operation: Operation<'static>,
-) -> PyResult<(Vec<Answer>, Option<kvkeep::Location>)> {
+fn run(py: Python<'_>, client: &kvkeep::Client, operation: Operation<'static>) -> PyResult<Ended> {
     let mut signals = Ok(());
     let completion = py.detach(|| {
         client.run_while(operation, || {
@@ -69,7 +83,9 @@ fn run(
     });
     signals?;
     let completion = completion.map_err(raised)?;
-    Ok((completion.answers.map_err(raised)?, completion.location))
+    let is_hit = completion.leading_hits() > 0;
+    let answers = raw(&completion.answers.map_err(raised)?, &completion.origins);
+    Ok(Ended { answers, is_hit, location: completion.location, prefix: completion.prefix })
 }
 
 #[pymethods]
@@ -106,35 +122,55 @@ impl Client {
         let mut held = Held::default();
         // SAFETY: the operation has ended before `held` is dropped.
         let (client, operation) = unsafe { request.prepare(&self.0, &mut held) }?;
-        Ok(run(py, &client, operation)?.0.iter().map(raw).collect())
+        Ok(run(py, &client, operation)?.answers)
     }
 
-    fn locate(&self, key: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<(RawAnswer, Option<Location>)> {
-        let (answers, location) = run(key.py(), &within(&self.0, timeout)?, Operation::locate(request::key(key)?))?;
-        Ok((raw(&answers[0]), location.map(Location)))
+    fn locate(&self, key: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<(Vec<RawAnswer>, Option<Location>)> {
+        let ended = run(key.py(), &within(&self.0, timeout)?, Operation::locate(request::key(key)?))?;
+        Ok((ended.answers, ended.location.map(Location)))
     }
 
-    fn read_into(&self, location: &Location, buffer: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<RawAnswer> {
+    fn read_into(
+        &self,
+        location: &Location,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<RawAnswer>> {
         let mut held = Held::default();
         // SAFETY: `held` keeps the memory valid until the operation has ended.
         let sink = unsafe { Sink::from_raw(held.slices(buffer, true)?) };
-        Ok(raw(&run(buffer.py(), &within(&self.0, timeout)?, Operation::read_into(&location.0, sink))?.0[0]))
+        Ok(run(buffer.py(), &within(&self.0, timeout)?, Operation::read_into(&location.0, sink))?.answers)
+    }
+
+    fn locate_prefix(&self, keys: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<(Vec<RawAnswer>, Prefix)> {
+        let ended = run(keys.py(), &within(&self.0, timeout)?, Operation::locate_prefix(&request::keys(keys)?))?;
+        Ok((ended.answers, Prefix(ended.prefix)))
+    }
+
+    fn read_prefix(&self, prefix: &Prefix, first: usize, buffers: &Bound<'_, PyAny>) -> PyResult<Vec<RawAnswer>> {
+        let mut held = Held::default();
+        let mut sinks = Vec::new();
+        for buffer in buffers.try_iter()? {
+            // SAFETY: `held` keeps the memory valid until the operation has ended.
+            sinks.push(unsafe { Sink::from_raw(held.slices(&buffer?, true)?) });
+        }
+        Ok(run(buffers.py(), &self.0, Operation::read_prefix(&prefix.0, first, sinks))?.answers)
     }
 
     fn get<'py>(
         &self,
         key: &Bound<'py, PyAny>,
         timeout: Option<f64>,
-    ) -> PyResult<(RawAnswer, Option<Bound<'py, PyBytes>>)> {
+    ) -> PyResult<(Vec<RawAnswer>, Option<Bound<'py, PyBytes>>)> {
         let (py, began, client) = (key.py(), Instant::now(), within(&self.0, timeout)?);
-        let (answers, location) = run(py, &client, Operation::locate(request::key(key)?))?;
-        let Some(location) = location else { return Ok((raw(&answers[0]), None)) };
+        let found = run(py, &client, Operation::locate(request::key(key)?))?;
+        let Some(location) = found.location else { return Ok((found.answers, None)) };
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.
         let sink = unsafe { Sink::from_raw([(memory, location.size as usize)]) };
         let client = client.with_timeout(client.timeout().saturating_sub(began.elapsed()));
-        let answer = run(py, &client, Operation::read_into(&location, sink))?.0[0];
-        Ok((raw(&answer), answer.is_hit().then_some(body)))
+        let read = run(py, &client, Operation::read_into(&location, sink))?;
+        Ok((read.answers, read.is_hit.then_some(body)))
     }
 
     fn close(&self, py: Python<'_>) {

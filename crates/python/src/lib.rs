@@ -15,7 +15,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         buffers::{Span, copy_of, size_of},
-        client::{Client, Location},
+        client::{Client, Location, Prefix},
         queue::Queue,
         request::Kind,
     };

@@ -71,7 +71,7 @@ impl Queue {
             let held = self.held(py)?.remove(&completion.ticket);
             drop(held);
             Ok(match completion.answers {
-                Ok(answers) => (completion.ticket.0, answers.iter().map(raw).collect(), None),
+                Ok(answers) => (completion.ticket.0, raw(&answers, &completion.origins), None),
                 Err(error) => (completion.ticket.0, Vec::new(), Some(raised(error).into_value(py))),
             })
         };

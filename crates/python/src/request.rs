@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kvkeep::{Answer, Operation, PutOptions, Sink, Source};
+use kvkeep::{Answer, Operation, Origin, PutOptions, Sink, Source};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
@@ -28,6 +28,9 @@ pub enum Kind {
     Exists,
     ExistsLocally,
     MatchPrefix,
+    Origins,
+    PrefixOrigins,
+    Prefetch,
     Remove,
 }
 
@@ -38,11 +41,14 @@ pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
 type Any<'py> = Bound<'py, PyAny>;
 
-/// The status's number, the size and the cause.
-pub type RawAnswer = (u8, u64, Option<String>);
+/// The status's number, the size, the cause and the origin's number.
+pub type RawAnswer = (u8, u64, Option<String>, u8);
 
-pub fn raw(answer: &Answer) -> RawAnswer {
-    (answer.status as u8, answer.size, answer.cause.map(|cause| cause.to_string()))
+pub fn raw(answers: &[Answer], origins: &[Origin]) -> Vec<RawAnswer> {
+    let raw = |(answer, origin): (&Answer, &Origin)| {
+        (answer.status as u8, answer.size, answer.cause.map(|cause| cause.to_string()), *origin as u8)
+    };
+    answers.iter().zip(origins).map(raw).collect()
 }
 
 impl Request<'_> {
@@ -61,10 +67,7 @@ impl Request<'_> {
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
         let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
-        if keys.is_instance_of::<PyString>() || keys.is_instance_of::<PyBytes>() {
-            return Err(InvalidKeyError::new_err("this call takes a list of keys, not one key"));
-        }
-        let keys = keys.try_iter()?.map(|item| key(&item?)).collect::<PyResult<Vec<_>>>()?;
+        let keys = self::keys(keys)?;
         let writable = matches!(kind, Kind::Get | Kind::LoadPrefix);
         let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, writable)).collect::<PyResult<Vec<_>>>()?;
         // SAFETY: `held` keeps the memory valid, and has checked that it is writable.
@@ -79,6 +82,9 @@ impl Request<'_> {
             Kind::ExistsLocally => Operation::exists_locally(&keys),
             Kind::Exists => Operation::exists(&keys),
             Kind::MatchPrefix => Operation::match_prefix(&keys),
+            Kind::Origins => Operation::origins(&keys, false),
+            Kind::PrefixOrigins => Operation::origins(&keys, true),
+            Kind::Prefetch => Operation::prefetch(&keys),
             Kind::Remove => Operation::remove_many(&keys),
         };
         let ttl = ttl.map(|ttl| seconds("ttl", ttl)).transpose()?;
@@ -92,6 +98,13 @@ impl Request<'_> {
 
 fn mistyped(name: &str, expected: &str, value: &Any<'_>) -> PyErr {
     PyTypeError::new_err(format!("{name} must be {expected}, not {value:?}"))
+}
+
+pub fn keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<Vec<u8>>> {
+    if keys.is_instance_of::<PyString>() || keys.is_instance_of::<PyBytes>() {
+        return Err(InvalidKeyError::new_err("this call takes a list of keys, not one key"));
+    }
+    keys.try_iter()?.map(|item| key(&item?)).collect()
 }
 
 pub fn key(key: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {

@@ -3,13 +3,19 @@
 from __future__ import annotations
 
 import threading
+from collections import Counter
+from typing import TypeAlias
 
+from .. import Origin
 from .settings import Settings
 
 #: Added to every deadline, so that a late thread or a new connection costs a short prompt no hit.
 GRACE_S = 0.025
 #: What a measurement's weight is multiplied by when the next one arrives.
 _DECAY = 0.8
+
+#: Bytes, by where they come from.
+Sizes: TypeAlias = Counter[Origin]
 
 
 class Ratio:
@@ -35,7 +41,7 @@ class Costs:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._seconds_per_token = Ratio()
-        self._seconds_per_byte = Ratio()
+        self._seconds_per_byte = {origin: Ratio() for origin in Origin}
         self._hit_share = Ratio()
         self._lookup_seconds = (0.0, 0.0)
 
@@ -43,10 +49,19 @@ class Costs:
         """The engine took `seconds` over a prefill of `tokens`."""
         self._seconds_per_token.add(seconds, tokens)
 
-    def loaded(self, size: float, seconds: float) -> None:
+    def loaded(self, sizes: Sizes, seconds: float) -> None:
+        """Measures the load's farthest origin. The nearer ones are taken to have kept their rates."""
+        farthest = max(sizes)
+        nearer = sum(self.load_seconds(origin, size) for origin, size in sizes.items() if origin != farthest)
+        # The farthest origin is taken to be no quicker than the load as a whole.
+        seconds = max(seconds - nearer, seconds * sizes[farthest] / max(sizes.total(), 1))
         # A load that brought nothing shows only that a byte takes at least this long.
         # One long load must outweigh all the quick ones before it, or a link that has slowed would cost many more.
-        self._seconds_per_byte.add(seconds, max(size, 1), age=1 + seconds / GRACE_S)
+        self._seconds_per_byte[farthest].add(seconds, max(sizes[farthest], 1), age=1 + seconds / GRACE_S)
+
+    def load_seconds(self, origin: Origin, size: int) -> float:
+        """0 until that origin has been measured."""
+        return size * (self._seconds_per_byte[origin].get() or 0)
 
     def looked_up(self, asked: int, found: int, seconds: float) -> None:
         self._hit_share.add(found, asked)
@@ -63,13 +78,16 @@ class Costs:
         wait = min(GRACE_S + (self._hit_share.get() or 0) * tokens * per_token, self._settings.lookup_timeout)
         return wait if min(self._lookup_seconds) < wait else 0.0
 
-    def load_timeout(self, tokens: int, size: float) -> float | None:
-        """The seconds that a load which saves `tokens` may take, or None if it would not be done by then.
-
-        `size` is its bytes, and those of the loads ahead of it.
-        """
+    def load_timeout(self, tokens: int) -> float:
+        """The seconds that a load which saves `tokens` may take."""
         per_token = self._seconds_per_token.get()
         if per_token is None or "timeout" in self._settings.given:
             return self._settings.timeout
-        timeout = min(GRACE_S + tokens * per_token, self._settings.timeout)
-        return timeout if size * (self._seconds_per_byte.get() or 0) <= timeout else None
+        return min(GRACE_S + tokens * per_token, self._settings.timeout)
+
+    def pays_to_load(self, tokens: int, sizes: Sizes, queued: Sizes) -> bool:
+        """Whether a load would be done in time. It waits only behind the `queued` bytes of its own origins."""
+        if self._seconds_per_token.get() is None or "timeout" in self._settings.given:
+            return True
+        seconds = sum(self.load_seconds(origin, size + queued[origin]) for origin, size in sizes.items())
+        return seconds <= self.load_timeout(tokens)

@@ -15,6 +15,7 @@ SERIES = {
     "load_seconds": "Seconds during which a load was under way, summed over the workers.",
     "failed_loads": "Objects that were found and did not arrive in time.",
     "declined_loads": "Hits that were recomputed, because that was measured to be quicker.",
+    "prefetched_objects": "Objects that were in the local cache after a router had asked for them.",
     "saved_objects": "Objects saved, or found saved already.",
     "saved_bytes": "Bytes saved.",
     "dropped_saves": "Objects that were computed and not saved.",

@@ -6,8 +6,9 @@ bytes do not depend on strides or on the device. No memory is touched after a ca
 
 from __future__ import annotations
 
+import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Protocol
 
 import torch
@@ -15,6 +16,7 @@ import torch
 from .. import Span
 from .errors import never_raises
 from .identity import Unsupported
+from .joined import Joined
 from .store import Store
 
 #: In place of the first page numbers of a load: this part is thrown away.
@@ -34,11 +36,33 @@ class Pages:
         self.tensors = _widest_views(tensors)
         self.page_bytes = sum(tensor[0].nbytes for tensor in self.tensors)
 
+    @functools.cached_property
+    def joined(self) -> Joined | None:
+        """None if there is only one tensor, or if they differ in type, shape or strides."""
+        is_alike = len({(tensor.dtype, tensor.shape[1:], tensor.stride()) for tensor in self.tensors}) == 1
+        return Joined(self.tensors, self.count) if is_alike and len(self.tensors) > 1 else None
+
     def written(self) -> torch.cuda.Event | None:
         """Marks the GPU work that the calling thread has queued, which a transfer must follow."""
         if self.device.type == "cpu":
             return None
-        return torch.cuda.current_stream(self.device).record_event()
+        # Waiting on a plain event spins, and the network needs those cores.
+        return torch.cuda.current_stream(self.device).record_event(torch.cuda.Event(blocking=True))
+
+    def selections(
+        self, numbers: list[int], staged: torch.Tensor
+    ) -> Iterator[tuple[torch.Tensor, torch.Tensor, torch.Tensor]]:
+        """What each kernel needs to move these pages to or from the bytes of `staged`: a tensor, an index, and rows."""
+        index = torch.tensor(numbers, dtype=torch.int64, device="cpu")
+        staged = staged.view(self.tensors[0].dtype)
+        if joined := self.joined:
+            rows = staged.view(-1, *joined.rows.shape[1:])
+            yield joined.rows, joined.index(index).to(self.device, non_blocking=True), rows
+            return
+        index = index.to(self.device, non_blocking=True)
+        parts = staged.view(len(numbers), -1).split([tensor[0].numel() for tensor in self.tensors], dim=1)
+        for tensor, part in zip(self.tensors, parts, strict=True):
+            yield tensor, index, part.unflatten(1, tensor.shape[1:])
 
     def object_bytes(self, objects: Sequence[Sequence[int]]) -> int:
         """The objects of one transfer are all of one size."""

@@ -1,9 +1,10 @@
 """GPU tensors travel through pinned host memory, in lanes.
 
-A lane is a thread with its own pinned buffer, GPU buffer and stream. It takes one batch over the
-network and then over PCIe, so one lane's copy overlaps the others' transfers, and none runs on the
-engine's stream. Only objects that arrived whole reach the GPU, and a lane's stream is idle by the
-time it reports.
+A lane is a thread with its own pinned buffer. It takes one batch over the network and then over PCIe, so one lane's
+copy overlaps the others' transfers, and none runs on the engine's stream. Only objects that arrived whole reach the
+GPU, and a lane's work there is done by the time it reports.
+
+Host memory is plentiful, and an engine leaves the GPU little. So the lanes share a few small GPU buffers.
 """
 
 from __future__ import annotations
@@ -22,78 +23,106 @@ from .pages import DISCARD, HostMover, Mover, Pages
 from .store import Store
 
 _LOAD_LANES = 8
+_LOAD_BATCH_BYTES = 32 << 20
+#: One can be copied into while the other is scattered.
+_LOAD_GPU_BUFFERS = 2
 #: Saves have lanes of their own, so that a load never queues behind them.
 _SAVE_LANES = 2
-_BATCH_BYTES = 32 << 20
+#: A batch is one reservation at the masters. That needs its compressed sizes, and so its bytes in host memory.
+_SAVE_BATCH_BYTES = 256 << 20
+#: 0.3 ms of PCIe 5, beside which the calls from Python are cheap.
+_GPU_BUFFER_BYTES = 16 << 20
 
 
 def mover_for(store: Store, device: torch.device, object_bytes: int) -> Mover:
     return HostMover(store) if device.type == "cpu" else StagedMover(store, device, object_bytes)
 
 
-class _Lane:
+def _whole_objects(size: int, object_bytes: int) -> int:
+    """`size` rounded down to whole objects, and at least one."""
+    return max(1, size // object_bytes) * object_bytes
+
+
+class _GpuBuffer:
+    """With a stream of its own. The stream's order keeps one use from overwriting another, so lanes only queue work."""
+
     def __init__(self, device: torch.device, size: int) -> None:
-        self.host = torch.empty(size, dtype=torch.uint8, device="cpu", pin_memory=True)
-        self._gpu = torch.empty_like(self.host, device=device)
+        self._bytes = torch.empty(size, dtype=torch.uint8, device=device)
         self._stream = torch.cuda.Stream(device, priority=-1)
-        # Waiting on a plain event spins, and the network needs those cores.
-        self._idle = torch.cuda.Event(blocking=True)
+        self._lock = threading.Lock()
         # The allocator may have handed out memory that queued kernels still use.
         self._stream.wait_stream(torch.cuda.current_stream(device))
 
+    def scatter(self, host: torch.Tensor, pages: Pages, numbers: list[int]) -> None:
+        """Copies the pages that `host` begins with to these places."""
+        with self._on_stream():
+            for part, staged, places in self._parts(host, pages, numbers):
+                staged.copy_(part, non_blocking=True)
+                for tensor, index, rows in pages.selections(places, staged):
+                    tensor.index_copy_(0, index, rows)
+
+    def gather(self, host: torch.Tensor, pages: Pages, numbers: list[int]) -> None:
+        with self._on_stream():
+            for part, staged, places in self._parts(host, pages, numbers):
+                for tensor, index, rows in pages.selections(places, staged):
+                    torch.index_select(tensor, 0, index, out=rows)
+                part.copy_(staged, non_blocking=True)
+
+    def _parts(
+        self, host: torch.Tensor, pages: Pages, numbers: list[int]
+    ) -> Iterator[tuple[torch.Tensor, torch.Tensor, list[int]]]:
+        """As many pages at a time as this holds: their host memory, their GPU memory and their numbers."""
+        most = len(self._bytes) // pages.page_bytes
+        for first in range(0, len(numbers), most):
+            places = numbers[first : first + most]
+            start, size = first * pages.page_bytes, len(places) * pages.page_bytes
+            yield host[start : start + size], self._bytes[:size], places
+
+    @contextmanager
+    def _on_stream(self) -> Iterator[None]:
+        """What was queued has run when this ends, also by an exception."""
+        done = torch.cuda.Event(blocking=True)
+        try:
+            with self._lock, torch.inference_mode(), torch.cuda.stream(self._stream):
+                try:
+                    yield
+                finally:
+                    done.record(self._stream)
+        finally:
+            done.synchronize()
+
+
+class _Lane:
+    """It waits for the engine on its own thread. On a shared stream, that would hold up loads of earlier steps."""
+
+    def __init__(self, gpu: _GpuBuffer, size: int) -> None:
+        self._host = torch.empty(size, dtype=torch.uint8, device="cpu", pin_memory=True)
+        self._gpu = gpu
+
     def buffers(self, count: int, object_bytes: int) -> list[Span]:
-        return [Span(self.host.data_ptr() + i * object_bytes, object_bytes) for i in range(count)]
+        return [Span(self._host.data_ptr() + i * object_bytes, object_bytes) for i in range(count)]
 
     def to_gpu(self, pages: Pages, objects: Sequence[Sequence[int]], after: torch.cuda.Event | None) -> None:
         numbers = [page for run in objects for page in run]
         skipped = numbers.count(DISCARD)
-        with self._on_stream():
-            index = self._index(numbers[skipped:])
-            span = slice(skipped * pages.page_bytes, len(numbers) * pages.page_bytes)
-            self._gpu[span].copy_(self.host[span], non_blocking=True)
-            if after is not None:
-                self._stream.wait_event(after)
-            for tensor, staged in self._slices(pages, len(numbers)):
-                tensor.index_copy_(0, index, staged[skipped:])
+        if after is not None:
+            after.synchronize()
+        self._gpu.scatter(self._host[skipped * pages.page_bytes :], pages, numbers[skipped:])
 
     def from_gpu(self, pages: Pages, objects: Sequence[Sequence[int]], after: torch.cuda.Event | None) -> None:
-        with self._on_stream():
-            index = self._index([page for run in objects for page in run])
-            if after is not None:
-                self._stream.wait_event(after)
-            for tensor, staged in self._slices(pages, len(index)):
-                torch.index_select(tensor, 0, index, out=staged)
-            span = slice(len(index) * pages.page_bytes)
-            self.host[span].copy_(self._gpu[span], non_blocking=True)
-
-    def _index(self, numbers: list[int]) -> torch.Tensor:
-        return torch.tensor(numbers, dtype=torch.int64).to(self._gpu.device, non_blocking=True)
-
-    def _slices(self, pages: Pages, count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Each of the engine's tensors, with its part of the first `count` staged pages."""
-        staged = self._gpu[: count * pages.page_bytes].view(count, -1).view(pages.tensors[0].dtype)
-        parts = staged.split([tensor.numel() // len(tensor) for tensor in pages.tensors], dim=1)
-        for tensor, part in zip(pages.tensors, parts, strict=True):
-            yield tensor, part.unflatten(1, tensor.shape[1:])
-
-    @contextmanager
-    def _on_stream(self) -> Iterator[None]:
-        with torch.inference_mode(), torch.cuda.stream(self._stream):
-            try:
-                yield
-            finally:
-                self._idle.record(self._stream)
-                self._idle.synchronize()
+        if after is not None:
+            after.synchronize()
+        self._gpu.gather(self._host, pages, [page for run in objects for page in run])
 
 
 class _Lanes:
-    def __init__(self, count: int, device: torch.device, object_bytes: int) -> None:
+    def __init__(self, count: int, lane_bytes: int, gpu_buffers: Sequence[_GpuBuffer]) -> None:
         self._count = count
-        self._lane_bytes = max(1, _BATCH_BYTES // object_bytes) * object_bytes
+        self._lane_bytes = lane_bytes
         self._threads = ThreadPoolExecutor(count, "kvkeep-lane")
         self._free: queue.SimpleQueue[_Lane] = queue.SimpleQueue()
-        for _ in range(count):
-            self._free.put(_Lane(device, self._lane_bytes))
+        for number in range(count):
+            self._free.put(_Lane(gpu_buffers[number % len(gpu_buffers)], lane_bytes))
 
     def run(self, total: int, object_bytes: int, move: Callable[[_Lane, int, int], int]) -> int:
         """Calls `move(lane, start, end)` for each batch. Returns the unbroken prefix moved."""
@@ -144,8 +173,10 @@ class StagedMover:
 
     def __init__(self, store: Store, device: torch.device, object_bytes: int) -> None:
         self._store = store
-        self._loads = _Lanes(_LOAD_LANES, device, object_bytes)
-        self._saves = _Lanes(_SAVE_LANES, device, object_bytes)
+        size = _whole_objects(_GPU_BUFFER_BYTES, object_bytes)
+        for_loads = [_GpuBuffer(device, size) for _ in range(_LOAD_GPU_BUFFERS)]
+        self._loads = _Lanes(_LOAD_LANES, _whole_objects(_LOAD_BATCH_BYTES, object_bytes), for_loads)
+        self._saves = _Lanes(_SAVE_LANES, _whole_objects(_SAVE_BATCH_BYTES, object_bytes), [_GpuBuffer(device, size)])
 
     @never_raises(0)
     def load(
@@ -156,15 +187,18 @@ class StagedMover:
         after: torch.cuda.Event | None,
         deadline: float,
     ) -> int:
+        pages.check(objects)
+        size = pages.object_bytes(objects)
+        if not (prefix := self._store.locate(keys, deadline)):
+            return 0
+
         def move(lane: _Lane, start: int, end: int) -> int:
-            loaded = self._store.load(keys[start:end], lane.buffers(end - start, size), deadline)
+            loaded = self._store.read(prefix, start, lane.buffers(end - start, size))
             if loaded:
                 lane.to_gpu(pages, objects[start : start + loaded], after)
             return loaded
 
-        pages.check(objects)
-        size = pages.object_bytes(objects)
-        return self._loads.run(len(objects), size, move)
+        return self._loads.run(len(prefix), size, move)
 
     @never_raises(0)
     def save(

@@ -6,20 +6,24 @@ import logging
 import os
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from itertools import zip_longest
+from typing import NamedTuple
 
-from .. import Buffer, ClosedError, CredentialError, RefusedError, Status, last_cause
+from .. import Buffer, ClosedError, CredentialError, Origin, Prefix, RefusedError, Status, last_cause
 from .._native import size_of
-from .costs import Costs
+from .costs import Costs, Sizes
 from .counters import counters
 from .errors import log, never_raises
 from .identity import Keyspace, Unsupported
+from .load_clock import LoadClock
 from .settings import Settings
 from .trace import Trace
 
-__all__ = ["Settings", "Store", "log", "never_raises", "stored"]
+__all__ = ["Hit", "Settings", "Store", "hits_of", "log", "never_raises", "sizes_of", "stored"]
 
 _LOOKUP_THREADS = 8
 #: How long the start waits for the masters, which covers an election.
@@ -33,6 +37,26 @@ _SAMPLE_SHARE = 0.1
 _REFUSALS = (CredentialError, RefusedError)
 
 
+class Hit(NamedTuple):
+    """An object that a lookup found."""
+
+    key: bytes
+    size: int
+    origin: Origin
+
+
+def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> list[Hit]:
+    """The leading `keys`, as `Store.match` found them."""
+    return [Hit(key, object_bytes, origin) for key, origin in zip(keys, origins, strict=False)]
+
+
+def sizes_of(hits: Sequence[Hit]) -> Sizes:
+    sizes: Sizes = Counter()
+    for hit in hits:
+        sizes[hit.origin] += hit.size
+    return sizes
+
+
 class Store:
     """Prefix calls that report how many leading blocks succeeded. Any thread may call them.
 
@@ -44,6 +68,7 @@ class Store:
         self.settings = settings
         self.timeout = settings.timeout
         self.costs = Costs(settings)
+        self.load_clock = LoadClock(self.costs)
         self._trace = Trace(os.path.expanduser(settings.trace)) if settings.trace else None
         self.client = settings.connect(rank)
         self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
@@ -54,16 +79,16 @@ class Store:
         self._outage_began: float | None = None
         self._next_warning = 0.0
         self._next_sample = 0.0
-        self._loads = 0
-        self._loads_timed_to = 0.0
-        self._load_totals = (0, 0.0)
 
     def reach(self) -> None:
-        """Waits briefly for the masters. A refused credential stops the start; masters that are away do not."""
+        """Waits briefly for the masters. Only a refused credential stops the start."""
         try:
             self._start_cause = self._probe(_START_WAIT_S)
-        except _REFUSALS as error:
+        except CredentialError as error:
             raise Unsupported(f"the masters refuse this client: {error}") from error
+        except RefusedError as error:
+            # Engines and clusters are upgraded apart, so their wire versions may differ for a while.
+            self._start_cause = str(error)
         self._has_tried = True
         if self._start_cause is not None:
             self._begin_outage(since=time.monotonic() - self.timeout)
@@ -102,61 +127,56 @@ class Store:
         if self._trace:
             self._trace.record(keys)
 
-    def match(self, keys: Sequence[bytes], tokens: int | None = None) -> int:
-        """With `tokens`, the length of the prompt, it waits only as long as `Costs.lookup_wait` advises."""
+    def match(self, keys: Sequence[bytes], tokens: int | None = None) -> list[Origin]:
+        """Where each of the leading keys that are cached would be loaded from.
+
+        With `tokens`, the length of the prompt, it waits only as long as `Costs.lookup_wait` advises.
+        """
         if tokens is None:
             return self.match_since(keys, time.monotonic())
         try:
             return self.start_match(keys).result(self.costs.lookup_wait(tokens))
         except TimeoutError:
-            return 0
+            return []
 
-    def start_match(self, keys: Sequence[bytes]) -> Future[int]:
+    def start_match(self, keys: Sequence[bytes]) -> Future[list[Origin]]:
         return self._threads.submit(self.match_since, keys, time.monotonic())
 
-    @never_raises(0)
-    def match_since(self, keys: Sequence[bytes], asked_at: float) -> int:
+    def match_since(self, keys: Sequence[bytes], asked_at: float) -> list[Origin]:
         """A match that is part of a lookup which began at `asked_at`, by `time.monotonic`."""
         if not keys:
-            return 0
-        found, deadline = None, asked_at + self.settings.lookup_timeout
-        if self.available and (remaining := deadline - time.monotonic()) > 0:
-            with self._surviving_refusal():
-                found = self.client.match_prefix(keys, timeout=remaining)
-            if found == 0 and self._went_unanswered(deadline):
-                found = None
-        if found is not None:
-            self.costs.looked_up(len(keys), found, time.monotonic() - asked_at)
-        counters.add(queried_objects=len(keys), hit_objects=found or 0, failed_lookups=found is None)
-        return found or 0
+            return []
+        origins = self._ask_origins(keys, asked_at + self.settings.lookup_timeout, prefix=True)
+        found = list(filter(None, origins or ()))
+        if origins is not None:
+            self.costs.looked_up(len(keys), len(found), time.monotonic() - asked_at)
+        counters.add(queried_objects=len(keys), hit_objects=len(found), failed_lookups=origins is None)
+        return found
 
-    def load_deadline(
-        self, keys: Sequence[bytes], object_bytes: int, tokens: int, queued_bytes: int = 0
-    ) -> float | None:
-        """When a load of `keys` that saves `tokens` must end, by `time.monotonic`. None says to recompute instead."""
-        now = time.monotonic()
-        if (timeout := self.costs.load_timeout(tokens, queued_bytes + len(keys) * object_bytes)) is not None:
-            return now + timeout
-        self.decline([] if queued_bytes else keys, object_bytes)
-        return None
-
-    def decline(self, keys: Sequence[bytes], object_bytes: int) -> None:
-        """A hit is being recomputed. Some of its `keys` may be read, as nothing else would show a link's recovery."""
-        counters.add(declined_loads=1)
-        with self._lock:
-            if keys and time.monotonic() >= self._next_sample:
-                self._next_sample = float("inf")
-                self._threads.submit(self._sample, keys[: max(1, _SAMPLE_BYTES // object_bytes)], object_bytes)
+    def origins(self, keys: Sequence[bytes]) -> list[Origin | None]:
+        """Where each key would be loaded from, for objects that form no prefix."""
+        deadline = time.monotonic() + self.settings.lookup_timeout
+        return self._ask_origins(keys, deadline, prefix=False) or [None] * len(keys)
 
     def exists(self, keys: Sequence[bytes]) -> list[bool]:
-        """Whether each key is cached, for objects that form no prefix."""
-        if keys and self.available:
-            with self._surviving_refusal():
-                deadline = time.monotonic() + self.settings.lookup_timeout
-                found = self.client.exists(keys, timeout=self.settings.lookup_timeout)
-                if any(found) or not self._went_unanswered(deadline):
-                    return found
-        return [False] * len(keys)
+        return [origin is not None for origin in self.origins(keys)]
+
+    def load_timeout(self, hits: Sequence[Hit], tokens: int, queued: Sizes | None = None) -> float | None:
+        """The seconds that a load of `hits` may take, if it saves `tokens`. None says to recompute instead.
+
+        `queued` is the bytes of the loads under way.
+        """
+        sizes, queued = sizes_of(hits), queued or Counter()
+        if self.costs.pays_to_load(tokens, sizes, queued):
+            return self.costs.load_timeout(tokens)
+        counters.add(declined_loads=1)
+        # Nothing else would show that the slow origin has recovered.
+        slowest = max(sizes, key=lambda origin: self.costs.load_seconds(origin, sizes[origin] + queued[origin]))
+        with self._lock:
+            if not queued[slowest] and time.monotonic() >= self._next_sample:
+                self._next_sample = float("inf")
+                self._threads.submit(self._sample, [hit for hit in hits if hit.origin is slowest])
+        return None
 
     def exists_locally(self, keys: Sequence[bytes]) -> list[bool]:
         """Whether each key would be loaded from this machine's local cache."""
@@ -176,21 +196,40 @@ class Store:
         with self._surviving_refusal():
             self.client.remove(key)
 
-    def take_load_totals(self) -> tuple[int, float]:
-        """The bytes loaded since the last call, and the seconds that took, for `Costs.loaded` in another process."""
-        with self._lock:
-            totals, self._load_totals = self._load_totals, (0, 0.0)
-        return totals
+    def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
+        prefix = self.locate(keys, deadline)
+        return self.read(prefix, 0, buffers[: len(prefix)]) if prefix else 0
+
+    @never_raises(None)
+    def locate(self, keys: Sequence[bytes], deadline: float) -> Prefix | None:
+        """The one lookup of a load that is then `read` in parts."""
+        prefix = None
+        if (remaining := deadline - time.monotonic()) > 0:
+            with self._surviving_refusal():
+                prefix = self.client.locate_prefix(keys, timeout=remaining)
+        counters.add(failed_loads=len(keys) - (len(prefix) if prefix else 0))
+        return prefix
 
     @never_raises(0)
-    def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
-        loaded = 0
-        if (remaining := deadline - time.monotonic()) > 0:
-            with self.timing_load() as sizes, self._surviving_refusal():
-                loaded = self.client.load_prefix(keys, buffers, timeout=remaining)
-                sizes.extend(map(size_of, buffers[:loaded]))
-        counters.add(loaded_objects=loaded, failed_loads=len(keys) - loaded)
-        return loaded
+    def read(self, prefix: Prefix, first: int, buffers: Sequence[Buffer]) -> int:
+        origins: list[Origin] = []
+        with self.load_clock.timing() as sizes, self._surviving_refusal():
+            origins = self.client.read_prefix(prefix, first, buffers)
+            for origin, buffer in zip_longest(origins, buffers):
+                # What no nearer origin has is asked of a node.
+                sizes[origin or Origin.NODE] += size_of(buffer) if origin else 0
+        counters.add(loaded_objects=len(origins), failed_loads=len(buffers) - len(origins))
+        return len(origins)
+
+    @never_raises(0)
+    def prefetch(self, keys: Sequence[bytes], deadline: float) -> int:
+        """Brings a prefix into the local cache."""
+        held = 0
+        if (remaining := deadline - time.monotonic()) > 0 and self.available:
+            with self._surviving_refusal():
+                held = self.client.prefetch(keys, timeout=remaining)
+        counters.add(prefetched_objects=held)
+        return held
 
     @never_raises(0)
     def save(self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
@@ -216,34 +255,23 @@ class Store:
             self._trace.close()
 
     @never_raises(None)
-    def _sample(self, keys: Sequence[bytes], object_bytes: int) -> None:
+    def _sample(self, hits: Sequence[Hit]) -> None:
         began = time.monotonic()
         try:
-            self.load(keys, [bytearray(object_bytes) for _ in keys], began + self.timeout)
+            hits = hits[: max(1, _SAMPLE_BYTES // max(hit.size for hit in hits))]
+            self.load([hit.key for hit in hits], [bytearray(hit.size) for hit in hits], began + self.timeout)
         finally:
             self._next_sample = began + (time.monotonic() - began) / _SAMPLE_SHARE
 
-    @contextmanager
-    def timing_load(self) -> Iterator[list[int]]:
-        """Times a load, which adds the sizes of the objects that arrived to the list.
-
-        Time in which loads overlap counts once, so bytes over seconds is the rate of the link.
-        """
-        sizes: list[int] = []
-        with self._lock:
-            if not self._loads:
-                self._loads_timed_to = time.monotonic()
-            self._loads += 1
-        try:
-            yield sizes
-        finally:
-            with self._lock:
-                self._loads -= 1
-                seconds = time.monotonic() - self._loads_timed_to
-                self._loads_timed_to += seconds
-                self._load_totals = (self._load_totals[0] + sum(sizes), self._load_totals[1] + seconds)
-            self.costs.loaded(sum(sizes), seconds)
-            counters.add(loaded_bytes=sum(sizes), load_seconds=seconds)
+    @never_raises(None)
+    def _ask_origins(self, keys: Sequence[bytes], deadline: float, *, prefix: bool) -> list[Origin | None] | None:
+        """None if the masters did not answer."""
+        if keys and self.available and (remaining := deadline - time.monotonic()) > 0:
+            with self._surviving_refusal():
+                origins = self.client.origins(keys, prefix=prefix, timeout=remaining)
+                if any(origins) or not self._went_unanswered(deadline):
+                    return origins
+        return None
 
     @contextmanager
     def _surviving_refusal(self) -> Iterator[None]:

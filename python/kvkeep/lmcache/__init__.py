@@ -8,30 +8,38 @@ from __future__ import annotations
 
 import functools
 import importlib.metadata
-import itertools
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import Any, NamedTuple
 
-from .. import Completion, Result, Status
+from .. import Completion, Origin, Result, Status
+from ..adapter.costs import Sizes
 from ..adapter.counters import SERIES, counters
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace, Unsupported, require_version
 from ..adapter.settings import Settings
-from ..adapter.store import Store, stored
+from ..adapter.store import Hit, Store, sizes_of, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
 
 __all__ = ["Connector"]
 
 
+#: More keys than are looked up and not yet loaded at any moment.
+_MOST_REMEMBERED_KEYS = 1 << 16
+
+_Origins = list[Origin | None]
+#: Counts what happened, and tells whether the call succeeded and which keys LMCache should count as done.
+_Judge = Callable[[list[Result], _Origins], tuple[bool, list[bool]]]
+
+
 class _Pending(NamedTuple):
     keys: int
-    #: Counts what happened, and tells whether the call succeeded and which keys LMCache should count as done.
-    judge: Callable[[list[Result]], tuple[bool, list[bool]]]
+    judge: _Judge
 
 
 class Connector:
@@ -58,7 +66,9 @@ class Connector:
             self._store.close()
             raise
         self._hints = PrefillHints(self._store.costs, self._hosted)
-        self._loading_bytes: dict[object, int] = {}
+        self._loading: dict[object, Sizes] = {}
+        #: Where lookups found the keys that have not been loaded since.
+        self._origins: dict[str, Origin] = {}
         self._queue = self._store.client.queue()
         self._borrowed = BorrowedChunks(self._queue.cancel, self._hosted)
         self._lock = threading.Lock()
@@ -68,22 +78,24 @@ class Connector:
         return self._queue.fileno()
 
     def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
-        sizes, queued = [buffer.nbytes for buffer in buffers], sum(list(self._loading_bytes.values()))
-        timeout = self._store.costs.load_timeout(self._hints.tokens(keys), queued + sum(sizes))
-        if timeout is None:
-            alike = [self._keyspace.key(key) for key, size in zip(keys, sizes, strict=False) if size == sizes[0]]
-            self._store.decline([] if queued else alike, max(sizes[:1], default=0))
-            return self._submit(keys, None, lambda _: (True, [False] * len(keys)))
+        hits = [
+            Hit(self._keyspace.key(key), buffer.nbytes, self._origins.pop(key, Origin.NODE))
+            for key, buffer in zip(keys, buffers, strict=False)
+        ]
+        queued: Sizes = sum(list(self._loading.values()), Counter())
+        if (timeout := self._store.load_timeout(hits, self._hints.tokens(keys), queued)) is None:
+            return self._submit(keys, None, lambda *_: (True, [False] * len(keys)))
         timing = ExitStack()
-        arrived = timing.enter_context(self._store.timing_load())
-        self._loading_bytes[timing] = sum(sizes)
+        arrived = timing.enter_context(self._store.load_clock.timing())
+        self._loading[timing] = sizes_of(hits)
 
-        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
-            del self._loading_bytes[timing]
+        def judge(results: list[Result], origins: _Origins) -> tuple[bool, list[bool]]:
+            del self._loading[timing]
             with timing:
-                # An object that is shorter than its buffer is not the chunk that LMCache expects.
-                done = [r.status is Status.HIT and r.size == size for r, size in zip(results, sizes, strict=False)]
-                arrived.extend(itertools.compress(sizes, done))
+                for result, origin in zip(results, origins, strict=True):
+                    arrived[origin or Origin.NODE] += result.size
+            # An object that is shorter than its buffer is not the chunk that LMCache expects.
+            done = [r.status is Status.HIT and r.size == hit.size for r, hit in zip(results, hits, strict=False)]
             counters.add(loaded_objects=sum(done), failed_loads=len(keys) - sum(done))
             return _answered(results), done
 
@@ -92,7 +104,7 @@ class Connector:
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
         sizes = [buffer.nbytes for buffer in buffers]
 
-        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+        def judge(results: list[Result], _: _Origins) -> tuple[bool, list[bool]]:
             done = [stored(result.status) for result in results]
             sent = sum(size for r, size in zip(results, sizes, strict=False) if r.status is Status.SAVED)
             counters.add(saved_objects=sum(done), saved_bytes=sent, dropped_saves=len(keys) - sum(done))
@@ -106,8 +118,11 @@ class Connector:
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         began, wait = time.monotonic(), self._store.costs.lookup_wait(self._hints.tokens(keys))
 
-        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+        def judge(results: list[Result], origins: _Origins) -> tuple[bool, list[bool]]:
             found = [result.status is Status.HIT for result in results]
+            if len(self._origins) > _MOST_REMEMBERED_KEYS:
+                self._origins.clear()
+            self._origins.update((key, origin) for key, origin in zip(keys, origins, strict=True) if origin)
             # LMCache ignores every key of a lookup that failed, so one key that is out of reach is only a miss.
             answered = _answered(results)
             if answered:
@@ -120,12 +135,12 @@ class Connector:
 
         def submit(ours: list[bytes]) -> int:
             self._store.record(ours)
-            return self._queue.submit_exists(ours, timeout=wait)
+            return self._queue.submit_origins(ours, timeout=wait)
 
         return self._submit(keys, submit if wait and self._store.available else None, judge)
 
     def submit_batch_delete(self, keys: Sequence[str]) -> int:
-        def judge(results: list[Result]) -> tuple[bool, list[bool]]:
+        def judge(results: list[Result], _: _Origins) -> tuple[bool, list[bool]]:
             return _answered(results), [result.status is Status.REMOVED for result in results]
 
         return self._submit(keys, self._queue.submit_remove, judge)
@@ -151,7 +166,7 @@ class Connector:
         self,
         keys: Sequence[str],
         submit: Callable[[list[bytes]], int] | None,
-        judge: Callable[[list[Result]], tuple[bool, list[bool]]],
+        judge: _Judge,
     ) -> int:
         with self._lock:
             ours = [self._keyspace.key(key) for key in keys]
@@ -175,7 +190,8 @@ def _answered(results: list[Result]) -> bool:
 
 def _report(done: Completion, pending: _Pending) -> tuple[int, bool, str, list[bool]]:
     results = done.results or [Result(Status.UNAVAILABLE)] * pending.keys
-    ok, each = never_raises((False, [False] * pending.keys))(pending.judge)(results)
+    origins = done.origins or [None] * pending.keys
+    ok, each = never_raises((False, [False] * pending.keys))(pending.judge)(results, origins)
     cause = done.error or next((result.cause for result in results if result.cause), "kvkeep could not serve the keys")
     return done.id, ok, "" if ok else str(cause), each
 

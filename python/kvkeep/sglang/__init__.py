@@ -21,7 +21,7 @@ from ..adapter.identity import Unsupported, require_version
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
-from ..adapter.store import Store
+from ..adapter.store import Store, hits_of
 
 # Before the imports that another release may lack.
 require_version("SGLang", sglang.__version__, "1.0.1", "1.0")
@@ -83,9 +83,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         chain = pool.keys(keyspace, [*earlier, *keys])
         self._store.record(chain)
         ours = chain[len(earlier) :]
-        found = self._store.match(ours, tokens=len(ours) * pool.page_tokens)
-        pays = found and self._store.load_deadline(ours[:found], pool.page_bytes, found * pool.page_tokens)
-        return found if pays else 0
+        hits = hits_of(ours, pool.page_bytes, self._store.match(ours, tokens=len(ours) * pool.page_tokens))
+        return len(hits) if hits and self._store.load_timeout(hits, len(hits) * pool.page_tokens) else 0
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
@@ -169,8 +168,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return 0
         pool = self._pools[name]
         # A window or a state is worth the whole prefix before it, which has been loaded by now.
-        timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens, 0) if name == _KV else None
-        deadline = time.monotonic() + (timeout or self._store.timeout)
+        timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens) if name == _KV else self._store.timeout
+        deadline = time.monotonic() + timeout
         keys = pool.keys(keyspace, names)
         loaded = self._store.load(keys, pool.pages(len(names), indices), deadline)
         self._offer(name, names, keys[:loaded], extra_info)

@@ -22,7 +22,7 @@ from ..adapter.identity import Keyspace, Unsupported, require_version
 from ..adapter.pages import Pages
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
-from ..adapter.store import Store
+from ..adapter.store import Hit, Store, hits_of
 
 # Before the imports that another release may lack.
 require_version("transformers", transformers.__version__, "5.17", "5.27")
@@ -61,13 +61,14 @@ class PrefixCache:
         self._check_model()
         prompt = _tokens(input_ids)
         keyspace = self._state.keyspace()
-        keys = self._match(keyspace, prompt, salt)
+        hits = self._match(keyspace, prompt, salt)
         # Only a hit needs every weight read before the first token.
-        if keys and keyspace != (keyspace := self._state.keyspace(thorough=True)):
-            keys = self._match(keyspace, prompt, salt)
+        if hits and keyspace != (keyspace := self._state.keyspace(thorough=True)):
+            hits = self._match(keyspace, prompt, salt)
         past = TrackedCache(self._state, self._store.costs)
-        if not keys or not (deadline := self._store.load_deadline(keys, self._object_bytes, len(keys) * BLOCK_TOKENS)):
+        if not hits or not (timeout := self._store.load_timeout(hits, len(hits) * BLOCK_TOKENS)):
             return past
+        keys, deadline = [hit.key for hit in hits], time.monotonic() + timeout
         _, heads, _, head_size = self._sample.shape
         state = self._sample.new_empty((self._layers, 2, heads, len(keys) * BLOCK_TOKENS, head_size))
         pages = Pages([_by_block(state)])
@@ -84,7 +85,7 @@ class PrefixCache:
         if past.keyspace is None:
             return 0
         keys = _chain(past.keyspace, known[: common_length(known, _tokens(token_ids))], salt)
-        cached = self._store.match(keys)
+        cached = len(self._store.match(keys))
         if cached < len(keys):
             # The known tokens are those that every beam shares.
             tensors = [tensor[:1] for layer in past.layers for tensor in (layer.keys, layer.values)]
@@ -111,10 +112,10 @@ class PrefixCache:
         if (self._model.dtype, self._model.device) != (self._sample.dtype, self._sample.device):
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
-    def _match(self, keyspace: Keyspace | None, prompt: Sequence[int], salt: str) -> list[bytes]:
+    def _match(self, keyspace: Keyspace | None, prompt: Sequence[int], salt: str) -> list[Hit]:
         keys = _chain(keyspace, prompt[:-1], salt) if keyspace else []
         self._store.record(keys)
-        return keys[: self._store.match(keys, tokens=len(prompt))]
+        return hits_of(keys, self._object_bytes, self._store.match(keys, tokens=len(prompt)))
 
 
 def _chain(keyspace: Keyspace, tokens: Sequence[int], salt: str) -> list[bytes]:

@@ -7,10 +7,12 @@ that finds the marker waits for that.
 
 from __future__ import annotations
 
+import itertools
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 
+from .. import Origin
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.store import Store
@@ -31,8 +33,8 @@ class Found:
     chunks: int = 0
     #: The leading chunks that every full-attention group has, which may be more.
     attention_chunks: int = 0
-    #: By group, the chunks that need no save.
-    stored: dict[int, set[int]] = field(default_factory=dict)
+    #: By group, the chunks that need no save, each with the farthest origin of its objects.
+    stored: dict[int, dict[int, Origin]] = field(default_factory=dict)
 
 
 @dataclass
@@ -109,9 +111,12 @@ class Lookups:
         by_group = [lookup.keys(group.number, range(len(lookup.names))) for group in self._full]
         chain = [key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys]
         objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
-        matched = self._store.match_since(chain, asked_at) // objects_per_chunk if self._full else len(lookup.names)
-        stored = {group.number: set(range(matched)) for group in self._full}
-        stored |= {group.number: set() for group in self._partial}
+        origins = self._store.match_since(chain, asked_at)
+        matched = len(origins) // objects_per_chunk if self._full else len(lookup.names)
+        stored: dict[int, dict[int, Origin]] = {group.number: {} for group in (*self._full, *self._partial)}
+        answers = iter(origins)
+        for chunk, group in itertools.product(range(matched), self._full):
+            stored[group.number][chunk] = max(next(answers) for _ in lookup.shards[group.number])
         searched_from = resume = min(matched, lookup.most)
         while resume and self._partial:
             needed = {group.number: range(group.first_chunk_needed(resume), resume) for group in self._partial}
@@ -119,21 +124,22 @@ class Lookups:
                 batch = range(max(0, searched_from - _SEARCH_CHUNKS), searched_from)
                 self._note_stored(lookup, batch, stored)
                 searched_from = batch.start
-            if all(stored[group].issuperset(chunks) for group, chunks in needed.items()):
+            if all(chunk in stored[group] for group, chunks in needed.items() for chunk in chunks):
                 break
             resume -= 1
         return Found(resume, min(matched, lookup.most) if self._full else 0, stored)
 
-    def _note_stored(self, lookup: Lookup, chunks: range, stored: dict[int, set[int]]) -> None:
+    def _note_stored(self, lookup: Lookup, chunks: range, stored: dict[int, dict[int, Origin]]) -> None:
         wanted = [
             (group.number, chunk, keys)
             for group in self._partial
             for chunk, keys in zip(chunks, lookup.keys(group.number, chunks), strict=True)
         ]
-        answers = iter(self._store.exists([key for _, _, keys in wanted for key in keys]))
+        answers = iter(self._store.origins([key for _, _, keys in wanted for key in keys]))
         for group, chunk, keys in wanted:
-            if sum(next(answers) for _ in keys) == len(keys):
-                stored[group].add(chunk)
+            origins = [origin for _ in keys if (origin := next(answers))]
+            if len(origins) == len(keys):
+                stored[group][chunk] = max(origins)
 
     def _put_marker(self, lookup: Lookup) -> bytes | None:
         key = lookup.marker_keys()[-1]

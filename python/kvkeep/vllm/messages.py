@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
 from ..adapter.identity import Keyspace
+from ..adapter.load_clock import Measurement
 
 
 @dataclass
@@ -73,16 +74,14 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     inspections: list[Inspection] = field(default_factory=list)
     #: By rank, if they have changed: the digest of each LoRA adapter in memory, or None where it is unknown.
     adapters: dict[int, dict[int, str | None]] = field(default_factory=dict)
-    loaded_bytes: float = 0
-    load_seconds: float = 0
+    loads: list[Measurement] = field(default_factory=list)
 
     def aggregate(self, other: Report) -> Report:
         return Report(
             self.saves + other.saves,
             self.inspections + other.inspections,
             self.adapters | other.adapters,
-            self.loaded_bytes + other.loaded_bytes,
-            self.load_seconds + other.load_seconds,
+            self.loads + other.loads,
         )
 
 

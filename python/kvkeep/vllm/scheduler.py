@@ -8,6 +8,7 @@ which covers only computed tokens, can't poison the store.
 from __future__ import annotations
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import wait
 from dataclasses import replace
@@ -16,11 +17,12 @@ from typing import Any
 import vllm
 from vllm.v1.core.kv_cache_utils import get_block_hash
 
+from ..adapter.costs import Sizes
 from ..adapter.counters import counters
 from ..adapter.errors import log, never_raises
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
-from ..adapter.store import Store
+from ..adapter.store import Store, hits_of, sizes_of
 from .barrier import Barrier
 from .engine import wants_every_token
 from .events import Events
@@ -60,7 +62,7 @@ class Scheduler:
         self._clock = PrefillClock(self._store.costs.computed)
         self._tracked: dict[str, Tracked] = {}
         self._admitted: list[Tracked] = []
-        self._loading_bytes: dict[str, int] = {}
+        self._loading: dict[str, Sizes] = {}
         self._events: Events | None = None
         self._is_asked = False
         self._plan = Plan()
@@ -150,13 +152,13 @@ class Scheduler:
     @never_raises(None)
     def update(self, report: Report | None, finished_loads: set[str]) -> None:
         for request_id in finished_loads:
-            self._loading_bytes.pop(request_id, None)
+            self._loading.pop(request_id, None)
         if report is None:
             return
         for number in report.saves:
             self._holds.release(number)
-        if report.load_seconds:
-            self._store.costs.loaded(report.loaded_bytes, report.load_seconds)
+        for load in report.loads:
+            self._store.costs.loaded(load.sizes, load.seconds)
         if report.adapters:
             self._adapters.update(report.adapters)
             for tracked in self._tracked.values():
@@ -226,7 +228,7 @@ class Scheduler:
     def _await_lookup(self, lookup: Lookup, tokens: int) -> bool:
         """Whether the request should go on, with or without an answer."""
         costs = self._store.costs
-        patience = (costs.load_timeout(tokens, 0) or 0) if lookup.is_awaiting_peer else costs.lookup_wait(tokens)
+        patience = costs.load_timeout(tokens) if lookup.is_awaiting_peer else costs.lookup_wait(tokens)
         wait([lookup.found], max(0, lookup.began + min(patience, _LOOKUP_PAUSE_S) - time.monotonic()))
         return lookup.found.done() or time.monotonic() >= lookup.began + patience
 
@@ -236,19 +238,19 @@ class Scheduler:
         if not self._room.fits(found.chunks * self._chunk_tokens, tracked.request.num_tokens):
             return None
         # All workers load at once, so the first stands for them, or the first that has the group.
-        parts = []
+        hits = []
         for group in self._groups:
             first = max(group.first_chunk_needed(found.chunks), tracked.local_tokens // self._chunk_tokens)
             worker = next(worker for worker in self._weights.workers.values() if group.number in worker.block_bytes)
-            parts.append((range(first, found.chunks), group.object_blocks * worker.block_bytes[group.number], group))
-        tracked.load_bytes = sum(len(chunks) * object_bytes for chunks, object_bytes, _ in parts)
-        queued = sum(self._loading_bytes.values())
-        timeout = self._store.costs.load_timeout(tokens, queued + tracked.load_bytes)
+            chunks = range(first, found.chunks)
+            keys = [shard_keys[0] for shard_keys in lookup.keys(group.number, chunks)]
+            origins = [found.stored[group.number][chunk] for chunk in chunks]
+            hits += hits_of(keys, group.object_blocks * worker.block_bytes[group.number], origins)
+        timeout = self._store.load_timeout(hits, tokens, sum(self._loading.values(), Counter()))
         if timeout is None:
             tracked.may_load = False
-            chunks, object_bytes, group = max(parts, key=lambda part: len(part[0]))
-            self._store.decline([] if queued else [keys[0] for keys in lookup.keys(group.number, chunks)], object_bytes)
             return 0
+        tracked.load_sizes = sizes_of(hits)
         tracked.load_timeout = timeout
         return tokens
 
@@ -263,7 +265,7 @@ class Scheduler:
         for group in self._groups:
             if targets := group.targets(tables[group.number], tracked.local_tokens, chunks):
                 transfers.append(Transfer(group.number, names[min(targets) :], list(targets.values())))
-        self._loading_bytes[tracked.request.request_id] = tracked.load_bytes
+        self._loading[tracked.request.request_id] = tracked.load_sizes
         tracked.awaited_tokens = chunks * self._chunk_tokens
         self._room.park(tracked.request.request_id, tracked.awaited_tokens, tracked.request.num_tokens)
         keeps_prefix = len(self._groups) == 1 and self._groups[0].is_full

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
 
+from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
 from .groups import Group
 from .lookup import Found, Lookup
@@ -34,7 +35,7 @@ class Tracked:
     foreign_block: int | None = None
 
     may_load: bool = True
-    load_bytes: int = 0
+    load_sizes: Sizes = field(default_factory=Counter)
     load_timeout: float = 0
     #: Where the request will resume if its load succeeds. 0 once it has resumed.
     awaited_tokens: int = 0

@@ -121,8 +121,7 @@ class Worker:
             else:
                 self._failed_blocks.update(block for run in lost for block in run)
         if finished:
-            size, seconds = self._store.take_load_totals()
-            self._report = self._report.aggregate(Report(loaded_bytes=size, load_seconds=seconds))
+            self._report.loads += self._store.load_clock.take_totals()
         return finished, failed
 
     def note_finished_saves(self) -> None:

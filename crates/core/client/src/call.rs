@@ -17,8 +17,22 @@ pub enum Call {
         keys: Vec<KeyDigest>,
         prefix: bool,
     },
-    /// As `Exists`, but gives each object's identity.
+    /// As `Exists`, but gives each object's location.
     Identify {
+        keys: Vec<KeyDigest>,
+        prefix: bool,
+    },
+    /// The lookup of a prefix's load, whose reads follow as `ReadPrefix`.
+    LocatePrefix {
+        keys: Vec<KeyDigest>,
+    },
+    /// Reads some blocks of a load that is under way. No master is asked unless a read fails.
+    ReadPrefix {
+        locations: Vec<Location>,
+        capacities: Vec<u64>,
+    },
+    /// A prefix's load whose buffers take objects of any size. It gives their locations.
+    Prefetch {
         keys: Vec<KeyDigest>,
     },
     Locate {
@@ -63,6 +77,17 @@ impl Call {
             }
             Call::Put { options, .. } if !(1..=MAX_COPIES).contains(&options.copies.into()) => Err(CallError::Copies),
             Call::Put { sizes, .. } => sizes.iter().try_for_each(storable),
+            Call::ReadPrefix { locations, capacities } if locations.len() != capacities.len() => {
+                Err(CallError::Counts { keys: locations.len(), buffers: capacities.len() })
+            }
+            Call::ReadPrefix { locations, capacities } => {
+                for (index, (location, &buffer)) in locations.iter().zip(capacities).enumerate() {
+                    if buffer != location.size {
+                        return Err(CallError::BufferSize { index, buffer, object: location.size });
+                    }
+                }
+                Ok(())
+            }
             Call::Read { location, capacity } if *capacity < location.size => {
                 Err(CallError::BufferSize { index: 0, buffer: *capacity, object: location.size })
             }
@@ -110,7 +135,7 @@ pub enum Outcome {
     /// The end of a [`Call::Locate`] that hit.
     Located(Location),
     /// For each key, its object, or why there is none.
-    Identified(Vec<Result<Identity, Answer>>),
+    Identified(Vec<Result<Location, Answer>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -29,6 +29,14 @@ pub(crate) enum Goal {
     Identity,
     Location,
     Bytes,
+    Prefetch,
+}
+
+impl Goal {
+    /// Whether the objects are about to be read.
+    fn is_use(self) -> bool {
+        !matches!(self, Goal::Existence | Goal::Identity)
+    }
 }
 
 pub(crate) struct Load {
@@ -91,6 +99,18 @@ impl Load {
         load
     }
 
+    /// Part of a prefix whose lookup belongs to the same load, so the local cache may be trusted with its objects.
+    pub fn of_located(terms: Terms, locations: Vec<Location>, capacities: &[u64]) -> Self {
+        let keys = locations.iter().map(|location| location.key).collect();
+        let mut load = Self::new(terms, Goal::Bytes, true, keys, capacities);
+        load.unasked_from = locations.len();
+        load.to_read.extend(0..locations.len());
+        for (slot, location) in load.slots.iter_mut().zip(locations) {
+            slot.location = Some(location);
+        }
+        load
+    }
+
     /// Gives a slot its answer. A gap in a prefix also ends every slot after it.
     fn settle(&mut self, cx: &mut Context, index: usize, answer: Answer) {
         let end = if self.prefix && !answer.is_hit() { self.slots.len() } else { index + 1 };
@@ -112,7 +132,7 @@ impl Load {
         let first = self.unasked_from;
         let (indexes, asked): (Vec<_>, _) = if first < self.slots.len() {
             // For the hit rate, a prompt counts once, though it is matched and then loaded.
-            let last = self.slots.last().filter(|_| self.prefix && self.goal == Goal::Bytes && first == 0);
+            let last = self.slots.last().filter(|_| self.prefix && self.goal.is_use() && first == 0);
             let matched = last.and_then(|last| cx.matches.take(last.key));
             ((first..self.slots.len()).take(MAX_BATCH).collect(), matched.unwrap_or(self.slots.len() - first))
         } else if self.backoff.pending(cx.now).is_none() {
@@ -124,8 +144,7 @@ impl Load {
             return;
         }
         let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
-        let probe = matches!(self.goal, Goal::Existence | Goal::Identity)
-            || indexes.iter().all(|index| self.slots[*index].location.is_some());
+        let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].location.is_some());
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32 };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
@@ -142,7 +161,10 @@ impl Load {
             Some(_) => slot.relist(copies),
             None => slot.location = Some(Location { key: slot.key, object, size, copies }),
         }
-        if self.goal != Goal::Bytes {
+        if self.goal == Goal::Prefetch {
+            slot.capacity = size;
+        }
+        if !matches!(self.goal, Goal::Bytes | Goal::Prefetch) {
             self.settle(cx, index, Answer::hit(size));
         } else if slot.capacity < size || self.prefix && slot.capacity != size {
             return Err(CallError::BufferSize { index, buffer: slot.capacity, object: size });
@@ -207,14 +229,17 @@ impl Load {
             cx.masters.forget(id);
         }
         if self.prefix
-            && self.goal == Goal::Existence
+            && !self.goal.is_use()
             && let Some(found) = self.slots.iter().position(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()))
         {
             cx.matches.note(self.slots[self.slots.len() - 1].key, found);
         }
-        if self.goal == Goal::Identity {
-            let identify = |slot: &Slot| Some(slot.location.as_ref().map(Location::identity).ok_or(slot.answer?));
-            return Outcome::Identified(self.slots.iter().filter_map(identify).collect());
+        if matches!((self.goal, self.prefix), (Goal::Identity | Goal::Prefetch, _) | (Goal::Location, true)) {
+            let identify = |slot: &mut Slot| {
+                let answer = slot.answer?;
+                Some(slot.location.take().filter(|_| answer.is_hit()).ok_or(answer))
+            };
+            return Outcome::Identified(self.slots.iter_mut().filter_map(identify).collect());
         }
         match self.slots.first_mut().and_then(|slot| slot.location.take()) {
             Some(location) if self.goal == Goal::Location => Outcome::Located(location),
@@ -277,7 +302,7 @@ impl Task for Load {
             slot.is_quarantined = matches!(found, Found::Later | Found::Unmounted(_));
             match found {
                 Found::Hit(stored) => self.found(cx, index, stored)?,
-                Found::Miss if is_being_saved && self.goal == Goal::Bytes && slot.location.is_none() => {
+                Found::Miss if is_being_saved && self.goal.is_use() && slot.location.is_none() => {
                     self.wait_for(cx, index, Some(Status::Miss.into()));
                 }
                 Found::Miss => self.settle(cx, index, Status::Miss.into()),
@@ -307,7 +332,8 @@ impl Task for Load {
         if slot.read.as_ref().is_none_or(|(read, _)| *read != id) {
             return;
         }
-        let is_late = cx.now > self.terms.began + ON_TIME + time_for(slot.bytes_ahead + size);
+        let is_late =
+            self.goal != Goal::Prefetch && cx.now > self.terms.began + ON_TIME + time_for(slot.bytes_ahead + size);
         let is_overloaded = result == Err(Failure::Refused(Refusal::Overloaded));
         if is_late && result.is_ok() || is_overloaded {
             slot.report_slow(cx);

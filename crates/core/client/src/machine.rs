@@ -91,7 +91,10 @@ impl Machine {
         let terms = Terms { id, began: now, deadline: now + timeout, salt: u64::from_le_bytes(salt) };
         let task: Box<dyn Task> = match call {
             Call::Exists { keys, prefix } => Box::new(Load::new(terms, Goal::Existence, prefix, keys, &[])),
-            Call::Identify { keys } => Box::new(Load::new(terms, Goal::Identity, false, keys, &[])),
+            Call::Identify { keys, prefix } => Box::new(Load::new(terms, Goal::Identity, prefix, keys, &[])),
+            Call::LocatePrefix { keys } => Box::new(Load::new(terms, Goal::Location, true, keys, &[])),
+            Call::ReadPrefix { locations, capacities } => Box::new(Load::of_located(terms, locations, &capacities)),
+            Call::Prefetch { keys } => Box::new(Load::new(terms, Goal::Prefetch, true, keys, &[])),
             Call::Locate { key } => Box::new(Load::new(terms, Goal::Location, false, vec![key], &[])),
             Call::Get { keys, capacities, prefix } => {
                 Box::new(Load::new(terms, Goal::Bytes, prefix, keys, &capacities))

@@ -15,6 +15,8 @@ const UNCACHED_FROM_BYTES: usize = 1 << 20;
 pub(crate) struct Spans {
     /// Each slice's start, and its range in the concatenation. None is empty.
     slices: Vec<(*mut u8, Range<usize>)>,
+    /// It has no memory, and takes an object of any size.
+    discards: bool,
 }
 
 // SAFETY: these are only addresses, and the methods that follow them are unsafe.
@@ -30,7 +32,7 @@ impl Spans {
             end = end.saturating_add(length);
             (start, from..end)
         });
-        Self { slices: slices.collect() }
+        Self { slices: slices.collect(), discards: false }
     }
 
     pub fn len(&self) -> usize {
@@ -52,6 +54,9 @@ impl Spans {
     /// # Safety
     /// The memory must be valid for writes, and no one else may be using this part of it.
     pub unsafe fn decode(&self, range: Range<usize>, mut stored: &[u8]) -> Result<(), Damaged> {
+        if self.discards {
+            return Ok(());
+        }
         if stored.len() == range.len() && self.len() >= UNCACHED_FROM_BYTES {
             for (to, length) in self.parts(range) {
                 // SAFETY: `parts` stays inside one slice, for which the caller vouches.
@@ -84,6 +89,13 @@ pub(crate) enum Owner {
 pub(crate) struct Buffer {
     pub spans: Spans,
     pub owner: Owner,
+}
+
+impl Buffer {
+    /// For a read whose bytes are wanted only in the local cache.
+    pub fn discarding() -> Self {
+        Self { spans: Spans { slices: Vec::new(), discards: true }, owner: Owner::Caller }
+    }
 }
 
 /// The body of a put.

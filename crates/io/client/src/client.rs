@@ -12,7 +12,7 @@ use kvkeep_node_server::Node;
 use kvkeep_protocol::TenantId;
 
 use crate::{
-    Completion, Config, Error, Operation, Sink, Source, Ticket,
+    Completion, Config, Error, Operation, Origin, Prefix, Sink, Source, Ticket,
     driver::{Driver, OnDone},
 };
 
@@ -156,6 +156,33 @@ impl Client {
         self.count_hits(Operation::load_prefix(keys, buffers))
     }
 
+    /// Begins a [`Client::load_prefix`] whose buffers come a few at a time. It makes the only lookup that the load needs.
+    pub fn locate_prefix(&self, keys: &[impl AsRef<[u8]>]) -> Result<Prefix, Error> {
+        let Completion { answers, prefix, .. } = self.run(Operation::locate_prefix(keys))?;
+        answers.map(|_| prefix)
+    }
+
+    /// Reads the blocks from `first` on, by the deadline of `locate_prefix`. How many leading buffers hold their object.
+    pub fn read_prefix<'a>(
+        &self,
+        prefix: &Prefix,
+        first: usize,
+        buffers: impl IntoIterator<Item: Into<Sink<'a>>>,
+    ) -> Result<usize, Error> {
+        self.count_hits(Operation::read_prefix(prefix, first, buffers))
+    }
+
+    /// Brings the longest cached prefix into the local cache. How many leading keys are then there: 0 if it has none.
+    pub fn prefetch(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, Error> {
+        self.count_hits(Operation::prefetch(keys))
+    }
+
+    /// Where each key would be loaded from. With `prefix`, none after the first gap. It does not count as a use.
+    pub fn origins(&self, keys: &[impl AsRef<[u8]>], prefix: bool) -> Result<Vec<Option<Origin>>, Error> {
+        let Completion { answers, origins, .. } = self.run(Operation::origins(keys, prefix))?;
+        Ok(answers?.iter().zip(origins).map(|(answer, origin)| answer.is_hit().then_some(origin)).collect())
+    }
+
     /// How many leading keys are cached: a hint for schedulers, which does not count as a use.
     pub fn match_prefix(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, Error> {
         self.count_hits(Operation::match_prefix(keys))
@@ -240,8 +267,10 @@ impl Client {
     /// The caller keeps the operation's borrows alive until it completes or is cancelled.
     fn start(&self, operation: Operation<'_>, on_done: OnDone) -> Result<Ticket, Error> {
         let driver = self.session.driver()?;
+        let timeout = operation.timeout(self.timeout);
+        let question = operation.question(timeout);
         let (call, buffers) = operation.into_call(self.session.tenant, self.options)?;
-        Ok(driver.submit(call, buffers, self.timeout, on_done)?.into())
+        Ok(driver.submit(call, question, buffers, timeout, on_done)?.into())
     }
 
     /// Ends a submitted operation now, with what it has so far. Once this returns, nothing touches its buffers.

@@ -12,13 +12,13 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Answer, Call, CallError, CallId, Effect, Failure, Job, Machine, Outcome, Settings, Sign, Status,
+    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Outcome, Settings, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
-    ConnectionId, Identity, NamespaceId, TenantId, Time, chunk_count,
+    ConnectionId, NamespaceId, TenantId, Time, chunk_count,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
 };
@@ -31,6 +31,7 @@ use tokio::{runtime::Handle, task::yield_now};
 use crate::{
     Completion, Config, Error,
     buffer::{Buffer, Owner, Spans},
+    completion::Question,
     gate::Gate,
     local_cache::{Block, Local, Patience},
     planning::{Planning, Progress},
@@ -75,6 +76,9 @@ struct Pending {
     encodings: Vec<Arc<Encoding>>,
     /// The buffers of a load for which the local cache has been tried.
     blocks: HashMap<usize, Arc<Block>>,
+    /// For each buffer, whether the local cache filled it.
+    loaded_locally: Vec<bool>,
+    question: Question,
     patience: Patience,
     on_done: OnDone,
 }
@@ -96,6 +100,7 @@ struct LocalTry {
     call: CallId,
     blocks: Vec<Arc<Block>>,
     patience: Patience,
+    is_prefetch: bool,
 }
 
 impl Deferred {
@@ -160,20 +165,37 @@ impl Driver {
     pub fn submit(
         self: &Arc<Self>,
         call: Call,
+        question: Question,
         buffers: Vec<Buffer>,
         timeout: Duration,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
+        let loaded_locally = vec![false; buffers.len()];
         let buffers = buffers.into_iter().map(|buffer| (Arc::new(buffer.spans), buffer.owner)).collect();
         let mut state = self.lock();
         if state.closed {
             return Err(Error::Closed);
         }
         state.check_own_disk();
-        let id = state.machine.start(self.now(), call, timeout)?;
+        let call = match call {
+            // There is nowhere to put what it would fetch.
+            Call::Prefetch { keys } if state.local.is_none() => Call::Identify { keys, prefix: true },
+            call => call,
+        };
         let patience = Patience::of_call(timeout);
-        let pending =
-            Pending { buffers, planning: None, encodings: Vec::new(), blocks: HashMap::new(), patience, on_done };
+        // A prefetch that is cut short still has to learn what the local cache took.
+        let kept_back = if question == Question::Prefetched { patience.longest_wait } else { Duration::ZERO };
+        let id = state.machine.start(self.now(), call, timeout - kept_back)?;
+        let pending = Pending {
+            buffers,
+            planning: None,
+            encodings: Vec::new(),
+            blocks: HashMap::new(),
+            loaded_locally,
+            question,
+            patience,
+            on_done,
+        };
         state.calls.insert(id, pending);
         self.carry_out(state);
         Ok(id)
@@ -267,10 +289,11 @@ impl Driver {
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
-        for LocalTry { local, call, blocks, patience } in deferred.to_try_locally {
+        for LocalTry { local, call, blocks, patience, is_prefetch } in deferred.to_try_locally {
             let driver = self.clone();
-            local.load(blocks, patience, move |buffer, loaded| {
+            local.load(blocks, patience, is_prefetch, move |buffer, loaded| {
                 let mut state = driver.lock();
+                state.calls.entry(call).and_modify(|pending| pending.loaded_locally[buffer] = loaded);
                 state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
                 driver.carry_out(state);
             });
@@ -403,7 +426,8 @@ impl State {
                     block
                 });
                 let blocks = blocks.collect();
-                deferred.to_try_locally.push(LocalTry { local, call, blocks, patience: pending.patience });
+                let is_prefetch = pending.question == Question::Prefetched;
+                deferred.to_try_locally.push(LocalTry { local, call, blocks, patience: pending.patience, is_prefetch });
             }
             Effect::LeaveLocalCache(call, buffer) => {
                 let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
@@ -465,39 +489,33 @@ impl State {
 }
 
 impl Pending {
-    /// A save and `exists_locally` first wait for the local cache, so that they agree with each other.
-    fn complete(self, call: CallId, result: Result<Outcome, CallError>, local: Option<&Local>) {
-        let objects = match &result {
-            Ok(Outcome::Identified(objects)) => Some(objects.iter().flatten().copied().collect()),
-            Ok(_) if self.planning.is_some() => Some(Vec::new()),
+    /// A save, a prefetch and `exists_locally` first wait for the local cache's writes, so that they agree with each other.
+    fn complete(mut self, call: CallId, result: Result<Outcome, CallError>, local: Option<&Local>) {
+        let objects = match (&result, self.question) {
+            (_, Question::Prefix { .. }) => None,
+            (Ok(Outcome::Identified(objects)), _) => {
+                Some(objects.iter().map(|object| object.as_ref().ok().map(Location::identity)).collect())
+            }
+            (Ok(_), _) if self.planning.is_some() => Some(Vec::new()),
             _ => None,
         };
         match local.zip(objects) {
-            Some((local, objects)) => local.holds(objects, self.patience, move |held| self.report(call, result, held)),
-            None => self.report(call, result, Vec::new()),
+            Some((local, objects)) => {
+                let after_writes = self.question != Question::Origins;
+                local.holds(objects, after_writes, self.patience, move |held| self.report(call, result, &held));
+            }
+            None => {
+                let loaded_locally = mem::take(&mut self.loaded_locally);
+                self.report(call, result, &loaded_locally);
+            }
         }
     }
 
-    /// `held` says of each identified object whether the local cache holds it.
-    fn report(self, call: CallId, result: Result<Outcome, CallError>, held: Vec<bool>) {
+    fn report(self, call: CallId, result: Result<Outcome, CallError>, is_local: &[bool]) {
         let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Vector(vector) => Some(vector),
             Owner::Caller | Owner::Shared(_) => None,
         });
-        let (answers, location) = match result {
-            Ok(Outcome::Answers(answers)) => (Ok(answers), None),
-            Ok(Outcome::Located(location)) => (Ok(vec![Answer::hit(location.size)]), Some(location)),
-            Ok(Outcome::Identified(objects)) => {
-                let mut held = held.into_iter();
-                let answer = |object: Result<Identity, Answer>| match object {
-                    Ok(identity) if held.next() == Some(true) => Answer::hit(identity.size),
-                    Ok(_) => Status::Miss.into(),
-                    Err(answer) => answer,
-                };
-                (Ok(objects.into_iter().map(answer).collect()), None)
-            }
-            Err(error) => (Err(error.into()), None),
-        };
-        (self.on_done)(Completion { ticket: call.into(), answers, location, buffers: vectors.collect() });
+        (self.on_done)(Completion::new(call.into(), self.question, result, is_local, vectors.collect()));
     }
 }

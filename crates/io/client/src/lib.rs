@@ -15,6 +15,7 @@
 
 mod buffer;
 mod client;
+mod completion;
 mod config;
 mod driver;
 mod error;
@@ -30,9 +31,10 @@ mod uncached;
 
 pub use buffer::{Sink, Source};
 pub use client::Client;
+pub use completion::{Completion, Origin, Prefix};
 pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
 pub use kvkeep_client_core::{Answer, CallError, Cause, Location, PutOptions, Settings, Status};
 pub use kvkeep_protocol::{Address, KeyDigest, NamespaceId, ObjectId, limits, objects::CopyAt};
-pub use operation::{Completion, Operation, Ticket};
+pub use operation::{Operation, Ticket};
 pub use queue::Queue;

@@ -1,11 +1,14 @@
 //! A call as a value, so that it can be run at once or submitted.
 
-use std::marker::PhantomData;
+use std::{
+    marker::PhantomData,
+    time::{Duration, Instant},
+};
 
-use kvkeep_client_core::{Answer, Call, CallId, Location, PutOptions};
+use kvkeep_client_core::{Call, CallId, Location, PutOptions};
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES};
 
-use crate::{Error, Sink, Source, buffer::Buffer};
+use crate::{Error, Prefix, Sink, Source, buffer::Buffer, completion::Question};
 
 /// One call and its buffers. Each constructor means what the [`Client`](crate::Client) method of its name does.
 pub struct Operation<'a> {
@@ -18,7 +21,11 @@ pub struct Operation<'a> {
 enum Kind {
     Exists { prefix: bool },
     ExistsLocally,
+    Origins { prefix: bool },
     Locate,
+    LocatePrefix,
+    ReadPrefix { locations: Vec<Location>, deadline: Option<Instant> },
+    Prefetch,
     Get { prefix: bool },
     Read(Location),
     Put { prefix: bool },
@@ -54,6 +61,24 @@ impl<'a> Operation<'a> {
         Self::new(Kind::Locate, &[key], Vec::new())
     }
 
+    pub fn origins(keys: &[impl AsRef<[u8]>], prefix: bool) -> Self {
+        Self::new(Kind::Origins { prefix }, keys, Vec::new())
+    }
+
+    pub fn locate_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::LocatePrefix, keys, Vec::new())
+    }
+
+    pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
+        let buffers = sinks(buffers);
+        let locations = prefix.locations.iter().skip(first).take(buffers.len()).cloned().collect();
+        Self::new(Kind::ReadPrefix { locations, deadline: prefix.deadline }, &[] as &[&[u8]], buffers)
+    }
+
+    pub fn prefetch(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::Prefetch, keys, keys.iter().map(|_| Buffer::discarding()).collect())
+    }
+
     pub fn get_many_into(keys: &[impl AsRef<[u8]>], buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
         Self::new(Kind::Get { prefix: false }, keys, sinks(buffers))
     }
@@ -78,6 +103,24 @@ impl<'a> Operation<'a> {
         Self::new(Kind::Remove, keys, Vec::new())
     }
 
+    /// How long it may take, if the client's calls take `timeout`.
+    pub(crate) fn timeout(&self, timeout: Duration) -> Duration {
+        match self.kind {
+            Kind::ReadPrefix { deadline: Some(deadline), .. } => deadline.saturating_duration_since(Instant::now()),
+            _ => timeout,
+        }
+    }
+
+    pub(crate) fn question(&self, timeout: Duration) -> Question {
+        match self.kind {
+            Kind::ExistsLocally => Question::IsLocal,
+            Kind::Origins { .. } => Question::Origins,
+            Kind::LocatePrefix => Question::Prefix { deadline: Instant::now().checked_add(timeout) },
+            Kind::Prefetch => Question::Prefetched,
+            _ => Question::Answers,
+        }
+    }
+
     pub(crate) fn into_call(self, tenant: TenantId, options: PutOptions) -> Result<(Call, Vec<Buffer>), Error> {
         let digest = |key: &Vec<u8>| match key.len() {
             1..=MAX_KEY_BYTES => Ok(KeyDigest::of(tenant, key)),
@@ -87,7 +130,11 @@ impl<'a> Operation<'a> {
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
         let call = match self.kind {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
-            Kind::ExistsLocally => Call::Identify { keys },
+            Kind::ExistsLocally => Call::Identify { keys, prefix: false },
+            Kind::Origins { prefix } => Call::Identify { keys, prefix },
+            Kind::LocatePrefix => Call::LocatePrefix { keys },
+            Kind::ReadPrefix { locations, .. } => Call::ReadPrefix { locations, capacities: sizes },
+            Kind::Prefetch => Call::Prefetch { keys },
             Kind::Locate => Call::Locate { key: keys[0] },
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
             Kind::Read(location) => Call::Read { location, capacity: sizes[0] },
@@ -105,24 +152,5 @@ pub struct Ticket(pub u64);
 impl From<CallId> for Ticket {
     fn from(call: CallId) -> Self {
         Self(call.0)
-    }
-}
-
-/// The end of an operation. Its buffers are the caller's again.
-#[derive(Debug)]
-pub struct Completion {
-    pub ticket: Ticket,
-    /// One for each buffer, or for each key of an operation without buffers.
-    pub answers: Result<Vec<Answer>, Error>,
-    /// What a `locate` found.
-    pub location: Option<Location>,
-    /// The buffers that were given as vectors, in order.
-    pub buffers: Vec<Vec<u8>>,
-}
-
-impl Completion {
-    /// How many leading answers are hits.
-    pub fn leading_hits(&self) -> usize {
-        self.answers.iter().flatten().take_while(|answer| answer.is_hit()).count()
     }
 }

@@ -129,6 +129,11 @@ impl Ledger {
         self.pages
     }
 
+    /// The room that new objects can take without evicting a protected one.
+    pub fn unprotected_pages(&self) -> u32 {
+        self.pages - self.segment_pages[Segment::Protected as usize]
+    }
+
     pub fn get(&self, name: &Name) -> Option<&Entry> {
         self.segments.iter().find_map(|segment| Some(&segment.values.get(name)?.1))
     }

@@ -171,6 +171,14 @@ impl LocalCache {
         if let Claim::Fill(fill) = self.claim(identity, false) { Some(fill) } else { None }
     }
 
+    /// How many of these leading objects could be filled without the later ones evicting the earlier.
+    pub fn count_that_fit<'a>(&self, objects: impl Iterator<Item = &'a Identity>) -> usize {
+        let room = self.shared.with(|state| Ok(state.log.ledger.unprotected_pages())).unwrap_or(0);
+        let room_left =
+            objects.scan(room, |room, object| room.checked_sub(object::most_pages(object)).map(|left| *room = left));
+        room_left.count()
+    }
+
     fn name(&self, identity: &Identity) -> Name {
         let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
         *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")

@@ -148,10 +148,13 @@ impl World {
     pub fn call(&mut self, host: HostId, call: Call, timeout: Duration) {
         let keys = match &call {
             Call::Exists { keys, .. }
-            | Call::Identify { keys }
+            | Call::Identify { keys, .. }
+            | Call::LocatePrefix { keys }
+            | Call::Prefetch { keys }
             | Call::Get { keys, .. }
             | Call::Put { keys, .. }
             | Call::Remove { keys } => keys.clone(),
+            Call::ReadPrefix { locations, .. } => locations.iter().map(|location| location.key).collect(),
             Call::Locate { key } | Call::Read { location: Location { key, .. }, .. } => vec![*key],
         };
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();

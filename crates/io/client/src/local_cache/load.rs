@@ -67,6 +67,7 @@ type OnAnswer = Box<dyn Fn(usize, bool) + Send + Sync>;
 pub(super) struct Load {
     shared: Arc<Shared>,
     targets: Vec<Arc<Target>>,
+    is_prefetch: bool,
     on_answer: OnAnswer,
     reads: Mutex<Reads>,
     ended: CancellationToken,
@@ -83,11 +84,11 @@ struct Reads {
 }
 
 impl Load {
-    pub fn new(shared: Arc<Shared>, blocks: Vec<Arc<Block>>, on_answer: OnAnswer) -> Arc<Self> {
+    pub fn new(shared: Arc<Shared>, blocks: Vec<Arc<Block>>, is_prefetch: bool, on_answer: OnAnswer) -> Arc<Self> {
         let targets = blocks.iter().map(|block| block.target.clone()).collect();
         let ended = CancellationToken::new();
         let _end_on_drop = ended.clone().drop_guard();
-        Arc::new(Self { shared, targets, on_answer, reads: Mutex::default(), ended, _end_on_drop })
+        Arc::new(Self { shared, targets, is_prefetch, on_answer, reads: Mutex::default(), ended, _end_on_drop })
     }
 
     /// Sends the load to the cluster if the folder hangs, or is too slow to finish it in time.
@@ -115,7 +116,7 @@ impl Load {
     }
 
     pub fn give_up(&self) {
-        self.targets.iter().for_each(|target| self.answer(target, false));
+        self.targets.iter().for_each(|target| self.answer(target, self.is_prefetch));
     }
 
     /// `turn` counts the wait for a thread, since the threads may all be stuck.
@@ -130,6 +131,11 @@ impl Load {
                 None => missing.push_back(target),
             }
         }
+        if self.is_prefetch {
+            // Any more would evict the head of the prefix.
+            let fitting = waits.during(|| cache.count_that_fit(missing.iter().map(|target| &target.identity)));
+            missing.drain(fitting..).for_each(|target| self.answer(target, true));
+        }
         let mut most_waiting = missing.len();
         let mut fetching: Vec<&Arc<Target>> = Vec::new();
         loop {
@@ -141,11 +147,16 @@ impl Load {
                 if !target.gate.is_open() {
                     continue;
                 }
+                if self.is_prefetch && !writer_can_take(target, &fetching) {
+                    waiting.push(target);
+                    break;
+                }
                 // A block may wait for room only while the load has to wait for its earlier blocks anyway.
                 let can_wait = !waiting.is_empty() || !fetching.is_empty();
                 match waits.during(|| cache.claim(&target.identity, can_wait)) {
                     Claim::Hit(hit) => self.read(target, hit),
                     Claim::Later => waiting.push(target),
+                    Claim::Refused if self.is_prefetch => self.answer(target, true),
                     Claim::Refused => self.fetch(target, None),
                     Claim::Fill(fill) => {
                         fetching.push(target);
@@ -179,6 +190,9 @@ impl Load {
     }
 
     fn read(self: &Arc<Self>, target: &Arc<Target>, hit: Hit) {
+        if self.is_prefetch {
+            return self.answer(target, true);
+        }
         let hit = Arc::new(hit);
         let mut reads = self.reads.lock().unwrap();
         reads.chunks.extend((0..chunk_count(target.identity.size)).map(|index| (target.clone(), hit.clone(), index)));
@@ -218,4 +232,10 @@ impl Load {
             self.fetch(target, self.shared.cache().fill(&target.identity));
         }
     }
+}
+
+/// The writer skips objects when it is behind. That costs a load little, but a prefetch has to keep to its pace.
+fn writer_can_take(target: &Target, fetching: &[&Arc<Target>]) -> bool {
+    let bytes_under_way = fetching.iter().map(|target| target.identity.size as usize).sum();
+    target.filler.upgrade().is_none_or(|filler| filler.would_be_admitted_after(bytes_under_way))
 }

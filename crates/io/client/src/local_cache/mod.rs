@@ -87,13 +87,15 @@ impl Local {
     }
 
     /// Gives `answer` each block's buffer and whether it is loaded, with its gate closed, unless the caller closes that first.
+    /// A prefetch reads nothing here, and every block that is not to be fetched counts as loaded.
     pub fn load(
         &self,
         blocks: Vec<Arc<Block>>,
         patience: Patience,
+        is_prefetch: bool,
         answer: impl Fn(usize, bool) + Send + Sync + 'static,
     ) {
-        let load = Load::new(self.shared.clone(), blocks, Box::new(answer));
+        let load = Load::new(self.shared.clone(), blocks, is_prefetch, Box::new(answer));
         if self.shared.is_ready(patience) {
             self.readers.handle().spawn(load.clone().run(self.shared.waits.begin()));
             self.timers.spawn(load.watch(patience));
@@ -103,17 +105,33 @@ impl Local {
         }
     }
 
-    /// Once the chunks that have arrived so far are written, tells `answer` which of the objects the cache holds.
+    /// Tells `answer` which of the objects the cache holds: now, or once the chunks that have arrived are written.
     /// If that takes too long or the client closes, it holds none.
-    pub fn holds(&self, objects: Vec<Identity>, patience: Patience, answer: impl FnOnce(Vec<bool>) + Send + 'static) {
+    pub fn holds(
+        &self,
+        objects: Vec<Option<Identity>>,
+        after_writes: bool,
+        patience: Patience,
+        answer: impl FnOnce(Vec<bool>) + Send + 'static,
+    ) {
         let mut reply = Reply { held: vec![false; objects.len()], answer: Some(Box::new(answer)) };
         if !self.shared.is_ready(patience) || objects.is_empty() && self.writer.is_idle() {
             return;
         }
         let (sender, held) = oneshot::channel();
-        self.writer.after_backlog(move |cache| {
-            drop(sender.send(objects.iter().map(|object| cache.holds(object)).collect()));
-        });
+        let look = move |cache: &LocalCache| {
+            let holds = |object: &Option<Identity>| object.is_some_and(|object| cache.holds(&object));
+            drop(sender.send(objects.iter().map(holds).collect()));
+        };
+        if after_writes {
+            self.writer.after_backlog(look);
+        } else {
+            let (shared, wait) = (self.shared.clone(), self.shared.waits.begin());
+            self.readers.handle().spawn(async move {
+                look(shared.cache());
+                drop(wait);
+            });
+        }
         self.timers.spawn(async move {
             if let Ok(Ok(held)) = time::timeout(patience.next_wait(), held).await {
                 reply.held = held;

@@ -175,6 +175,11 @@ impl Filler {
         }
     }
 
+    /// Whether its object would still be taken if so many more bytes joined the backlog first.
+    pub(super) fn would_be_admitted_after(&self, bytes: usize) -> bool {
+        self.backlog.bytes.load(Relaxed) + bytes < ADMITTING_BACKLOG_BYTES
+    }
+
     fn takes_chunk(&self) -> bool {
         let mut stage = self.stage.lock().unwrap();
         let most_bytes = match *stage {

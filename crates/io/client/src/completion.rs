@@ -1,0 +1,110 @@
+//! What a caller is told of a call that has ended.
+
+use std::time::Instant;
+
+use kvkeep_client_core::{Answer, CallError, Location, Outcome, Status};
+
+use crate::{Error, Ticket};
+
+/// The end of an operation. Its buffers are the caller's again.
+#[derive(Debug)]
+pub struct Completion {
+    pub ticket: Ticket,
+    /// One for each buffer, or for each key of an operation without buffers.
+    pub answers: Result<Vec<Answer>, Error>,
+    /// For each answer of a read that is a hit, where its bytes came from. For `origins`, where they would.
+    pub origins: Vec<Origin>,
+    /// What a `locate` found.
+    pub location: Option<Location>,
+    /// What a `locate_prefix` found.
+    pub prefix: Prefix,
+    /// The buffers that were given as vectors, in order.
+    pub buffers: Vec<Vec<u8>>,
+}
+
+/// Where an object's bytes come from, nearest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[non_exhaustive]
+pub enum Origin {
+    /// This machine's local cache.
+    Local = 1,
+    Node,
+}
+
+/// A load of a prefix that has had its lookup. Its blocks can be read, in any parts, until that load's deadline.
+#[derive(Clone, Debug, Default)]
+pub struct Prefix {
+    pub(crate) locations: Vec<Location>,
+    /// The local cache keeps an object that has been removed, so only a load's own lookup may lead to it.
+    pub(crate) deadline: Option<Instant>,
+}
+
+impl Prefix {
+    /// How many leading keys were found.
+    pub fn len(&self) -> usize {
+        self.locations.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.locations.is_empty()
+    }
+}
+
+/// What the caller wants to know of the objects that a call identifies.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Question {
+    /// The call identifies none.
+    Answers,
+    IsLocal,
+    Origins,
+    Prefix {
+        deadline: Option<Instant>,
+    },
+    /// Which leading objects are now in the local cache.
+    Prefetched,
+}
+
+impl Completion {
+    /// `is_local` says of each answer whether the local cache holds its object, or gave its bytes.
+    pub(crate) fn new(
+        ticket: Ticket,
+        question: Question,
+        result: Result<Outcome, CallError>,
+        is_local: &[bool],
+        buffers: Vec<Vec<u8>>,
+    ) -> Self {
+        let is_local = |index: usize| is_local.get(index) == Some(&true);
+        let mut location = None;
+        let mut prefix = Prefix::default();
+        let answers = result.map_err(Error::from).map(|outcome| match outcome {
+            Outcome::Answers(answers) => answers,
+            Outcome::Located(found) => vec![Answer::hit(location.insert(found).size)],
+            Outcome::Identified(objects) => {
+                let answers = judge(question, &objects, is_local);
+                if let Question::Prefix { deadline } = question {
+                    prefix = Prefix { locations: objects.into_iter().map_while(Result::ok).collect(), deadline };
+                }
+                answers
+            }
+        });
+        let origin = |index| if is_local(index) { Origin::Local } else { Origin::Node };
+        let origins = (0..answers.as_ref().map_or(0, Vec::len)).map(origin).collect();
+        Self { ticket, answers, origins, location, prefix, buffers }
+    }
+
+    /// How many leading answers are hits.
+    pub fn leading_hits(&self) -> usize {
+        self.answers.iter().flatten().take_while(|answer| answer.is_hit()).count()
+    }
+}
+
+fn judge(question: Question, objects: &[Result<Location, Answer>], is_local: impl Fn(usize) -> bool) -> Vec<Answer> {
+    let first_gap = (0..objects.len()).find(|index| !is_local(*index)).unwrap_or(objects.len());
+    let answer = |(index, object): (usize, &Result<Location, Answer>)| match object {
+        Ok(_) if question == Question::IsLocal && !is_local(index) => Status::Miss.into(),
+        Ok(_) if question == Question::Prefetched && index >= first_gap => Status::Miss.into(),
+        Ok(location) => Answer::hit(location.size),
+        Err(answer) => *answer,
+    };
+    objects.iter().enumerate().map(answer).collect()
+}
