@@ -200,7 +200,7 @@ def test_redraws_keep_a_selection_and_announce_nothing(start, stack, page):
     expect(page.locator("#tenants .label")).to_have_text(["acme", "globex"])
     expect(page.locator("#fullness")).to_have_text(re.compile(r"\d\.\d%"))
     expect(page.locator("#compression")).to_have_text(re.compile(r"\d\.\d\d"))
-    expect(page.get_by_label("Traffic").locator("h2")).to_have_text([re.compile("last 10 s$")] * 4)
+    expect(page.get_by_label("Traffic").locator("h2")).to_have_text([re.compile("last 10 s$")] * 5)
 
 
 def keep_calling(stack, threads, call):
@@ -232,7 +232,25 @@ def test_a_slow_disk_gets_a_badge(start, stack, page):
     keep_calling(stack, 4, lambda number: client.get(f"{number}"))
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#namespaces tr", has_text=slow.address).locator(".badge")).to_have_text(["slow"])
-    expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is slow")
+    expect(page.locator("#headline")).to_have_text(re.compile("^Degraded: 1 of 2 disks is slow(; loads are late.*)?$"))
+
+
+def test_a_load_that_fails_is_no_hit(start, folder, page):
+    cluster = start(nodes=1)
+    proxy = cluster.proxy(cluster.nodes[0])
+    near = cluster.client(local_cache=folder, local_cache_size="16MiB")
+    assert near.put("near", value("near", 64 * KIB)) == cluster.client().put("far", value("far", 64 * KIB))
+    with proxy.hold("replies", after=0):
+        assert near.get("near") == value("near", 64 * KIB)
+        assert near.get("far", timeout=0.5) is None
+    assert near.get("absent") is None
+    near.close()
+
+    expected = {"loaded_blocks": 1, "failed_blocks": 1, "missed_blocks": 1, "saved_blocks": 2}
+    expected |= {"found_bytes": 128 * KIB, "local_bytes": 64 * KIB, "node_bytes": 0}
+    wait_for(lambda: expected.items() <= cluster.status()["outcomes"].items(), "the clients' reports")
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#tenants td").nth(4)).to_have_text("33.3%")
 
 
 def test_an_unreachable_disk_gets_a_badge(start, stack, page):

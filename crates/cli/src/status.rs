@@ -10,6 +10,7 @@ use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceStatus, Role},
+    mount::Gauge,
 };
 
 use crate::{
@@ -73,6 +74,7 @@ fn render(status: &ClusterStatus) -> String {
         let fullness = format!("{} of {} used ({})", size(used), size(capacity), percent(used, capacity));
         parts[0] += &format!("\n{fullness}, compression {ratio}");
     }
+    parts.extend(clients(status));
     if !status.problems.is_empty() {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
         parts.push(output::table(&lines.collect::<Vec<_>>()));
@@ -82,19 +84,50 @@ fn render(status: &ClusterStatus) -> String {
         let role = format!("{:?}{}", master.role, if master.voter { "" } else { ", no vote" });
         vec![master.address.to_string(), role.to_lowercase()]
     }));
-    let mut disks = vec![header("NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL")];
+    let mut disks =
+        vec![header("NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES")];
     disks.extend(status.namespaces.iter().map(|disk| {
         let names = [disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state(disk)];
         let numbers = [disk.generation.to_string(), disk.objects.to_string(), size(disk.used), size(disk.capacity)];
-        names.into_iter().chain(numbers).chain([percent(disk.used, disk.capacity)]).collect()
+        let load = [disk.load.send, disk.load.receive, disk.load.read, disk.load.write].map(gauge);
+        names.into_iter().chain(numbers).chain([percent(disk.used, disk.capacity)]).chain(load).collect()
     }));
-    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION")];
+    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
-        vec![tenant.label(), size(tenant.used), quota, compression(tenant.uncompressed, tenant.used)]
+        let (hit_rate, on_time) = (share(tenant.outcomes.hit_rate()), share(tenant.outcomes.on_time_share()));
+        vec![tenant.label(), size(tenant.used), quota, compression(tenant.uncompressed, tenant.used), hit_rate, on_time]
     }));
     parts.extend([masters, disks, tenants].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
     parts.join("\n\n")
+}
+
+/// What clients have lately got, and what limits that.
+fn clients(status: &ClusterStatus) -> Option<String> {
+    let got = &status.recent;
+    let mut lines = Vec::new();
+    if got.hit_rate().is_some() {
+        let (hit_rate, on_time) = (share(got.hit_rate()), share(got.on_time_share()));
+        let (local, node) = (size(got.local_bytes), size(got.node_bytes));
+        lines.push(format!(
+            "loads, last 10 s: hit rate {hit_rate}, on time {on_time}, {local} local, {node} from nodes"
+        ));
+    }
+    let (saved, declined, failed) = (got.saved_blocks, got.declined_blocks, got.unsaved_blocks);
+    if (saved, declined, failed) != (0, 0, 0) {
+        lines.push(format!("saves, last 10 s: {saved} blocks saved, {declined} declined, {failed} failed"));
+    }
+    lines.extend(status.saturated.iter().map(|kind| format!("full: {} of {} {}", kind.full, kind.of, kind.what)));
+    (!lines.is_empty()).then(|| lines.join("\n"))
+}
+
+fn gauge(gauge: Gauge) -> String {
+    let fullness = gauge.fullness().map(|share| format!(" ({:.0}%)", 100.0 * share));
+    format!("{}/s{}", size(gauge.moved), fullness.unwrap_or_default())
+}
+
+fn share(share: Option<f64>) -> String {
+    share.map_or("-".into(), |share| format!("{:.1}%", 100.0 * share))
 }
 
 fn percent(part: u64, whole: u64) -> String {

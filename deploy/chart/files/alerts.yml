@@ -73,6 +73,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps refusing a peer with the wrong {{ $labels.reason }}."
+      - alert: KvkeepLateLoads
+        expr: sum(rate(kvkeep_cluster_on_time_bytes_total[5m])) / sum(rate(kvkeep_cluster_found_bytes_total[5m])) < 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 95% of the bytes that loads find reach them on time. `kvkeep status` says what is full."
+      - alert: KvkeepSavesFailing
+        expr: sum(rate(kvkeep_cluster_save_blocks_total{result="failed"}[5m])) / sum(rate(kvkeep_cluster_save_blocks_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of the blocks that clients try to save are not acknowledged."
       - alert: KvkeepSlowLookups
         expr: histogram_quantile(0.99, sum by (le) (rate(kvkeep_cluster_lookup_seconds_bucket[5m]))) > 0.02
         for: 10m

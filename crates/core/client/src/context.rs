@@ -7,7 +7,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, timing::Terms, transfers::Transfers,
+    CallError, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, tally::Tally, timing::Terms,
+    transfers::Transfers,
 };
 
 /// The parts of the machine that calls share.
@@ -16,6 +17,7 @@ pub(crate) struct Context {
     pub masters: Masters,
     pub transfers: Transfers,
     pub matches: Matches,
+    pub tally: Tally,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
     pub has_local_cache: bool,

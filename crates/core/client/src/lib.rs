@@ -15,6 +15,7 @@ mod nodes;
 mod remove;
 mod save;
 mod slot;
+mod tally;
 mod timing;
 mod transfers;
 

@@ -17,11 +17,12 @@ use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Outcome, Status,
     context::{Context, Step, Task, unexpected_reply},
     slot::Slot,
+    tally::Source,
     timing::{Backoff, Terms, earliest},
 };
 
 /// A load is on time within this, and [`time_for`] its bytes. After that its caller would do better to compute them.
-const ON_TIME: Duration = Duration::from_millis(100);
+pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
@@ -44,6 +45,8 @@ pub(crate) struct Load {
     goal: Goal,
     prefix: bool,
     slots: Vec<Slot>,
+    /// How many leading slots count toward the hit rate if they miss.
+    asked: usize,
     /// Slots without an answer.
     open: usize,
     /// The first slot that no lookup has named. Reads wait until there is none, so that a wrong buffer size changes
@@ -78,6 +81,7 @@ impl Load {
             goal,
             prefix,
             slots,
+            asked: open,
             open,
             unasked_from: 0,
             to_look_up,
@@ -134,6 +138,7 @@ impl Load {
             // For the hit rate, a prompt counts once, though it is matched and then loaded.
             let last = self.slots.last().filter(|_| self.prefix && self.goal.is_use() && first == 0);
             let matched = last.and_then(|last| cx.matches.take(last.key));
+            self.asked = matched.unwrap_or(self.asked);
             ((first..self.slots.len()).take(MAX_BATCH).collect(), matched.unwrap_or(self.slots.len() - first))
         } else if self.backoff.pending(cx.now).is_none() {
             (std::iter::from_fn(|| self.to_look_up.pop_first()).take(MAX_BATCH).collect(), 0)
@@ -224,7 +229,17 @@ impl Load {
         }
     }
 
+    fn arrived(&mut self, cx: &mut Context, index: usize, size: u64, source: Source) {
+        self.slots[index].arrived = Some((cx.now, source));
+        self.settle(cx, index, Answer::hit(size));
+    }
+
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
+        match self.goal {
+            Goal::Bytes => cx.tally.loaded(cx.now, self.terms.began, self.prefix, self.asked, &self.slots),
+            Goal::Existence | Goal::Location => cx.tally.probed(cx.now, &self.slots),
+            Goal::Identity | Goal::Prefetch => {}
+        }
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }
@@ -319,7 +334,7 @@ impl Task for Load {
         let Slot { answer: None, location: Some(Location { size, .. }), .. } = self.slots[index] else { return };
         if loaded {
             metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(size);
-            self.settle(cx, index, Answer::hit(size));
+            self.arrived(cx, index, size, Source::LocalCache);
         } else {
             metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(size);
             self.to_read.insert(index);
@@ -338,7 +353,7 @@ impl Task for Load {
         if is_late && result.is_ok() || is_overloaded {
             slot.report_slow(cx);
         }
-        let Err(failure) = result else { return self.settle(cx, index, Answer::hit(size)) };
+        let Err(failure) = result else { return self.arrived(cx, index, size, Source::Node) };
         probe::reached("client: a read failed");
         metrics::counter!("kvkeep_client_failed_reads_total").increment(1);
         slot.read_failed(failure);

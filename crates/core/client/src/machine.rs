@@ -59,6 +59,7 @@ impl Machine {
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
         let cx = Context {
             matches: Default::default(),
+            tally: Default::default(),
             now: Time::default(),
             masters: Masters::default(),
             transfers: Transfers::new(settings.streams),
@@ -121,6 +122,7 @@ impl Machine {
         while let Some(&call) = self.calls.keys().next() {
             self.cancel(now, call);
         }
+        self.report();
     }
 
     /// A master turned the client away. Until one lets it in, every call fails with this error.
@@ -200,7 +202,24 @@ impl Machine {
 
     pub fn wake_at(&self) -> Option<Time> {
         let (first_call, transfers) = (self.timers.first().map(|(at, _)| *at), &self.cx.transfers);
-        earliest([first_call, self.cx.masters.wake_at(), transfers.tick_at(), transfers.nodes.probe_at()])
+        earliest([
+            first_call,
+            self.cx.masters.wake_at(),
+            transfers.tick_at(),
+            transfers.nodes.probe_at(),
+            self.report_at(),
+        ])
+    }
+
+    /// A report waits for a primary, so that what a failover cost is not lost with it.
+    fn report_at(&self) -> Option<Time> {
+        self.cx.tally.report_at().filter(|_| self.cx.masters.has_primary())
+    }
+
+    fn report(&mut self) {
+        if let Some(outcomes) = self.cx.tally.take_report() {
+            self.cx.masters.tell(Request::Report(Box::new(outcomes)), &mut self.cx.effects);
+        }
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -210,6 +229,9 @@ impl Machine {
         if self.cx.transfers.nodes.probe_at().is_some_and(|at| at <= now) {
             let disks = self.cx.transfers.probe(now, &mut self.cx.effects);
             self.cx.masters.tell(Request::Unreachable(disks), &mut self.cx.effects);
+        }
+        if self.report_at().is_some_and(|at| at <= now) {
+            self.report();
         }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {

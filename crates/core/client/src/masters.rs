@@ -130,6 +130,10 @@ impl Masters {
         reservations.chunks(MAX_BATCH).for_each(|batch| self.tell(Request::Abort(batch.to_vec()), out));
     }
 
+    pub fn has_primary(&self) -> bool {
+        self.primary.is_some()
+    }
+
     /// Sends a request that has no answer, if there is a primary to hear it.
     pub fn tell(&mut self, request: Request, out: &mut Vec<Effect>) {
         let Some((primary, _)) = self.primary else { return };

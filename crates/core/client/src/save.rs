@@ -257,7 +257,9 @@ impl Save {
             let blocks = self.blocks[first..].iter().map(|block| block.wanted);
             cx.masters.tell(Request::Unsaved(blocks.take(MAX_BATCH).collect()), &mut cx.effects);
         }
-        Outcome::Answers(self.blocks.iter().filter_map(|block| block.answer).collect())
+        let answers: Vec<_> = self.blocks.iter().filter_map(|block| block.answer).collect();
+        cx.tally.saved(cx.now, &answers);
+        Outcome::Answers(answers)
     }
 }
 

@@ -1,12 +1,12 @@
 //! One key of a load: the object that it was found to hold, and the copies of it that have failed.
 
 use kvkeep_protocol::{
-    KeyDigest,
+    KeyDigest, Time,
     data::{Refusal, TransferId},
     objects::{CopyAt, Request},
 };
 
-use crate::{Answer, Cause, Failure, Location, Status, context::Context};
+use crate::{Answer, Cause, Failure, Location, Status, context::Context, tally::Source};
 
 /// Broken sessions for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
@@ -24,6 +24,8 @@ pub(crate) struct Slot {
     pub location: Option<Location>,
     /// The local cache has been asked for it. It is not read from a node before the answer.
     pub asked_locally: bool,
+    /// When its bytes were all in its buffer, and where they came from.
+    pub arrived: Option<(Time, Source)>,
     pub read: Option<(TransferId, CopyAt)>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,

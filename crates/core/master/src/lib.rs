@@ -16,6 +16,7 @@ mod log;
 mod lookups;
 mod primary;
 mod ranking;
+mod reports;
 mod requests;
 mod role;
 mod saving;
@@ -63,6 +64,7 @@ pub struct Master {
     changes: Vec<Change>,
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
+    reports: reports::Reports,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
     forced_at_start: u32,
@@ -97,6 +99,7 @@ impl Master {
             changes: Vec::new(),
             problem_log: Default::default(),
             slow_disks: Default::default(),
+            reports: Default::default(),
             tenant_names: Default::default(),
             seed,
             clock: Default::default(),
@@ -186,6 +189,7 @@ impl Master {
         self.consensus.tick(now);
         self.as_primary(now, |primary, cx| primary.tick(cx));
         self.slow_disks.tick(now);
+        self.reports.tick(now);
         self.log_new_problems(now);
     }
 

@@ -51,6 +51,9 @@ impl Master {
             self.out.reply(caller, Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
         } else if let Request::Lookup(lookup) = request {
             self.out.reply(caller, self.lookups.answer(tenant, &lookup, self.time.wall_unix_s, || Duration::ZERO));
+        } else if let Request::Report(outcomes) = request {
+            let is_known = self.catalog().tenant_number(tenant).is_some();
+            self.reports.add(is_known.then_some(tenant), *outcomes);
         } else {
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read(), tenant, reads);

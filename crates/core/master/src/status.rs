@@ -30,6 +30,7 @@ impl Master {
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
+            problems.extend(self.reports.problem());
         }
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
@@ -113,8 +114,12 @@ impl Master {
                     used: tenant.used,
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
+                    outcomes: self.reports.of_tenant(tenant.id),
                 })
                 .collect(),
+            outcomes: self.reports.total(),
+            recent: self.reports.recent(),
+            saturated: Vec::new(),
             totals: self.lookups.add_totals(self.out.totals),
         }
     }

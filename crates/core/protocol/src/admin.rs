@@ -1,10 +1,19 @@
 //! What an operator asks of the masters.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use crate::problem::Problem;
-use crate::{Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId, mount::Disk};
+use crate::{
+    Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId,
+    mount::{Disk, Load},
+    outcomes::Outcomes,
+};
+
+/// How far back [`ClusterStatus::recent`] goes.
+pub const RECENT: Duration = Duration::from_secs(10);
 
 /// Any master answers `Status` and `Recover`. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -73,6 +82,20 @@ pub struct ClusterStatus {
     pub namespaces: Vec<NamespaceStatus>,
     pub tenants: Vec<TenantStatus>,
     pub totals: Totals,
+    /// What clients have reported to this master since it started.
+    pub outcomes: Outcomes,
+    /// The part of that from the last 10 s.
+    pub recent: Outcomes,
+    pub saturated: Vec<Saturation>,
+}
+
+/// One kind of link or drive, of which some are full.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Saturation {
+    /// A plural noun.
+    pub what: String,
+    pub full: u64,
+    pub of: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -117,6 +140,8 @@ pub struct NamespaceStatus {
     pub owner: Option<TenantId>,
     /// Percent in use of each of up to 64 equal slices of the disk.
     pub occupancy: Vec<u8>,
+    /// As of its last heartbeat. Zeros while it is silent.
+    pub load: Load,
 }
 
 impl NamespaceStatus {
@@ -145,6 +170,7 @@ impl NamespaceStatus {
             ahead: false,
             owner: None,
             occupancy: Vec::new(),
+            load: Load::default(),
         }
     }
 }
@@ -165,6 +191,8 @@ pub struct TenantStatus {
     pub used: u64,
     pub uncompressed: u64,
     pub quota: Option<u64>,
+    /// What its clients have reported to this master since it started.
+    pub outcomes: Outcomes,
 }
 
 impl TenantStatus {
@@ -198,7 +226,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub fn lookup_took(&mut self, time: std::time::Duration) {
+    pub fn lookup_took(&mut self, time: Duration) {
         self.lookup_micros[(time.as_micros().max(1).ilog2() as usize).min(self.lookup_micros.len() - 1)] += 1;
     }
 }

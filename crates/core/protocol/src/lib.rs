@@ -12,6 +12,7 @@ mod ids;
 pub mod limits;
 pub mod mount;
 pub mod objects;
+pub mod outcomes;
 mod peer;
 mod prefetch;
 pub mod probe;

@@ -10,6 +10,7 @@
 //! while there is no primary. The primary listens only to the connection that the current instance last mounted on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Epoch, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest, MountGeneration,
@@ -187,7 +188,7 @@ pub enum Health {
 }
 
 /// How hard a disk and its node's link are working.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Load {
     /// The link, which all of a node's disks share.
     pub send: Gauge,
@@ -198,7 +199,7 @@ pub struct Load {
 }
 
 /// One direction of a link or a drive, in bytes as they are stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Gauge {
     /// Bytes a second that it can move, as measured while it had work. Zero if that is not known yet.
     pub rate: u64,
@@ -206,4 +207,11 @@ pub struct Gauge {
     pub moved: u64,
     /// Bytes that are waiting for it or passing through it. Those that wait for a slow client do not count.
     pub queued: u64,
+}
+
+impl Gauge {
+    /// The share of its rate that is in use, if that rate is known.
+    pub fn fullness(&self) -> Option<f64> {
+        (self.rate > 0).then(|| self.moved.min(self.rate) as f64 / self.rate as f64)
+    }
 }

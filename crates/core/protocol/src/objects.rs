@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant, few};
+use crate::{
+    Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant, few, outcomes::Outcomes,
+};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -28,6 +30,8 @@ pub enum Request {
     /// The end of a chain, from the first block that the nodes had no time for. A hint, by which the chain ranks better
     /// if it is offered again. Not answered.
     Unsaved(Vec<Wanted>),
+    /// What this client's calls have got since its last report. Not answered.
+    Report(Box<Outcomes>),
 }
 
 impl Request {
@@ -41,7 +45,7 @@ impl Request {
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(blocks) => blocks.len(),
-            Self::Remove { .. } => 1,
+            Self::Remove { .. } | Self::Report(_) => 1,
         }
     }
 }

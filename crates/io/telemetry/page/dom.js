@@ -9,6 +9,9 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+export const badges = (names) => names.flatMap((name) => [element("span", `badge ${name}`, name), " "]);
+export const cell = (className, ...children) => element("td", className, ...children);
+
 // A keyed element keeps its nodes when others come, go or move around it.
 export function keyed(key, made) {
   made.dataset.key = key;

@@ -1,11 +1,12 @@
 // Asks every master for its view and draws the primary's, so the page outlives the master that served it.
 
-import { byId, drawPath, element, keyed, show } from "./dom.js";
-import { count, drawTraffic, percent, sum } from "./traffic.js";
+import { MAX_ROWS, drawDisks, expected, isServing } from "./disks.js";
+import { badges, byId, cell, element, keyed, show } from "./dom.js";
+import { adjective, bytes, count, groupBy, share, sum } from "./format.js";
+import { askedBlocks, drawTraffic } from "./traffic.js";
 
 const POLL_MS = 500;
 const TIMEOUT_MS = 2000;
-const MAX_ROWS = 1000;
 const MAX_PROBLEMS = 5;
 
 const views = new Map([[location.origin, null]]); // by origin: the latest answer, or null
@@ -42,66 +43,17 @@ function bestView() {
   return [...views.values()].filter(Boolean).sort(rank)[0];
 }
 
-function bytes(value) {
-  const power = Math.min(5, Math.floor(Math.log2(Math.max(value, 1)) / 10));
-  return `${(value / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
-}
-
 function age(ms) {
   const [length, unit] = [[3600, "h"], [60, "min"]].find(([seconds]) => ms >= 2000 * seconds) ?? [1, "s"];
   return `${Math.floor(ms / 1000 / length)} ${unit}`;
 }
 
-const share = (used, capacity) => (capacity ? percent(used / capacity) : "–");
 const compression = ({ used, uncompressed }) => (used ? `${(uncompressed / used).toFixed(2)}×` : "–");
-const badges = (names) => names.flatMap((name) => [element("span", `badge ${name}`, name), " "]);
-const cell = (className, ...children) => element("td", className, ...children);
-// As an adjective: `disk_read_only` is "read-only".
-const adjective = (kind) => kind.replace(/^(disk|master)_/, "").replaceAll("_", "-");
-
-function groupBy(items, name) {
-  const groups = new Map();
-  for (const item of items) (groups.get(item[name]) ?? groups.set(item[name], []).get(item[name])).push(item);
-  return groups;
-}
-
-function isServing({ id, state, silent }, bySubject) {
-  return state === "open" && !silent && !bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable");
-}
-
-const expected = (disks) => disks.filter((disk) => !disk.departed).length;
-
-// Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
-function diskBadges(disk, bySubject) {
-  const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
-  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...["draining", "departed"].filter((note) => disk[note])];
-}
-
-function drawDisks({ namespaces, problems }, live) {
-  const bySubject = groupBy(problems, "subject");
-  const row = (disk) => {
-    const bars = disk.occupancy.map((height, x) => `M${x} 100h0.9v${-height}h-0.9z`).join("");
-    const cells = [
-      cell("", ...badges(live ? diskBadges(disk, bySubject) : ["unknown"])),
-      cell("label", disk.host),
-      cell("label", disk.address),
-      cell("id", disk.id),
-      cell("number", disk.generation),
-      cell("number", count(disk.objects)),
-      cell("number", `${share(disk.used, disk.capacity)} of ${bytes(disk.capacity)}`),
-      cell("wide", drawPath(64, bars)),
-    ];
-    return keyed(disk.id, element("tr", "", ...cells));
-  };
-  const sorted = namespaces.toSorted((a, b) => bySubject.has(b.id) - bySubject.has(a.id) || a.departed - b.departed || a.address.localeCompare(b.address));
-  show("namespaces", ...sorted.slice(0, MAX_ROWS).map(row));
-  const serving = live ? `${count(sorted.filter((disk) => isServing(disk, bySubject)).length)} of ${count(expected(sorted))} serving` : "";
-  show("namespace-counts", serving, sorted.length > MAX_ROWS ? ` (the first ${count(MAX_ROWS)} are shown, those in trouble first)` : "");
-}
 
 function drawContents(status) {
   const capacity = sum(status.namespaces, (disk) => disk.capacity);
   show("objects", count(status.objects));
+  show("saturated", status.saturated.map(({ what, full, of }) => `${count(full)} of ${count(of)} ${what}`).join(", ") || "Nothing");
   show("fullness", share(status.used, capacity));
   show("fullness-detail", `${bytes(status.used)} of ${bytes(capacity)}`);
   show("compression", compression(status));
@@ -110,7 +62,9 @@ function drawContents(status) {
   const label = (tenant) => tenant.name ?? tenant.id;
   const row = (tenant) => {
     const quota = tenant.quota === null ? "none" : `${share(tenant.used, tenant.quota)} of ${bytes(tenant.quota)}`;
-    const numbers = [bytes(tenant.used), quota, compression(tenant)].map((text) => cell("number", text));
+    const { outcomes } = tenant;
+    const got = [share(outcomes.loaded_blocks, askedBlocks(outcomes)), share(outcomes.on_time_bytes, outcomes.found_bytes)];
+    const numbers = [bytes(tenant.used), quota, compression(tenant), ...got].map((text) => cell("number", text));
     return keyed(tenant.id, element("tr", "", cell("label", label(tenant)), ...numbers));
   };
   const largest = status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS);
@@ -129,13 +83,20 @@ function drawMasters({ masters, epoch }, live) {
   show("epoch", `epoch ${epoch}`);
 }
 
+// One full link among idle ones calls for more time or copies, and all of them full for more nodes.
+function bottleneck(saturated) {
+  const kinds = saturated.map(({ what, full, of }) => `${full === of ? "all" : "some"} ${what}`);
+  return kinds.length ? `${kinds.join(" and ")} are full` : "no node's link or drive is full";
+}
+
 // It holds no figure that changes while the cluster's state does not, since each change is read aloud.
-function health({ primary, problems, namespaces }) {
+function health({ primary, problems, namespaces, saturated }) {
   if (!problems.length) return ["healthy", `Healthy. Primary ${primary}`];
   const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
     if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
     if (/^master_(unreachable|recovering)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
+    if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");
   });
   const bySubject = groupBy(problems, "subject");

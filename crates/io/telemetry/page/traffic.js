@@ -1,17 +1,18 @@
 // The tiles and charts of traffic, from the differences between the primary's answers.
 
 import { byId, drawPath, show } from "./dom.js";
+import { count, percent, share, sum } from "./format.js";
 
 // index.html names both.
 const FIGURE_MS = 10_000;
 const CHART_MS = 120_000;
+// Each client reports every 2 s.
+const SMOOTHING_MS = 4000;
 
 let steps = []; // what happened between one answer and the next; `seconds` is missing where there is a gap
 let previous = null;
 
-export const count = (value) => Math.round(value).toLocaleString("en");
-export const percent = (share) => `${(100 * share).toFixed(1)}%`;
-export const sum = (items, value = (item) => item) => items.reduce((total, item) => total + value(item), 0);
+export const askedBlocks = (outcomes) => outcomes.loaded_blocks + outcomes.failed_blocks + outcomes.missed_blocks;
 
 // Totals are each master's own, so only two answers from one reign can be subtracted.
 function record(view) {
@@ -19,12 +20,11 @@ function record(view) {
   const step = { at: view?.at ?? performance.now() };
   if (view && previous?.status.epoch === view.status.epoch) {
     const [now, then] = [view.status.totals, previous.status.totals];
-    const grew = (name) => now[name] - then[name];
-    Object.assign(step, {
+    const grown = Object.entries(view.status.outcomes).map(([name, total]) => [name, total - previous.status.outcomes[name]]);
+    const got = Object.fromEntries(grown);
+    Object.assign(step, got, {
       seconds: (view.at - previous.at) / 1000,
-      hits: grew("hits"),
-      lookups: sum(["hits", "misses", "quarantined", "hidden"], grew),
-      puts: grew("saved"),
+      asked: askedBlocks(got),
       latency: now.lookup_micros.map((total, bucket) => total - then.lookup_micros[bucket]),
     });
   }
@@ -33,9 +33,9 @@ function record(view) {
 }
 
 // Bucket i counts latencies from 2^i up to 2^(i+1) microseconds.
-function percentile(recent, share) {
+function percentile(recent, fraction) {
   const buckets = recent[0].latency.map((_, bucket) => sum(recent, (step) => step.latency[bucket]));
-  let rank = sum(buckets) * share;
+  let rank = sum(buckets) * fraction;
   for (const [bucket, size] of buckets.entries()) {
     if (size > 0 && rank <= size) return (2 ** bucket * (1 + rank / size)) / 1000;
     rank -= size;
@@ -45,7 +45,8 @@ function percentile(recent, share) {
 
 function drawTile(id, measure, format, top = 0) {
   const now = performance.now();
-  const values = steps.map((step) => (step.seconds ? measure([step]) : NaN));
+  const smoothed = (end) => steps.filter(({ at, seconds }) => seconds && at <= end && at > end - SMOOTHING_MS);
+  const values = steps.map((step) => (step.seconds ? measure(smoothed(step.at)) : NaN));
   const scale = Math.max(top, ...values.filter(Number.isFinite)) || 1;
   const start = Math.max(now - CHART_MS, 0);
   const place = (value, index) => `${Math.round(steps[index].at - start)} ${97 - (94 * value) / scale}`;
@@ -57,13 +58,24 @@ function drawTile(id, measure, format, top = 0) {
   show(id, recent.length && Number.isFinite(measure(recent)) ? format(measure(recent), recent) : "–");
 }
 
+function drawDetails(got) {
+  const loaded = got.local_bytes + got.node_bytes;
+  const offered = got.saved_blocks + got.declined_blocks + got.unsaved_blocks;
+  const shares = (whole, parts) => (whole ? parts.map(([part, what]) => `${share(part, whole)} ${what}`).join(", ") : "");
+  show("on-time-detail", shares(loaded, [[got.local_bytes, "local"], [got.node_bytes, "from nodes"]]));
+  show("hit-rate-detail", shares(askedBlocks(got), [[got.failed_blocks, "found and not loaded"]]));
+  show("puts-detail", shares(offered, [[got.declined_blocks, "declined"], [got.unsaved_blocks, "failed"]]));
+}
+
 // `view` is the primary's latest answer, or null while there is none.
 export function drawTraffic(view) {
   record(view);
   const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
   const ms = (value) => value.toFixed(value < 0.1 ? 3 : value < 10 ? 2 : 0);
-  drawTile("hit-rate", ratio("hits", "lookups"), percent, 1);
-  drawTile("lookups", ratio("lookups", "seconds"), count);
-  drawTile("puts", ratio("puts", "seconds"), count);
+  drawTile("on-time", ratio("on_time_bytes", "found_bytes"), (value) => percent(value), 1);
+  drawTile("hit-rate", ratio("loaded_blocks", "asked"), (value) => percent(value), 1);
+  drawTile("lookups", ratio("asked", "seconds"), count);
+  drawTile("puts", ratio("saved_blocks", "seconds"), count);
+  if (view) drawDetails(view.status.recent);
   drawTile("latency", (recent) => percentile(recent, 0.99), (p99, recent) => `${ms(percentile(recent, 0.5))} / ${ms(p99)} ms`);
 }

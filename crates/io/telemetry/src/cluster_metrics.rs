@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use kvkeep_protocol::admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus, Totals};
+use kvkeep_protocol::{
+    admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus, Totals},
+    outcomes::Outcomes,
+};
 
 struct Exposition(String);
 
@@ -55,10 +58,54 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     out.by("kvkeep_cluster_copies_dropped_total", "Copies dropped, by cause.", "cause", dropped);
     out.one("kvkeep_cluster_copies_made_total", "Copies repaired, moved or added.", totals.copied);
     lookup_latency(&mut out, totals);
+    client_outcomes(&mut out, status);
     if leads {
         describe_cluster(&mut out, status);
+        disk_loads(&mut out, status);
     }
     out.0
+}
+
+fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
+    let loads =
+        |got: &Outcomes| [("loaded", got.loaded_blocks), ("failed", got.failed_blocks), ("missed", got.missed_blocks)];
+    let got = &status.outcomes;
+    out.by(
+        "kvkeep_cluster_load_blocks_total",
+        "Blocks that clients asked for, by what they got.",
+        "result",
+        loads(got),
+    );
+    out.one("kvkeep_cluster_found_bytes_total", "Bytes that clients' loads found.", got.found_bytes);
+    out.one("kvkeep_cluster_on_time_bytes_total", "Those of them that came on time.", got.on_time_bytes);
+    let sources = [("local", got.local_bytes), ("node", got.node_bytes)];
+    out.by("kvkeep_cluster_loaded_bytes_total", "Bytes that clients loaded, by source.", "source", sources);
+    let saves = [("saved", got.saved_blocks), ("declined", got.declined_blocks), ("failed", got.unsaved_blocks)];
+    out.by("kvkeep_cluster_save_blocks_total", "Blocks that clients offered, by what they got.", "result", saves);
+
+    let mut by_tenant = Vec::new();
+    for tenant in &status.tenants {
+        for (result, blocks) in loads(&tenant.outcomes) {
+            by_tenant.push((labels(&[("tenant", &tenant.label()), ("result", result)]), blocks));
+        }
+    }
+    out.family("kvkeep_tenant_load_blocks_total", "Blocks that a tenant asked for, by what it got.", by_tenant);
+}
+
+/// What each disk's drive and its node's link move and can move. A lent disk has no other metrics.
+fn disk_loads(out: &mut Exposition, status: &ClusterStatus) {
+    let mut gauges = Vec::new();
+    for NamespaceStatus { id, host, address, load, .. } in status.namespaces.iter().filter(|disk| !disk.silent) {
+        for (way, gauge) in [("send", load.send), ("receive", load.receive), ("read", load.read), ("write", load.write)]
+        {
+            let names = [("id", &*id.to_string()), ("host", host), ("address", address.as_str()), ("way", way)];
+            gauges.push((labels(&names), gauge));
+        }
+    }
+    let moved = gauges.iter().map(|(labels, gauge)| (labels.clone(), gauge.moved));
+    out.family("kvkeep_namespace_moved_bytes_per_second", "What its link or drive has moved lately.", moved);
+    let rates = gauges.into_iter().filter(|(_, gauge)| gauge.rate > 0).map(|(labels, gauge)| (labels, gauge.rate));
+    out.family("kvkeep_namespace_most_bytes_per_second", "What it can move, once that has been measured.", rates);
 }
 
 /// It has no sum, since the master keeps only the buckets.

@@ -12,6 +12,7 @@ mod logs;
 mod problems;
 mod recorder;
 mod routes;
+mod saturation;
 mod server;
 
 pub use logs::LogArgs;

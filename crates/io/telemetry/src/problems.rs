@@ -2,7 +2,10 @@
 
 use kvkeep_protocol::admin::{ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Problem, Role};
 
-/// Adds the problems that show in the primary's lists of masters and disks to those that it named itself.
+use crate::saturation;
+
+/// Adds the problems that show in the primary's lists of masters and disks to those that it named itself, and says what is
+/// saturated.
 pub fn add_evident_problems(status: &mut ClusterStatus) {
     let mut evident: Vec<_> = status.masters.iter().filter_map(of_master).collect();
     evident.extend(status.namespaces.iter().filter_map(of_disk));
@@ -10,6 +13,7 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
         evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
     }
     status.problems.append(&mut evident);
+    status.saturated = saturation::find(&status.namespaces);
 }
 
 fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Problem> {

@@ -88,6 +88,8 @@ impl Subject {
             ("/page.css", _) => ok("text/css", include_str!("../page/page.css")),
             ("/page.js", _) => ok("text/javascript", include_str!("../page/page.js")),
             ("/dom.js", _) => ok("text/javascript", include_str!("../page/dom.js")),
+            ("/disks.js", _) => ok("text/javascript", include_str!("../page/disks.js")),
+            ("/format.js", _) => ok("text/javascript", include_str!("../page/format.js")),
             ("/traffic.js", _) => ok("text/javascript", include_str!("../page/traffic.js")),
             _ => reply(StatusCode::NOT_FOUND, TEXT, "Not found. Try /metrics, /healthz or /readyz.\n"),
         }

@@ -2,10 +2,11 @@
 
 use kvkeep_client_core::{Status::*, chunks::Download, *};
 use kvkeep_protocol::{
-    Identity,
+    Identity, Time,
     data::{ChunkHeader, Refusal, TransferId},
     limits::MAX_BATCH,
     objects::{Found, Reply, Request, Stored},
+    outcomes::REPORT_PERIOD,
 };
 
 use crate::stage::*;
@@ -148,6 +149,8 @@ fn cancelling_stops_every_job_and_keeps_what_arrived() {
     stage.collect();
     assert_eq!(stage.answers(call), [Answer::hit(100), Cause::Cancelled.into()]);
     stage.wait_ms(50);
+    assert_eq!(stage.machine.wake_at(), Some(Time(REPORT_PERIOD)));
+    stage.wait_ms(1950);
     assert_eq!(stage.machine.wake_at(), None);
 }
 

@@ -3,6 +3,7 @@
 mod loads;
 mod masters;
 mod overload;
+mod reports;
 mod saves;
 mod stage;
 mod waiting;

@@ -20,6 +20,8 @@ pub(super) struct DiskLoad {
     /// The used part of the drive or of the link, whichever is busier, from 0 to 1.
     pub reading: f64,
     pub writing: f64,
+    /// The last heartbeat's, for operators.
+    pub heard: Load,
 }
 
 impl DiskLoad {
@@ -35,6 +37,7 @@ impl Loads {
             self.disks.resize(index + 1, DiskLoad::default());
         }
         let disk = &mut self.disks[index];
+        disk.heard = *load;
         disk.reading = smoothed(disk.reading, demand(load.send).max(demand(load.read)));
         disk.writing = smoothed(disk.writing, demand(load.receive).max(demand(load.write)));
     }

@@ -33,7 +33,7 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Extent, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
-    mount::{Health, NodeMessage},
+    mount::{Health, Load, NodeMessage},
     objects::{NoRoom, Removed, Reply, Request, Reserve, Reserved},
     probe::{self, Guard},
 };
@@ -164,7 +164,7 @@ impl Primary {
 
     pub fn request(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, request: Request) {
         match request {
-            Request::Lookup(_) => unreachable!("any master answers lookups"),
+            Request::Lookup(_) | Request::Report(_) => unreachable!("any master takes these"),
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
                 Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
                 None => self.reserve(cx, Reserving { caller, tenant, request }, false),
@@ -525,6 +525,7 @@ impl Primary {
         status.state = namespace.state();
         status.silent = namespace.silent || namespace.health == Health::Stalled;
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
+        status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).heard };
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }

@@ -1,0 +1,90 @@
+//! Counts what calls got, for the next report to the primary.
+
+use std::mem;
+
+use kvkeep_protocol::{
+    Time,
+    outcomes::{Outcomes, REPORT_PERIOD},
+    time_for,
+};
+
+use crate::{Answer, Cause, Status, load::ON_TIME, slot::Slot};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    LocalCache,
+    Node,
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    unreported: Outcomes,
+    report_at: Option<Time>,
+}
+
+impl Tally {
+    /// Counts a lookup that loads nothing. What it finds is counted by the load that follows it.
+    pub fn probed(&mut self, now: Time, slots: &[Slot]) {
+        let missed = slots.iter().filter(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()));
+        self.add(now, Outcomes { missed_blocks: missed.count() as u64, ..Outcomes::default() });
+    }
+
+    /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
+    pub fn loaded(&mut self, now: Time, began: Time, is_prefix: bool, asked: usize, slots: &[Slot]) {
+        let size = |slot: &Slot| slot.location.as_ref().map(|location| location.size);
+        let due = began + ON_TIME + time_for(slots.iter().filter_map(size).sum());
+        let mut outcomes = Outcomes::default();
+        // A block of a prefix is of no use before those ahead of it have come.
+        let mut head_arrived = began;
+        for (index, slot) in slots.iter().enumerate() {
+            let Some(answer) = slot.answer else { continue };
+            match (size(slot), slot.arrived.filter(|_| answer.is_hit())) {
+                (Some(size), Some((arrived, source))) => {
+                    head_arrived = if is_prefix { head_arrived.max(arrived) } else { arrived };
+                    outcomes.loaded_blocks += 1;
+                    outcomes.found_bytes += size;
+                    outcomes.on_time_bytes += if head_arrived <= due { size } else { 0 };
+                    match source {
+                        Source::LocalCache => outcomes.local_bytes += size,
+                        Source::Node => outcomes.node_bytes += size,
+                    }
+                }
+                // Its caller lost interest while it could still have come on time.
+                _ if answer == Cause::Cancelled.into() && now <= due => {}
+                (Some(size), None) => {
+                    outcomes.failed_blocks += 1;
+                    outcomes.found_bytes += size;
+                }
+                (None, _) => outcomes.missed_blocks += u64::from(index < asked),
+            }
+        }
+        self.add(now, outcomes);
+    }
+
+    pub fn saved(&mut self, now: Time, answers: &[Answer]) {
+        let mut outcomes = Outcomes::default();
+        for answer in answers {
+            match answer.status {
+                Status::Declined => outcomes.declined_blocks += 1,
+                Status::Unavailable => outcomes.unsaved_blocks += 1,
+                _ => outcomes.saved_blocks += 1,
+            }
+        }
+        self.add(now, outcomes);
+    }
+
+    fn add(&mut self, now: Time, outcomes: Outcomes) {
+        if outcomes != Outcomes::default() {
+            self.unreported += outcomes;
+            self.report_at.get_or_insert(now + REPORT_PERIOD);
+        }
+    }
+
+    pub fn report_at(&self) -> Option<Time> {
+        self.report_at
+    }
+
+    pub fn take_report(&mut self) -> Option<Outcomes> {
+        self.report_at.take().map(|_| mem::take(&mut self.unreported))
+    }
+}

@@ -1,0 +1,91 @@
+// The table of disks, which sorts by any column and filters by any text of a disk's first four.
+
+import { badges, byId, cell, drawPath, element, keyed, show } from "./dom.js";
+import { adjective, bytes, count, groupBy, percent, share } from "./format.js";
+
+export const MAX_ROWS = 1000;
+const GAUGES = ["send", "receive", "read", "write"];
+
+let order = null; // the column chosen and its direction; without one, disks in trouble come first
+let redraw = () => {};
+
+export const expected = (disks) => disks.filter((disk) => !disk.departed).length;
+
+export function isServing({ id, state, silent }, bySubject) {
+  return state === "open" && !silent && !bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable");
+}
+
+// Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
+function diskBadges(disk, bySubject) {
+  const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
+  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...["draining", "departed"].filter((note) => disk[note])];
+}
+
+// A link or drive that has never had a queue has no known rate.
+const fullness = ({ rate, moved }) => (rate ? Math.min(1, moved / rate) : 0);
+
+function gaugeCell(gauge) {
+  const full = gauge.rate ? [element("span", "quiet", ` ${percent(fullness(gauge), 0)}`)] : [];
+  return cell("number", `${bytes(gauge.moved)}/s`, ...full);
+}
+
+function sortKey(disk, column) {
+  if (GAUGES.includes(column)) return [fullness(disk.load[column]), disk.load[column].moved];
+  if (column === "used") return [disk.used / disk.capacity];
+  return [column === "state" ? disk.badges.join() : disk[column]];
+}
+
+function compare(first, second) {
+  for (const [index, value] of first.entries()) {
+    const difference = typeof value === "string" ? value.localeCompare(second[index]) : value - second[index];
+    if (difference) return difference;
+  }
+  return 0;
+}
+
+function row(disk) {
+  const bars = disk.occupancy.map((height, x) => `M${x} 100h0.9v${-height}h-0.9z`).join("");
+  const cells = [
+    cell("", ...badges(disk.badges)),
+    cell("label", disk.host),
+    cell("label", disk.address),
+    cell("id", disk.id),
+    ...GAUGES.map((name) => gaugeCell(disk.load[name])),
+    cell("number", disk.generation),
+    cell("number", count(disk.objects)),
+    cell("number", `${share(disk.used, disk.capacity)} of ${bytes(disk.capacity)}`),
+    cell("wide", drawPath(64, bars)),
+  ];
+  return keyed(disk.id, element("tr", "", ...cells));
+}
+
+export function drawDisks(status, live) {
+  redraw = () => drawDisks(status, live);
+  const bySubject = groupBy(status.problems, "subject");
+  const disks = status.namespaces.map((disk) => ({ ...disk, badges: live ? diskBadges(disk, bySubject) : ["unknown"] }));
+  const wanted = byId("filter").value.trim().toLowerCase();
+  const matching = disks.filter((disk) => [...disk.badges, disk.host, disk.address, disk.id].join(" ").toLowerCase().includes(wanted));
+  const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed, disk.address];
+  const chosen = (a, b) => (order ? order.direction * compare(sortKey(a, order.column), sortKey(b, order.column)) : 0);
+  matching.sort((a, b) => chosen(a, b) || compare(troubleFirst(a), troubleFirst(b)));
+  show("namespaces", ...matching.slice(0, MAX_ROWS).map(row));
+
+  const serving = disks.filter((disk) => isServing(disk, bySubject));
+  const counts = live ? `${count(serving.length)} of ${count(expected(disks))} serving` : "";
+  const shown = Math.min(matching.length, MAX_ROWS);
+  show("namespace-counts", counts, shown < disks.length ? ` (${count(shown)} shown)` : "");
+}
+
+byId("filter").addEventListener("input", () => redraw());
+const headings = document.querySelectorAll("th[data-column]");
+for (const heading of headings) {
+  heading.querySelector("button").addEventListener("click", () => {
+    const { column } = heading.dataset;
+    // Numbers start with the largest, and text with A.
+    const firstDirection = heading.classList.contains("number") ? -1 : 1;
+    order = { column, direction: order?.column === column ? -order.direction : firstDirection };
+    for (const other of headings) other.removeAttribute("aria-sort");
+    heading.setAttribute("aria-sort", order.direction > 0 ? "ascending" : "descending");
+    redraw();
+  });
+}
