@@ -101,8 +101,9 @@ impl Node {
             self.flusher.lazy_due = now + LAZY;
         }
         // A write's grant carried a mark, which must be durable when the write is.
-        let is_mark_due = self.superblock.mark != self.flusher.durable.mark
-            && (self.flusher.awaited_mark.is_some() || !self.flusher.waiting.is_empty());
+        let covers_writes = !self.flusher.waiting.is_empty() && !probe::broken(Guard::MarkWithWrite);
+        let is_mark_due =
+            self.superblock.mark != self.flusher.durable.mark && (covers_writes || self.flusher.awaited_mark.is_some());
         // On a failing disk, this write is also the test of whether it has recovered.
         let superblock = (!self.fence_is_durable()
             || is_mark_due

@@ -109,9 +109,7 @@ impl Node {
         }
         entry.extents.iter().for_each(|extent| fence.admitted.set(*extent, generation));
         let mark = Mark { epoch: generation.epoch(), position: grant.committed, nonce: fence.mark.nonce };
-        if !probe::broken(Guard::MarkWithWrite) {
-            self.raise_mark(mark);
-        }
+        self.raise_mark(mark);
         for older in overtaken {
             self.drop_copy(older, Refusal::Fenced);
         }

@@ -137,7 +137,7 @@ impl World {
                     options: PutOptions { copies, ttl, pin: self.rng.random_ratio(1, 20) },
                 }
             }
-            (7..=8, _) => Call::Remove { keys },
+            (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },
             (10..=11, _) => Call::Locate { key: keys[0] },
             (12..=13, Some(location)) => Call::Read { capacity: location.size, location },
@@ -301,8 +301,12 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         (Status::Hit, Call::Read { .. }) => {}
         (Status::Miss, Call::Read { location, .. }) => oracle.check_stale_location(name, location),
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
+        (Status::Miss, Call::Remove { .. }) => {
+            oracle.check_miss(name, began);
+            oracle.retire(|other| other == name, began);
+        }
         (Status::Miss, _) => oracle.check_miss(name, began),
-        (Status::Saved, _) => oracle.check_saved(&pending.values[index]),
+        (Status::Saved, _) => oracle.check_saved(&pending.values[index], began),
         (Status::Removed, _) => {
             oracle.check_hit(name, began, None);
             oracle.check_removed(name, began);

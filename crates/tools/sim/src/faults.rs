@@ -1,5 +1,5 @@
-//! What goes wrong. Faults overlap freely, but for the one limit that the masters' rule states: one bad master's disk
-//! at a time.
+//! What goes wrong. Faults overlap freely. One master's disk at a time may go bad and cost nothing. With more, in
+//! `LoseHistory` and `TurnBack`, objects may be lost but none may return.
 
 use std::{rc::Rc, time::Duration};
 
@@ -64,6 +64,8 @@ faults! {
     Operate,
     /// A standby and a node miss some changes. Then the other masters are lost, and an operator goes on without them.
     LoseHistory,
+    /// Most masters, or the only one, come back with old disks.
+    TurnBack,
 }
 
 impl World {
@@ -169,6 +171,7 @@ impl World {
             }
             Fault::Operate => self.operate()?,
             Fault::LoseHistory => self.lose_history()?,
+            Fault::TurnBack => self.turn_back()?,
             Fault::EmptyMaster | Fault::OldMaster | Fault::RottenMaster | Fault::FullMaster => {
                 self.spoil_master(fault)?
             }
@@ -245,9 +248,14 @@ impl World {
     }
 
     /// Until the cluster is created and each master has joined it, their disks are all still empty or old.
-    pub fn masters_are_sound(&self) -> bool {
+    pub fn masters_have_joined(&self) -> bool {
         let founded = self.oracle.catalog.epoch().0 > 0 && self.master_hosts().all(|host| self.masters[&host].joined);
-        founded && self.plan.masters > 1 && self.bad_master.is_none() && self.hosts.iter().all(|host| !host.lost)
+        founded && self.hosts.iter().all(|host| !host.lost)
+    }
+
+    /// Whether one disk may now go bad at no cost.
+    pub fn masters_are_sound(&self) -> bool {
+        self.masters_have_joined() && self.plan.masters > 1 && self.bad_master.is_none() && !self.is_turning_back
     }
 
     fn spoil_master(&mut self, fault: Fault) -> Option<()> {

@@ -16,6 +16,7 @@ mod plan;
 mod recovery;
 mod serving;
 mod transfers;
+mod turning_back;
 mod world;
 
 use std::{

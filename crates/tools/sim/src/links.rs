@@ -7,8 +7,9 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    ConnectionId,
+    ConnectionId, Principal,
     control::{FromMaster, ToMaster},
+    mount::{MountRefusal, NodeOrder},
     probe,
 };
 use rand::seq::IteratorRandom;
@@ -98,6 +99,11 @@ impl World {
                 Segment::Lost => {}
                 Segment::Message(message) => {
                     tracing::debug!(from, ?message);
+                    if let ToMaster::Node(disk, _) = message
+                        && world.primary().is_some_and(|(primary, _)| primary == to.host)
+                    {
+                        world.oracle.heard(disk);
+                    }
                     world.drive_master(to.host, |master, now| master.receive(now, id, message));
                 }
                 Segment::End => world.drive_master(to.host, |master, _| master.closed(id)),
@@ -118,6 +124,11 @@ impl World {
                     world.drive_client(host, |client, now| client.received(now, id, message))
                 }
                 (Segment::Message(message), false) => {
+                    if let FromMaster::Node(_, NodeOrder::Refused(MountRefusal::HistoryLost)) = message {
+                        let owner =
+                            if let Principal::Tenant(tenant) = world.principal(host) { Some(tenant) } else { None };
+                        world.oracle.told_of_lost_history(owner);
+                    }
                     for disk in world.same_process(host) {
                         world.drive_node(disk, |node, now| node.on_master(now, id, message.clone()));
                     }

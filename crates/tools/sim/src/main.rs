@@ -18,6 +18,9 @@ struct Args {
     /// Run only this seed, and print its log.
     #[arg(long, conflicts_with_all = ["from", "seeds"])]
     replay: Option<u64>,
+    /// Makes the masters' disks go back in time in every run that lets them.
+    #[arg(long)]
+    turn_back: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -51,11 +54,12 @@ fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     let mut out = std::io::stdout();
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
+    let plan = |seed| if args.turn_back { Plan::from_seed(seed).turning_back() } else { Plan::from_seed(seed) };
     if let Some(seed) = args.replay {
         tracing_subscriber::fmt().without_time().with_ansi(false).with_target(false).with_max_level(args.log).init();
-        writeln!(out, "{:?}", Plan::from_seed(seed))?;
+        writeln!(out, "{:?}", plan(seed))?;
     }
-    let run = |seed| Summary::of(seed, kvkeep_sim::run(Plan::from_seed(seed), &[]));
+    let run = |seed| Summary::of(seed, kvkeep_sim::run(plan(seed), &[]));
     let summary = seeds.clone().into_par_iter().map(run).reduce(Summary::default, Summary::merge);
     for (path, count) in &summary.reached {
         writeln!(out, "{count:>12}  {path}")?;

@@ -135,7 +135,7 @@ impl World {
     fn carry_out(&mut self, host: HostId, effect: Effect) {
         let delay = self.disk_delay();
         match effect {
-            Effect::Send(OPERATOR, _) => {}
+            Effect::Send(OPERATOR, message) => self.answered(&message),
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
                 grants(&message).for_each(|grant| self.oracle.granted(grant));

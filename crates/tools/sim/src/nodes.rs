@@ -171,6 +171,12 @@ impl World {
                     {
                         self.oracle.upset(self.plan.lease);
                     }
+                    if let ToMaster::Node(namespace, NodeMessage::Mount(mount)) = &message {
+                        self.oracle.check_mark(*namespace, mount.seen.map(|mark| (mark.epoch, mark.position)));
+                    }
+                    if let ToMaster::Node(namespace, NodeMessage::Witnessed(mark)) = message {
+                        self.oracle.witnessed(namespace, (mark.epoch, mark.position));
+                    }
                     if let ToMaster::Node(namespace, NodeMessage::Erased(below)) = message {
                         self.oracle.erased(namespace, below, &self.disk(host).memory.image());
                     }

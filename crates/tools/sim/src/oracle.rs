@@ -3,6 +3,7 @@
 //! An entry takes effect when any master first applies it. From those entries the oracle keeps its own account of what
 //! each key held when, and of what lies where on each disk. Every answer must fit some moment of its call.
 
+mod fork;
 mod upkeep;
 
 use std::{
@@ -84,6 +85,8 @@ struct Tenure {
     object: ObjectId,
     from: Moment,
     until: Option<Moment>,
+    /// Where in the log it ended, unless that was by a loss of history.
+    ended_at: Option<fork::Point>,
 }
 
 #[derive(Default)]
@@ -113,7 +116,10 @@ pub struct Oracle {
     homes: BTreeMap<Slot, NamespaceId>,
     ever_removed: BTreeSet<Name>,
     last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
+    /// The position that each grant carried.
+    grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
     upkeep: upkeep::Upkeep,
+    witnesses: fork::Witnesses,
 }
 
 impl Oracle {
@@ -132,7 +138,9 @@ impl Oracle {
             homes: BTreeMap::new(),
             ever_removed: BTreeSet::new(),
             last_grants: BTreeMap::new(),
+            grant_marks: BTreeMap::new(),
             upkeep: Default::default(),
+            witnesses: Default::default(),
         }
     }
 
@@ -168,6 +176,7 @@ impl Oracle {
 
     /// Each master's grants on a namespace must rise, across remounts too. Two masters' differ by their epochs.
     pub fn granted(&mut self, grant: &Grant) {
+        self.grant_marks.insert((grant.namespace, grant.generation), grant.committed);
         let last = self.last_grants.insert((grant.namespace, grant.generation.epoch()), grant.generation);
         self.require(last < Some(grant.generation), Promise::Fenced, || format!("{grant:?} came after {last:?}"));
     }
@@ -284,12 +293,13 @@ impl Oracle {
         self.require(written, Promise::NoLoss, || {
             format!("{copy:?} was saved on {namespace}, and never written there")
         });
+        self.witnessed(namespace, (copy.generation.epoch(), self.grant_marks[&(namespace, copy.generation)]));
         let (object, from) = (copy.object, self.moment());
         self.copies.entry(object).or_default().insert((namespace, copy), true);
         let tenures = self.tenures.entry(name).or_default();
         let held = tenures.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object);
         if held != Some(object) {
-            tenures.push(Tenure { object, from, until: None });
+            tenures.push(Tenure { object, from, until: None, ended_at: None });
             let again = self.values[&object].stored.replace(true);
             self.require(held.is_none() && !again, Promise::RightBytes, || {
                 format!("{object} came back, or joined {held:?}, under {name:?}")
@@ -312,6 +322,7 @@ impl Oracle {
         let was_dead = live.is_none();
         if let Some(tenure) = live.filter(|_| last) {
             tenure.until = Some(now);
+            tenure.ended_at = Some((self.catalog.epoch(), self.catalog.mark().position));
         }
         let justified = match gone.cause {
             Cause::Evicted => was_dead || !last || !self.has_room_to_spare(gone.record.tenant),
@@ -343,6 +354,9 @@ impl Oracle {
     }
 
     pub fn check_hit(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
+        if self.overlaps_fork(began) {
+            return self.check_hit_after_fork(name, began, object);
+        }
         let held = self.since(name, began).any(|tenure| object.is_none_or(|object| object == tenure.object));
         self.require(held, Promise::RightBytes, || {
             format!("{name:?} gave {object:?}, which it did not hold during the call")
@@ -357,6 +371,10 @@ impl Oracle {
 
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
+        // It was saved while the log could not be followed.
+        if !self.copies.contains_key(&object) && self.has_lost_history() {
+            return;
+        }
         let is_held =
             self.tenures[&name].last().is_some_and(|tenure| tenure.object == object && tenure.until.is_none());
         let missed = is_held && self.is_undamaged(object);
@@ -367,13 +385,16 @@ impl Oracle {
         self.copies[&object].keys().all(|&place| !self.may_be_gone(place))
     }
 
-    pub fn check_saved(&mut self, value: &Value) {
-        self.require(value.stored.get(), Promise::RightBytes, || format!("{:?} was saved with no record", value.name));
+    pub fn check_saved(&mut self, value: &Value, began: Moment) {
+        let is_recorded = value.stored.get() || self.overlaps_fork(began);
+        self.require(is_recorded, Promise::RightBytes, || format!("{:?} was saved with no record", value.name));
+        self.retire(|name| name == value.name, began);
     }
 
     pub fn check_removed(&mut self, name: Name, began: Moment) {
         let kept = self.throughout(name, began);
         self.require(kept.is_none(), Promise::RightBytes, || format!("{name:?} was removed, and still holds {kept:?}"));
+        self.retire(|other| other == name, began);
     }
 
     /// The keys that must hit now: those with an undamaged copy on one of these namespaces.

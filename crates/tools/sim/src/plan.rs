@@ -26,6 +26,8 @@ pub struct Plan {
     pub roomy: bool,
     pub max_object_bytes: u64,
     pub keys: usize,
+    /// Without removes, a value goes only by eviction or replacement, and far fewer witnesses are asked.
+    pub removes: bool,
     pub lease: Duration,
     /// Mostly far shorter than the default, which no fault here would outlast.
     pub demote_silent: Duration,
@@ -90,7 +92,18 @@ impl Plan {
             demote_silent: ms(any(rng, &[700, 1500, 30_000])),
             least_policy_turn: any(rng, &[0, 3, 64]),
             wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
+            removes: rng.random_ratio(4, 5),
         };
-        Self { roomy: plan.roomy && !large && !plan.lender, ..plan }
+        // The oracle sees less after this fault, so most runs do without it.
+        let turns_back = rng.random_ratio(1, 3);
+        let faults = plan.faults.iter().copied().filter(|&fault| turns_back || fault != Fault::TurnBack).collect();
+        Self { roomy: plan.roomy && !large && !plan.lender, faults, ..plan }
+    }
+
+    /// The same, with [`Fault::TurnBack`] as one fault in five.
+    pub fn turning_back(mut self) -> Self {
+        self.faults.retain(|&fault| fault != Fault::LoseHistory);
+        self.faults.extend(vec![Fault::TurnBack; 1 + self.faults.len() / 4]);
+        self
     }
 }

@@ -44,7 +44,9 @@ impl World {
 
         // Long enough for a time to live, and for the puts that a purge waits for.
         self.run_for(AFTERMATH);
-        self.oracle.check_upkeep_finished(&open);
+        if !self.oracle.is_forked() {
+            self.oracle.check_upkeep_finished(&open);
+        }
 
         let wanted = self.oracle.readable(&open);
         let mut missed = self.misses(wanted)?;

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, ObjectId, Time};
+use kvkeep_protocol::{Address, ObjectId, TenantId, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
@@ -19,7 +19,7 @@ use crate::{
     links::Links,
     masters::MasterHost,
     nodes::NodeHost,
-    oracle::Oracle,
+    oracle::{Moment, Oracle},
     transfers::{Body, Transfers},
 };
 
@@ -72,6 +72,10 @@ pub struct World {
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
     pub bad_master: Option<HostId>,
+    /// The masters' disks are about to go back in time, or have.
+    pub is_turning_back: bool,
+    /// For each of the operator's requests that is a purge, its tenant and when it was made.
+    pub purges_asked: Vec<Option<(TenantId, Moment)>>,
     queue: BTreeMap<(Duration, u64), Event>,
     waiting: Vec<Event>,
     scheduled: u64,
@@ -104,6 +108,8 @@ impl World {
             oracle: Oracle::new(),
             stormy: true,
             bad_master: None,
+            is_turning_back: false,
+            purges_asked: Vec::new(),
             queue: BTreeMap::new(),
             waiting: Vec::new(),
             scheduled: 0,

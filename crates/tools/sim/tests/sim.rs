@@ -21,6 +21,15 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 }
 
 #[test]
+fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan::from_seed(seed).turning_back(), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "kvkeep-sim --turn-back --replay {seed}");
+    }
+    assert!(reports.iter().filter(|report| report.reached.contains_key("sim: recovered after an alarm")).count() > 10);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let traces: std::collections::BTreeSet<_> = (0..8)
         .map(|seed| {
@@ -85,6 +94,10 @@ guards! {
     expiring_by_each_wall_clock_is_caught: LoggedClock, under ClockJump Kill, breaks NoLoss RightBytes;
     believing_one_wall_clock_is_caught: ClocksAgree, under ClockJump Kill, breaks NoLoss;
     keeping_records_after_lost_history_is_caught: RecoveryForgets, under LoseHistory, breaks RightBytes;
+    acknowledging_a_removal_without_a_witness_is_caught: Witnesses, under TurnBack, breaks RightBytes;
+    writing_without_the_grants_mark_is_caught: MarkWithWrite, under PowerCut, breaks OneHistory;
+    serving_before_the_roll_call_is_caught: RollCall, under TurnBack, breaks RightBytes;
+    keeping_lost_history_out_of_the_log_is_caught: LostHistoryLogged, under TurnBack, breaks RightBytes;
     taking_over_from_a_live_instance_is_caught: HolderAnswers, under ClonedDisk, breaks NoLoss;
     verifying_nowhere_is_caught: NodeVerifies ClientVerifies, under BitRot MisdirectedWrite, breaks OwnBytes;
 }

@@ -282,7 +282,10 @@ impl Primary {
                 self.mounts.requested(&request);
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
-            (NodeMessage::Heartbeat(..), None) => self.mounts.stray_heartbeat(cx, link, id),
+            (NodeMessage::Heartbeat(..), None) => {
+                self.roll_call.heard(owner, id);
+                self.mounts.stray_heartbeat(cx, link, id);
+            }
             (NodeMessage::Heartbeat(health, load), Some(number)) => {
                 self.placement.loads.heard(number, &load);
                 leases::heartbeat(cx, namespaces, link, number, health);

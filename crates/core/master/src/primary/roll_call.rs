@@ -3,10 +3,7 @@
 //! After an election that could not rule that out, the catalog withholds the restored records. This ends the wait, once
 //! every disk in the log has shown its mark or been silent for a lease. A new primary begins the roll call again.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
@@ -20,8 +17,8 @@ use super::{ROUND, mounts::MountRequest};
 use crate::context::Context;
 
 pub(super) struct RollCall {
-    /// The disks that have yet to show their marks, by owner.
-    unheard: BTreeMap<Option<TenantId>, BTreeSet<NamespaceId>>,
+    /// The disks that have yet to show their marks, by owner, each with what `waited` was when it last spoke.
+    unheard: BTreeMap<Option<TenantId>, BTreeMap<NamespaceId, Duration>>,
     /// Leaves out the primary's own stalls, during which it could hear no one.
     waited: Duration,
 }
@@ -29,10 +26,10 @@ pub(super) struct RollCall {
 impl RollCall {
     pub fn new(catalog: &Catalog) -> Self {
         let mut unheard: BTreeMap<_, _> =
-            catalog.doubts().awaited.iter().map(|&owner| (owner, BTreeSet::new())).collect();
+            catalog.doubts().awaited.iter().map(|&owner| (owner, BTreeMap::new())).collect();
         for (_, namespace) in catalog.namespaces() {
             if let Some(disks) = unheard.get_mut(&namespace.mounted.owner) {
-                disks.insert(namespace.mounted.id);
+                disks.insert(namespace.mounted.id, Duration::ZERO);
             }
         }
         Self { unheard, waited: Duration::ZERO }
@@ -55,6 +52,13 @@ impl RollCall {
         }
     }
 
+    /// A disk that has not heard of this primary may send it heartbeats and no mount. It is not silent.
+    pub fn heard(&mut self, owner: Option<TenantId>, disk: NamespaceId) {
+        if let Some(spoke) = self.unheard.get_mut(&owner).and_then(|disks| disks.get_mut(&disk)) {
+            *spoke = self.waited;
+        }
+    }
+
     /// `gap` is the time since the last round.
     pub fn review(&mut self, cx: &mut Context, gap: Duration) {
         self.waited += gap.min(2 * ROUND);
@@ -62,8 +66,9 @@ impl RollCall {
     }
 
     fn finish(&mut self, cx: &mut Context) {
-        let is_over = self.waited > cx.config.lease;
-        for (owner, silent) in self.unheard.extract_if(.., |_, disks| is_over || disks.is_empty()) {
+        let lease = cx.config.lease;
+        let is_silent = |spoke: &Duration| self.waited - *spoke > lease;
+        for (owner, silent) in self.unheard.extract_if(.., |_, disks| disks.values().all(is_silent)) {
             if !silent.is_empty() {
                 probe::reached("master: a roll call ended without some disks");
                 tracing::warn!(
@@ -80,7 +85,7 @@ impl RollCall {
             return;
         }
         for disks in self.unheard.values() {
-            let Some(first) = disks.first() else { continue };
+            let Some(first) = disks.keys().next() else { continue };
             let message = format!(
                 "The masters have restarted, and withhold earlier objects until {} disks, such as {first}, show that no history was lost or have been silent for a lease.",
                 disks.len()

@@ -113,8 +113,12 @@ impl Oracle {
 
     fn end_tenures(&mut self, ends: impl Fn(&Self, Name) -> bool) {
         let now = self.moment();
+        let point = (!self.is_blind()).then(|| (self.catalog.epoch(), self.catalog.mark().position));
         for name in self.tenures.keys().copied().filter(|&name| ends(self, name)).collect::<Vec<_>>() {
-            self.tenures.entry(name).or_default().iter_mut().for_each(|tenure| _ = tenure.until.get_or_insert(now));
+            for tenure in self.tenures.entry(name).or_default().iter_mut().filter(|tenure| tenure.until.is_none()) {
+                tenure.until = Some(now);
+                tenure.ended_at = point;
+            }
         }
     }
 
@@ -178,6 +182,7 @@ impl Oracle {
 
     /// From now on every earlier object may miss, and none may hit.
     pub fn lose_history(&mut self) {
+        self.upkeep.history = History::Lost;
         self.end_tenures(|_, _| true);
         self.copies.values_mut().flatten().for_each(|(_, kept)| *kept = false);
         self.disks.values_mut().for_each(|disk| (disk.extents, disk.reports) = Default::default());
@@ -197,7 +202,7 @@ impl Oracle {
 
     /// Takes the state of the first primary after the loss.
     pub fn find_history_again(&mut self, primary: &Master) {
-        if self.is_blind() {
+        if self.is_blind() && self.follow_fork(&primary.catalog()) {
             let mut image = Vec::new();
             primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
             self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn).expect("it was just written").0;

@@ -1,0 +1,113 @@
+//! Most masters' disks go back in time together, which no rule of election can survive, and what an operator then does.
+
+use std::time::Duration;
+
+use kvkeep_consensus::MemoryFolder;
+use kvkeep_protocol::{admin::AdminRequest, probe};
+use rand::Rng;
+
+use crate::world::{HostId, World};
+
+const POLL: Duration = Duration::from_millis(200);
+/// How long an operator waits for an election before forcing one.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+impl World {
+    /// Copies every master's files now, and puts them back a little later. Meanwhile a master and a node may be away.
+    /// Once a run, since a second recovery would use the first one's epochs again.
+    pub fn turn_back(&mut self) -> Option<()> {
+        (self.masters_have_joined() && !self.oracle.has_lost_history() && !self.is_turning_back).then_some(())?;
+        self.is_turning_back = true;
+        let backups: Vec<_> = self.master_hosts().map(|host| self.masters[&host].folder.files()).collect();
+        let is_group = self.plan.masters > 1;
+        let paused = (is_group && self.rng.random()).then(|| self.rng.random_range(self.master_hosts()));
+        if let Some(host) = paused {
+            self.hosts[host].frozen = self.hosts[host].up;
+        }
+        let away = self.rng.random::<bool>().then(|| self.rng.random_range(self.node_hosts()));
+        away.into_iter().for_each(|host| self.kill(host, false));
+
+        let missed = self.up_to(Duration::from_millis(1500));
+        self.later(missed, move |world| {
+            world.oracle.fork(world.plan.lease);
+            for (host, files) in backups.into_iter().enumerate().filter(|&(host, _)| Some(host) != paused) {
+                world.kill(host, false);
+                world.masters.entry(host).or_default().folder = MemoryFolder::with_files(files);
+            }
+            world.masters.values_mut().for_each(|master| master.backup = None);
+            world.bounce_some_nodes();
+            away.into_iter().for_each(|host| world.start(host));
+
+            // One master may be lost for good, so that the rest need an operator's order.
+            let lost = (is_group && world.rng.random_ratio(1, 3)).then(|| world.rng.random_range(world.master_hosts()));
+            if let Some(host) = lost {
+                world.kill(host, false);
+                world.hosts[host].lost = true;
+            }
+            for host in world.master_hosts() {
+                world.hosts[host].frozen = false;
+                world.start(host);
+            }
+            world.release_waiting();
+            let force_at = if lost.is_some() { world.now } else { world.now + PATIENCE };
+            world.later(POLL, move |world| world.attend_to_fork(force_at));
+        });
+        Some(())
+    }
+
+    /// They lose the marks that they had not synced, and some stay away for longer than a lease.
+    fn bounce_some_nodes(&mut self) {
+        let share = if self.rng.random() { 1.0 } else { 0.3 };
+        for host in self.node_hosts() {
+            if self.rng.random_bool(share) {
+                self.kill(host, true);
+                let longest = if self.rng.random_ratio(1, 3) { 2500 } else { 500 };
+                let away = self.up_to(Duration::from_millis(longest));
+                self.later(away, move |world| world.start(host));
+            }
+        }
+    }
+
+    /// Forces an election if none has come by `force_at`, and after a while answers an alarm with a recovery.
+    fn attend_to_fork(&mut self, mut force_at: Duration) {
+        match self.primary().map(|(host, master)| (host, master.status())) {
+            None if self.now >= force_at && self.oracle.is_forked() => {
+                let host = self.rng.random_range(self.master_hosts());
+                if self.others_are_down_or_near(host) {
+                    self.ask(host, AdminRequest::Recover);
+                }
+            }
+            None => {}
+            Some((host, status)) => {
+                force_at = self.now + PATIENCE;
+                self.replace_lost_masters();
+                let is_alarmed = status.problems.iter().any(|problem| problem.kind == "history_lost");
+                if is_alarmed && (!self.stormy || self.rng.random_ratio(1, 8)) {
+                    probe::reached("sim: recovered after an alarm");
+                    self.ask(host, AdminRequest::Recover);
+                }
+            }
+        }
+        self.later(POLL, move |world| world.attend_to_fork(force_at));
+    }
+
+    /// What an operator must make sure of before forcing an election, or the rest might go on as a second cluster.
+    fn others_are_down_or_near(&self, host: HostId) -> bool {
+        let is_near = |other: HostId| {
+            self.hosts[other].up
+                && !self.hosts[other].frozen
+                && !self.cut.contains(&(host, other))
+                && !self.cut.contains(&(other, host))
+        };
+        self.master_hosts().all(|other| self.hosts[other].lost || is_near(other))
+    }
+
+    fn replace_lost_masters(&mut self) {
+        for host in self.master_hosts() {
+            if std::mem::take(&mut self.hosts[host].lost) {
+                self.masters.insert(host, Default::default());
+                self.start(host);
+            }
+        }
+    }
+}
