@@ -39,7 +39,8 @@ pub struct Deployment {
     pub local_cache_size: Option<u64>,
 }
 
-fn parse_speed(text: &str) -> Result<u64, String> {
+/// Bits a second.
+pub fn parse_speed(text: &str) -> Result<u64, String> {
     let text = text.to_ascii_lowercase();
     let in_unit = |(unit, bits): (&str, f64)| Some(text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * bits);
     let bits = [("gbit", 1e9), ("mbit", 1e6)].into_iter().find_map(in_unit).filter(|bits| (1e6..=1e12).contains(bits));

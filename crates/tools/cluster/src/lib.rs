@@ -32,7 +32,7 @@ mod watch;
 
 pub use bodies::{Bodies, BodyKind};
 pub use cluster::{Cluster, Spec};
-pub use deployment::{Deployment, OnMachine, Worker};
+pub use deployment::{Deployment, OnMachine, Worker, parse_speed};
 pub use files::{copy_data, damage};
 pub use interrupt::{catch_interrupts, interrupted, rest};
 pub use master_folder::Snapshots;

@@ -161,7 +161,7 @@ impl Link {
     fn shape(&self) -> Result<()> {
         // A switch's buffer holds a few milliseconds. A burst under the kernel's 64 KiB packets would split them.
         let (burst, limit) = ((self.bits / 8 / 1000).max(128 << 10), (self.bits / 8 / 200).max(1 << 20));
-        self.set_queue("add", &format!("tbf rate {}bit burst {burst} limit {limit}", self.bits))
+        self.set_queue("replace", &format!("tbf rate {}bit burst {burst} limit {limit}", self.bits))
     }
 
     fn set_queue(&self, verb: &str, queue: &str) -> Result<()> {
@@ -217,6 +217,13 @@ impl Network {
             self.shaped.push(link);
         }
         Ok(())
+    }
+
+    /// Gives one worker machine a link of this speed, in place of the others'.
+    pub fn slow_down_worker(&self, machine: usize, bits: u64) -> Result<()> {
+        let worker = &self.workers[machine];
+        let ends = [(self.core.clone(), worker.ip.to_string()), (worker.clone(), "uplink".to_owned())];
+        ends.into_iter().try_for_each(|sender| Link { sender, bits }.shape())
     }
 
     /// Lifts every link's limit meanwhile, to fill a cache quickly.

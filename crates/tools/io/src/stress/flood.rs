@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kvkeep::{Answer, Status};
+use kvkeep::{Answer, Cause, Status};
 use kvkeep_cluster::{Worker, interrupted, rest, usage::Cost};
 use serde_json::json;
 
@@ -33,20 +33,39 @@ pub enum Call {
 }
 
 #[derive(Clone, Copy)]
-struct Done {
-    prefix: u64,
+pub struct Done {
+    pub prefix: u64,
     usable_blocks: usize,
-    due: Instant,
-    ended: Instant,
+    /// A `get_many` was told that a node could not be reached.
+    was_unreachable: bool,
+    pub due: Instant,
+    pub ended: Instant,
 }
 
-struct Traffic<'a> {
-    call: Call,
-    workers: &'a [Worker],
+#[derive(Clone, Copy)]
+pub struct Traffic<'a> {
+    pub call: Call,
+    pub workers: &'a [Worker],
     /// Loads choose among this many.
-    prefixes: u32,
+    pub prefixes: u32,
     /// Calls a second. Without it, each client makes its next call when its last has ended.
-    rate: Option<f64>,
+    pub rate: Option<f64>,
+}
+
+fn usable_bytes(args: &Args, done: &[Done]) -> f64 {
+    done.iter().map(|one| one.usable_blocks as u64 * args.block_size).sum::<u64>() as f64
+}
+
+/// Up to the end of the last call, since what it brings counts too.
+pub fn gb_per_second(args: &Args, done: &[Done]) -> f64 {
+    let time = done.iter().map(|one| done[done.len() - 1].ended - one.due).max().unwrap_or_default();
+    usable_bytes(args, done) / time.as_secs_f64() / 1e9
+}
+
+pub fn share_on_time(args: &Args, done: &[Done]) -> f64 {
+    let allowance = Duration::from_millis(100) + Duration::from_nanos(args.prefix_bytes());
+    let is_on_time = |one: &&Done| one.usable_blocks == usize::from(args.blocks) && one.ended - one.due <= allowance;
+    done.iter().filter(is_on_time).count() as f64 / done.len() as f64
 }
 
 impl Traffic<'_> {
@@ -54,10 +73,13 @@ impl Traffic<'_> {
         ensure!(!interrupted(), "interrupted");
         let client = self.workers[number % self.workers.len()].client()?;
         let mut prefix = rand::random_range(0..self.prefixes).into();
+        let mut was_unreachable = false;
         let (usable_blocks, ended) = match self.call {
             Call::LoadPrefix => stage.load(&client, prefix)?,
             Call::GetMany => stage.read(prefix, |keys, buffers| {
-                Ok(client.get_many_into(keys, buffers)?.iter().map(Answer::is_hit).collect())
+                let answers = client.get_many_into(keys, buffers)?;
+                was_unreachable = answers.iter().any(|answer| answer.cause == Some(Cause::Unreachable));
+                Ok(answers.iter().map(Answer::is_hit).collect())
             })?,
             Call::SavePrefix => {
                 prefix = FRESH.fetch_add(1, Relaxed);
@@ -65,11 +87,11 @@ impl Traffic<'_> {
                 (answers.iter().take_while(|answer| answer.status == Status::Saved).count(), Instant::now())
             }
         };
-        Ok(Done { prefix, usable_blocks, due, ended })
+        Ok(Done { prefix, usable_blocks, was_unreachable, due, ended })
     }
 
     /// Every call that was due within `length`, in the order in which they ended.
-    fn run(&self, stage: &Stage, length: Duration) -> Result<Vec<Done>> {
+    pub fn run(&self, stage: &Stage, length: Duration) -> Result<Vec<Done>> {
         let in_flight = |rate: f64| (rate * stage.args.timeout.as_secs_f64() * 1.2 + 8.0).min(MOST_IN_FLIGHT) as usize;
         let threads = self.rate.map_or(self.workers.len(), in_flight);
         // Time for the threads to start.
@@ -136,22 +158,19 @@ pub fn flood(args: &Args) -> Result<()> {
             let mut saved = done.iter().rev().filter(|one| one.usable_blocks > 0).take(READ_BACK);
             saved.try_for_each(|one| stage.load(&client, one.prefix).map(drop))?;
         }
-        // Up to the end of the last call, since what it brings counts too.
-        let seconds =
-            done.iter().map(|one| done[done.len() - 1].ended - one.due).max().unwrap_or_default().as_secs_f64();
-        let bytes = done.iter().map(|one| one.usable_blocks as u64 * args.block_size).sum::<u64>() as f64;
-        let allowance = Duration::from_millis(100) + Duration::from_nanos(args.prefix_bytes());
-        let is_on_time =
-            |one: &&Done| one.usable_blocks == usize::from(args.blocks) && one.ended - one.due <= allowance;
+        let bytes = usable_bytes(args, &done);
+        let gb_per_s = gb_per_second(args, &done);
         let (calls, times) = (done.len() as f64, || done.iter().map(|one| one.ended - one.due));
         args.print(json!({
             "call": traffic.call,
             "clients": traffic.workers.len(),
             "offered": offered,
-            "gb_per_s": bytes / seconds / 1e9,
-            "of_allowed": stage.allowed().map(|allowed| bytes / seconds / allowed as f64),
+            "gb_per_s": gb_per_s,
+            "of_allowed": stage.allowed().map(|allowed| gb_per_s * 1e9 / allowed as f64),
             "of_asked": bytes / calls / args.prefix_bytes() as f64,
-            "on_time": done.iter().filter(is_on_time).count() as f64 / calls,
+            "on_time": share_on_time(args, &done),
+            "unreachable": (traffic.call == Call::GetMany).then(|| done.iter().filter(|one| one.was_unreachable).count() as f64 / calls),
+            "server_cpu_s_per_gb": cost.server_cpu_seconds / (bytes / 1e9),
             "p50_ms": percentile_ms(times(), 50),
             "p99_ms": percentile_ms(times(), 99),
             "connections_per_call": cost.network.map(|network| network.connections_opened as f64 / calls),

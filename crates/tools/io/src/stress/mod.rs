@@ -8,6 +8,7 @@ mod lookups;
 mod memory;
 mod space;
 mod stage;
+mod uneven;
 
 use std::{
     ffi::OsString,
@@ -18,7 +19,7 @@ use std::{
 
 use anyhow::Result;
 use clap::value_parser;
-use kvkeep_cluster::{Deployment, percentile};
+use kvkeep_cluster::{Deployment, parse_speed, percentile};
 use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
@@ -29,6 +30,12 @@ enum Scenario {
     Flood,
     /// One tenant's light calls, beside a flood from another
     QuietTenant,
+    /// Calls at --rate from healthy workers, beside --slow-clients that share a --slow-link and never pause
+    SlowWorkers,
+    /// Loads at --rate, beside saves at each of --save-rates
+    BesideSaves,
+    /// Loads at --rate, for each disk. Give --disks of different speeds
+    SlowDrive,
     /// The share of the prefixes' bytes that can be loaded while each node in turn is down
     NodeDown,
     /// Bytes of bodies held, over the size of the disks
@@ -90,6 +97,17 @@ pub struct Args {
     /// The first node's cap, if it has another
     #[arg(long, value_parser = parse_size)]
     slow_node: Option<u64>,
+    /// Numbers of slow workers
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u16).range(1..=8192), default_value = "16")]
+    slow_clients: Vec<u16>,
+    #[arg(long, value_name = "SPEED", value_parser = parse_speed, default_value = "400Mbit")]
+    slow_link: u64,
+    /// Bytes a second of saves
+    #[arg(long, value_delimiter = ',', value_parser = parse_size, default_value = "500MB")]
+    save_rates: Vec<u64>,
+    /// New files or blank devices for the first node, in place of its own disks. They serve for one measurement
+    #[arg(long, value_delimiter = ',', value_name = "PATH,...")]
+    disks: Vec<PathBuf>,
     /// Added to each node's command line, as in --node-arg=--ram-cache=1GiB
     #[arg(long, value_name = "ARG")]
     node_arg: Vec<OsString>,
@@ -106,10 +124,14 @@ pub struct Args {
 /// Fails if a byte was wrong.
 pub fn run(args: Args) -> Result<()> {
     anyhow::ensure!((1..=MAX_OBJECT_BYTES).contains(&args.block_size), "a block is from 1 byte to 1 GiB");
+    anyhow::ensure!(!args.save_rates.contains(&0), "--save-rates must be above zero");
     kvkeep_cluster::catch_interrupts()?;
     let scenario = match args.scenario {
         Scenario::Flood => flood::flood,
         Scenario::QuietTenant => flood::quiet_tenant,
+        Scenario::SlowWorkers => uneven::slow_workers,
+        Scenario::BesideSaves => uneven::beside_saves,
+        Scenario::SlowDrive => uneven::slow_drive,
         Scenario::NodeDown => space::node_down,
         Scenario::Held => space::held,
         Scenario::SharedPrefix => space::shared_prefix,

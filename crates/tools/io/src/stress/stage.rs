@@ -37,6 +37,13 @@ impl<'a> Stage<'a> {
         for (node, cap) in cluster.nodes.iter_mut().zip(caps(args)) {
             node.argv.extend(cap.map(|cap| format!("--bandwidth={cap}").into()));
         }
+        if !args.disks.is_empty() {
+            let argv = &mut cluster.nodes[0].argv;
+            while let Some(flag) = argv.iter().position(|word| word == "--disk") {
+                argv.drain(flag..flag + 2);
+            }
+            argv.extend(args.disks.iter().flat_map(|disk| ["--disk".into(), disk.into()]));
+        }
         change(&mut cluster)?;
         cluster.start_all()?;
         cluster.wait_ready()?;

@@ -1,0 +1,114 @@
+#!/usr/bin/env bash
+# One node on drives of known speeds, beside saves, a slow drive and slow workers. Takes root, fio, and 20 GB of memory.
+# The drives are loop devices over files in memory, which a control group slows down.
+#
+#   benchmarks/drives.sh [saves] [slow-drive] [slow-workers] [crowd] [speed] [wide]
+#
+# FILE_SYSTEMS lists any of ext4, xfs and raw. KVKEEP names the program.
+set -euo pipefail
+kvkeep=${KVKEEP:-target/release/kvkeep} duration=${DURATION:-10s}
+work=$(mktemp -d -p /dev/shm) devices=() disks=
+if [[ -d /sys/fs/cgroup/blkio ]]; then group=/sys/fs/cgroup/blkio/kvkeep-$$; else group=/sys/fs/cgroup/kvkeep-$$; fi
+
+remove_drives() {
+    for device in "${devices[@]}"; do
+        if findmnt "$device" >/dev/null; then umount "$device"; fi
+        losetup --detach "$device"
+    done
+    if [[ -d $group ]]; then rmdir "$group"; fi
+    rm -rf "$work"/drive-*
+    devices=()
+}
+trap 'remove_drives; rm -rf "$work"' EXIT
+
+# FILE_SYSTEM COUNT GIB. Each has room for a disk of that size, and their paths go to $disks.
+make_drives() {
+    remove_drives
+    mkdir "$group"
+    local paths=() number
+    for number in $(seq "$2"); do
+        fallocate --length "$(($3 * 1024 + 400))MiB" "$work/drive-$number.image"
+        devices+=("$(losetup --find --show "$work/drive-$number.image")")
+        case $1 in
+        raw) paths+=("${devices[-1]}") && continue ;;
+        ext4) mkfs.ext4 -q -m 0 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 -T largefile "${devices[-1]}" ;;
+        xfs) mkfs.xfs -q -K "${devices[-1]}" ;;
+        esac
+        mkdir "$work/drive-$number"
+        mount "${devices[-1]}" "$work/drive-$number"
+        paths+=("$work/drive-$number/disk")
+    done
+    disks=$(IFS=, && echo "${paths[*]}")
+}
+
+# read|write BYTES_A_SECOND, of the first drive.
+limit() {
+    local number
+    number=$(lsblk --noheadings --nodeps --raw --output MAJ:MIN "${devices[0]}")
+    if [[ -e $group/io.max ]]; then
+        echo "$number ${1:0:1}bps=$2" >"$group/io.max"
+    else
+        echo "$number $2" >"$group/blkio.throttle.$1_bps_device"
+    fi
+}
+
+stress() { (
+    echo $BASHPID >"$group/cgroup.procs"
+    exec "$kvkeep" bench stress "$@" --deployed --bodies random --nodes 1 --node-arg=--ram-cache=0 --duration "$duration" \
+        --dir "$work" --disks "$disks"
+); }
+
+# read|write. The first drive's best in GB/s, with the raw device in place of its file system.
+raw_rate() {
+    fio --name raw --filename "${devices[0]}" --direct 1 --rw "$1" --bs 1M --ioengine io_uring --iodepth 8 --numjobs 4 \
+        --offset_increment 24% --size 24% --time_based --runtime 3 --group_reporting --output-format json |
+        python3 -c "import json, sys; print(round(json.load(sys.stdin)['jobs'][0]['$1']['bw_bytes'] / 1e9, 2))"
+}
+
+saves() {
+    make_drives "$1" 1 12
+    limit write 400000000
+    stress beside-saves --disk-size 12GiB --prefixes 32 --rate 20 --save-rates "${SAVE_RATES:-540MB,1600MB}"
+}
+
+slow-drive() {
+    make_drives "$1" 4 1
+    limit read 50000000
+    stress slow-drive --disk-size 1GiB --prefixes 256 --blocks 1 --block-size 4MiB --rate 100
+}
+
+slow-workers() {
+    for count in ${SLOW_CLIENTS:-16 1000}; do
+        make_drives "$1" 1 2
+        stress slow-workers --disk-size 2GiB --prefixes 32 --rate 20 --slow-clients "$count"
+    done
+}
+
+crowd() {
+    make_drives "$1" 1 1
+    stress flood --disk-size 1GiB --calls get-many --clients 4000 --prefixes 1 --blocks 32 --block-size 256KiB --node-link 10Gbit
+}
+
+speed() {
+    for size in ${SIZES:-2MB 40MB}; do
+        for call in load-prefix save-prefix; do
+            make_drives "$1" 1 6
+            stress flood --disk-size 6GiB --calls "$call" --clients 8 --prefixes 16 --blocks 4 --block-size "$size"
+        done
+    done
+    make_drives raw 1 6
+    echo "raw device: writes $(raw_rate write) GB/s, reads $(raw_rate read) GB/s"
+}
+
+wide() {
+    make_drives "$1" 8 1
+    stress flood --disk-size 1GiB --clients "${WIDE_CLIENTS:-6000}" --prefixes 512 --blocks 1 --block-size 8MiB --rate "${WIDE_RATE:-1500}"
+}
+
+(($#)) || set -- saves slow-drive slow-workers crowd speed wide
+for scenario; do
+    for file_system in ${FILE_SYSTEMS:-ext4}; do
+        echo "== $scenario, $file_system"
+        "$scenario" "$file_system"
+    done
+done
