@@ -39,8 +39,7 @@ def stack():
 @pytest.fixture
 def checkout(stack, monkeypatch):
     """A working folder with the checkout's dist/ and deploy/. A failed test shows the end of each log in it."""
-    # In memory, since a disk that other work stalls for a second counts as failed.
-    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/run")))
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     folder.chmod(0o755)
     for name in "dist", "deploy":
         (folder / name).symlink_to(ROOT / name)

@@ -1,5 +1,4 @@
 import contextlib
-import shutil
 import tempfile
 import uuid
 
@@ -9,15 +8,10 @@ from rig import PATIENCE, Cluster
 from kvkeep import Client
 
 
-def scratch_folder():
-    """In memory if there is room, since a disk that other work stalls for a second counts as failed."""
-    return tempfile.TemporaryDirectory(dir="/dev/shm" if shutil.disk_usage("/dev/shm").free > 4 << 30 else None)
-
-
 @pytest.fixture(scope="session")
 def cluster():
     """For the tests that break nothing."""
-    with scratch_folder() as folder, Cluster(folder, masters=3, nodes=3, disk_size="384MiB") as cluster:
+    with tempfile.TemporaryDirectory() as folder, Cluster(folder, masters=3, nodes=3, disk_size="384MiB") as cluster:
         yield cluster
 
 
@@ -37,10 +31,10 @@ def stack():
 @pytest.fixture
 def folder(stack):
     """Unlike `tmp_path`, it is deleted at once, since disk files are large."""
-    return stack.enter_context(scratch_folder())
+    return stack.enter_context(tempfile.TemporaryDirectory())
 
 
 @pytest.fixture
 def start(stack):
     """Starts a cluster that the test may break."""
-    return lambda **shape: stack.enter_context(Cluster(stack.enter_context(scratch_folder()), **shape))
+    return lambda **shape: stack.enter_context(Cluster(stack.enter_context(tempfile.TemporaryDirectory()), **shape))

@@ -95,7 +95,10 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Resul
             status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
         if !disk.is_empty() {
             ensure!(disk.draining, "the drain of {id} was cancelled");
-            ensure!(is_online(disk), "{id} is dormant, and will drain when its node returns");
+            ensure!(
+                is_online(disk),
+                "{id} is dormant, and will drain when its node returns and its drive works. To give up its objects, forget it"
+            );
             ensure!(has_target, "no other disk can take the objects of {id}: add one, or use --cancel");
         }
         Ok(disk.objects + disk.writing)

@@ -8,17 +8,10 @@ use std::{
     process::{Command, Output, Stdio},
 };
 
-use kvkeep_cluster::{Spec, spawn_tied};
+use kvkeep_cluster::spawn_tied;
 use kvkeep_protocol::Address;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
-
-/// For tests that count on every disk answering throughout. One that a shared drive holds up for 0.7 s rightly leaves
-/// lookups and placement.
-pub fn in_ram(spec: Spec) -> Spec {
-    let has_room = rustix::fs::statvfs("/dev/shm").is_ok_and(|space| space.f_bavail * space.f_frsize > 4 << 30);
-    Spec { scratch: has_room.then(|| "/dev/shm".into()), ..spec }
-}
 
 pub fn command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
     let mut command = Command::new(PROGRAM);

@@ -117,7 +117,7 @@ fn a_node_is_drained_and_forgotten() {
 
 #[test]
 fn the_primary_is_handed_round() {
-    let unavailable = under_load(&mut Site::open(in_ram(roomy())), |site, load| {
+    let unavailable = under_load(&mut Site::open(roomy()), |site, load| {
         for master in site.cluster.addresses().iter().cycle().take(5) {
             site.cluster.wait_ready().unwrap();
             site.run(&["handover", "--to", master.as_str()]).succeeds();
@@ -142,7 +142,7 @@ fn every_process_is_restarted_in_turn() {
 
 #[test]
 fn certificates_and_the_authority_are_rotated_with_no_restart() {
-    let unavailable = under_load(&mut Site::secured(in_ram(roomy())), |site, load| {
+    let unavailable = under_load(&mut Site::secured(roomy()), |site, load| {
         let epoch = site.cluster.status().unwrap().epoch;
         let old = site.cluster.dir().join("old-operator.pem");
         std::fs::copy(site.credentials().unwrap().join("operator.pem"), &old).unwrap();

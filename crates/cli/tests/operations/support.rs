@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 };
 
 use crate::common::PROGRAM;
-pub use crate::common::{Ran, command, get, http, in_ram, kvkeep, metric};
+pub use crate::common::{Ran, command, get, http, kvkeep, metric};
 
 /// Two chunks.
 pub const SIZE: usize = 300_000;

@@ -23,7 +23,7 @@ fn it_moves_every_byte_measures_the_limits_and_cleans_up() -> Result<()> {
 
 #[test]
 fn it_leaves_nothing_on_a_running_cluster() -> Result<()> {
-    let rig = Rig::with(in_ram(spec(2)))?;
+    let rig = Rig::with(spec(2))?;
     rig.run(&[&["bench", "io"][..], &SMALL].concat()).succeeds();
     assert_eq!(rig.dump()?.len(), 0);
     rig.finish()
@@ -31,7 +31,7 @@ fn it_leaves_nothing_on_a_running_cluster() -> Result<()> {
 
 #[test]
 fn it_sustains_gets_at_each_rate_and_refuses_a_start_that_has_passed() -> Result<()> {
-    let rig = Rig::with(in_ram(spec(2)))?;
+    let rig = Rig::with(spec(2))?;
     let sustain = [&["bench", "io", "--sustain", "1s"][..], &SMALL[..8]].concat();
     let report = rig.run(&[&sustain[..], &["--rates", "0,12MB", "--json"]].concat()).json();
     let rates: Vec<_> = report["rows"].as_array().unwrap().iter().map(|row| row["gb_per_second"].as_f64()).collect();

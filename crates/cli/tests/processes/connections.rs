@@ -68,7 +68,7 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 
 #[test]
 fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_can() -> Result<()> {
-    let (rig, firewalls) = behind_firewalls(Cluster::plan(in_ram(spec(3)))?)?;
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(3))?)?;
     let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[20 * KB]));
     let mut numbers = 0..;
     let mut save = || {
@@ -99,7 +99,7 @@ fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_ca
 #[test]
 fn a_path_that_drops_only_large_packets_is_avoided_and_named_until_it_is_mended() -> Result<()> {
     for drops_large in [[true, true], [false, true], [true, false]] {
-        let (rig, firewalls) = behind_firewalls(Cluster::plan(in_ram(spec(3)))?)?;
+        let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(3))?)?;
         let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[MB / 2]));
         let everywhere = Objects::new("everywhere", 12, &[MB / 2]);
         everywhere.put(&rig.client.with_options(PutOptions { copies: 3, ..PutOptions::default() }))?;

@@ -2,6 +2,8 @@
 
 use std::{fs, os::unix::fs::MetadataExt};
 
+use kvkeep_protocol::admin::Problem;
+
 use crate::support::*;
 
 #[test]
@@ -53,6 +55,48 @@ fn puts_avoid_a_failing_disk_and_return_to_it_unaided() -> Result<()> {
     })?;
     rig.all_hit(&meanwhile)?;
     load.end_intact(&rig)?;
+    rig.finish()
+}
+
+#[test]
+fn a_drive_that_fails_every_read_and_write_is_replaced_and_named_until_it_returns() -> Result<()> {
+    let rig = Rig::new(3)?;
+    let (disk, file) = (rig.disk_of(0)?.id, &rig.nodes[0].data);
+    let mut single = Vec::new();
+    for number in 0.. {
+        let object = rig.put(&format!("single{number}"), 1, &[300 * KB])?;
+        single.extend((rig.locate(&object.keys()[0])?.copies[0].namespace == disk).then_some(object));
+        if single.len() == 2 {
+            break;
+        }
+    }
+    let copied = Objects::new("copied", 20, &[KB]);
+    copied.put(&rig.client.with_options(kvkeep::PutOptions { copies: 2, ..Default::default() }))?;
+
+    // No write may land, and every read ends short.
+    Rig::limit_writes(&rig.nodes[0], Some(0))?;
+    let contents = fs::read(file)?;
+    fs::File::create(file)?;
+    assert_eq!(single[0].try_get(&rig.client)?[0].status, Status::Unavailable);
+    let is_named = |problem: &Problem| problem.kind == "drive_failed" && problem.subject == disk.to_string();
+    rig.wait_for("the drive to be named", |status| status.problems.iter().any(is_named))?;
+    assert_eq!(rig.client.exists(&single[0].keys())?, [false]);
+    single[0].put(&rig.client)?;
+    rig.all_hit(&single[0])?;
+    rig.run(&["drain", &disk.to_string()]).fails(1, "its drive works");
+    eventually("the copies to be made again", || {
+        let locations = copied.keys().iter().map(|key| rig.locate(key)).collect::<Result<Vec<_>>>()?;
+        Ok(locations.iter().all(|location| location.copies.len() == 2))
+    })?;
+    assert!(rig.status()?.problems.iter().any(is_named));
+
+    fs::write(file, contents)?;
+    Rig::limit_writes(&rig.nodes[0], None)?;
+    eventually("its objects to return", || Ok(single[1].hits(&rig.client)?.len() == 1))?;
+    rig.run(&["drain", &disk.to_string()]).succeeds();
+    rig.all_hit(&single[1])?;
+    rig.all_hit(&copied)?;
+    assert!(!rig.status()?.problems.iter().any(is_named));
     rig.finish()
 }
 

@@ -47,7 +47,7 @@ fn beside<T>(
 #[test]
 fn small_disks_evict_nothing_while_a_large_slow_one_has_room() -> Result<()> {
     let node_args = vec!["--bandwidth=40MB".into()];
-    let mut cluster = Cluster::plan(in_ram(Spec { disk_size: 32 << 20, node_args, ..spec(3) }))?;
+    let mut cluster = Cluster::plan(Spec { disk_size: 32 << 20, node_args, ..spec(3) })?;
     cluster.spec.disk_size = 384 << 20;
     cluster.plan_node()?;
     let rig = Rig::start(cluster)?;

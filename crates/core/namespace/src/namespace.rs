@@ -72,7 +72,7 @@ impl Namespace {
             _ if self.silent => Visibility::Hidden,
             (State::Serving(serving), Health::Good | Health::ReadOnly | Health::Behind) => Visibility::Visible(serving),
             // A disk that can't write can't persist a fence either.
-            (State::Quarantined(_), Health::Good) => Visibility::Soon,
+            (State::Quarantined(_), Health::Good | Health::Behind) => Visibility::Soon,
             _ => Visibility::Hidden,
         }
     }

@@ -212,7 +212,9 @@ impl Namespaces {
     pub fn link(&mut self, now: Time, number: NamespaceNumber, link: ConnectionId) {
         self.at(number).link = Some(link);
         self.at(number).releases.open_window();
-        self.heard(now, number, self[number].health);
+        // Its heartbeats will say if the drive is still down.
+        let health = self[number].health;
+        self.heard(now, number, if health.is_down() { Health::Good } else { health });
     }
 
     pub fn unlink(&mut self, closed: &BTreeSet<ConnectionId>) {
@@ -227,8 +229,12 @@ impl Namespaces {
     /// Returns whether that is news.
     pub fn heard(&mut self, now: Time, number: NamespaceNumber, health: Health) -> bool {
         let namespace = self.at(number);
-        let is_news = namespace.silent || namespace.health != health;
-        (namespace.heard, namespace.silent, namespace.health) = (now, false, health);
+        let mut is_news = mem::replace(&mut namespace.health, health) != health;
+        // A node that is up renews no lease for a drive that is down, so that drive's copies are made again.
+        if !health.is_down() {
+            namespace.heard = now;
+            is_news |= mem::take(&mut namespace.silent);
+        }
         self.version += u64::from(is_news);
         is_news
     }

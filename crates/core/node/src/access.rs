@@ -5,7 +5,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use kvkeep_protocol::{Extent, ExtentGeneration};
 
-use crate::Disk;
+use crate::{Direction, Disk};
 
 /// Pairs a finished write with its [`Effect::WriteDone`](crate::Effect::WriteDone).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +21,10 @@ pub struct Access {
 }
 
 impl Access {
+    pub(crate) fn direction(&self) -> Direction {
+        if self.writes { Direction::Write } else { Direction::Read }
+    }
+
     /// The copy's bytes of disk.
     pub fn footprint(&self) -> u64 {
         self.extents.iter().map(|extent| extent.length).sum()

@@ -179,26 +179,41 @@ impl Reader {
         &self.layout.identity
     }
 
-    /// Reads a chunk into `buffer` and verifies it there. `None` if it is corrupt. `buffer` is [`BUFFER_BYTES`] long,
-    /// or the footprint if that is less.
+    /// [`Self::read_span`] of one chunk.
     pub fn read(&self, pin: &Pin, disk: &impl Disk, index: u32, buffer: &mut [u8]) -> io::Result<Option<Verified>> {
+        Ok(self.read_span(pin, disk, index..index + 1, buffer)?.and_then(|mut chunks| chunks.pop()))
+    }
+
+    /// Reads neighbouring chunks into `buffer` with one I/O, and verifies them there. `None` if any is corrupt. `buffer`
+    /// is [`BUFFER_BYTES`] long and a chunk longer for each but the first, or the footprint if that is less.
+    pub fn read_span(
+        &self,
+        pin: &Pin,
+        disk: &impl Disk,
+        span: Range<u32>,
+        buffer: &mut [u8],
+    ) -> io::Result<Option<Vec<Verified>>> {
         let layout = &self.layout;
-        // The only chunk of an object comes with its table, in one I/O.
-        let mut holds_from = None;
+        // An object that is read whole comes with its table, in the same I/O.
+        let mut is_in_buffer = false;
         let table = self.table.get_or_init(|| {
-            let at = if layout.chunks() == 1 { *holds_from.insert(0) } else { block_start(layout.table_at()) };
+            is_in_buffer = span.len() == layout.chunks();
+            let at = if is_in_buffer { 0 } else { block_start(layout.table_at()) };
             let tail = &mut buffer[..layout.footprint - at];
             pin.read(disk, at as u64, tail).map_err(|error| error.kind())?;
             Ok(layout.parse_table(&tail[layout.table_at() - at..]))
         });
         let Some(table) = table.as_ref().map_err(|kind| *kind)? else { return Ok(None) };
-        let Chunk { ref bytes, checksum } = table[index as usize];
-        let at = block_start(bytes.start);
-        if holds_from.is_none() {
-            pin.read(disk, at as u64, &mut buffer[..bytes.end.next_multiple_of(BLOCK) - at])?;
+        let chunks = &table[span.start as usize..span.end as usize];
+        let at = block_start(chunks[0].bytes.start);
+        if !is_in_buffer {
+            pin.read(disk, at as u64, &mut buffer[..end_of(chunks).next_multiple_of(BLOCK) - at])?;
         }
-        let bytes = bytes.start - at..bytes.end - at;
-        let is_intact = layout.identity.checksum(index, &buffer[bytes.clone()]) == checksum;
-        Ok((is_intact || probe::broken(Guard::NodeVerifies)).then_some(Verified { bytes, checksum }))
+        let verify = |(index, chunk): (u32, &Chunk)| {
+            let bytes = chunk.bytes.start - at..chunk.bytes.end - at;
+            let is_intact = layout.identity.checksum(index, &buffer[bytes.clone()]) == chunk.checksum;
+            (is_intact || probe::broken(Guard::NodeVerifies)).then_some(Verified { bytes, checksum: chunk.checksum })
+        };
+        Ok(span.zip(chunks).map(verify).collect())
     }
 }

@@ -14,6 +14,10 @@ pub trait Disk {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes`, or fails having written any part of them.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes writes that don't overlap. A disk may join those that come in the order of their offsets.
+    fn write_each(&self, writes: &[(u64, Vec<u8>)]) -> io::Result<()> {
+        writes.iter().try_for_each(|(offset, bytes)| self.write_at(*offset, bytes))
+    }
     fn sync(&self) -> io::Result<()>;
     /// Makes the disk at least this long, with its space reserved. Bytes that this adds read as zero.
     fn allocate(&self, size: u64) -> io::Result<()>;
@@ -40,6 +44,7 @@ struct Memory {
     /// What each unsynced write replaced, oldest first.
     undo: Vec<(usize, Vec<u8>)>,
     failing: bool,
+    unreadable: bool,
 }
 
 impl Memory {
@@ -60,6 +65,11 @@ impl MemoryDisk {
     /// While set, writes and syncs fail. Reads go on working.
     pub fn set_failing(&self, failing: bool) {
         self.memory().failing = failing;
+    }
+
+    /// While set, reads fail.
+    pub fn set_unreadable(&self, unreadable: bool) {
+        self.memory().unreadable = unreadable;
     }
 
     /// Cuts the power. `survives` decides for each sector of each unsynced write.
@@ -91,6 +101,9 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let memory = self.memory();
+        if memory.unreadable {
+            return Err(io::Error::other("the disk can't be read"));
+        }
         let start = offset as usize;
         buffer.copy_from_slice(memory.bytes.get(start..start + buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -5,11 +5,12 @@
 
 pub(crate) mod erase;
 
-use std::{io, time::Duration};
+use std::{io, sync::OnceLock, time::Duration};
 
 use kvkeep_protocol::{
     Time,
     data::Refusal,
+    limits::BLOCK_BYTES,
     mount::Mark,
     probe::{self, Guard},
 };
@@ -31,6 +32,8 @@ pub struct Flush {
     covers: Vec<Access>,
     superblock: Option<Superblock>,
     erasing: Option<Step>,
+    /// If it begins with a trial read: whether that worked, once it is known.
+    trial_read: Option<OnceLock<bool>>,
 }
 
 impl Flush {
@@ -41,8 +44,14 @@ impl Flush {
 
     /// The first half of [`Self::run`].
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
+        if let Some(succeeded) = &self.trial_read {
+            let outcome = disk.read_at(0, &mut [0; BLOCK_BYTES as usize]);
+            let outcome = outcome.or_else(|_| disk.read_at(BLOCK_BYTES, &mut [0; BLOCK_BYTES as usize]));
+            succeeded.get_or_init(|| outcome.is_ok());
+            outcome?;
+        }
         self.erasing.iter().flat_map(|step| &step.gaps).try_for_each(|&gap| disk.zero(gap))?;
-        self.writes.iter().try_for_each(|(offset, bytes)| disk.write_at(*offset, bytes))
+        disk.write_each(&self.writes)
     }
 
     /// The second half of [`Self::run`].
@@ -85,7 +94,7 @@ impl Node {
         let wanted = self.can_erase()
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
-            || self.monitor.is_failing()
+            || self.monitor.wants_trial_read()
             || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
@@ -116,12 +125,17 @@ impl Node {
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
-        Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock, erasing })
+        let trial_read = self.monitor.wants_trial_read().then(OnceLock::new);
+        self.monitor.trial_read_began();
+        Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock, erasing, trial_read })
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {
         self.flusher.running_since = None;
         flush.erasing.into_iter().for_each(|step| self.finish_erasing(step, succeeded));
+        if let Some(could_read) = flush.trial_read.and_then(OnceLock::into_inner) {
+            self.monitor.trial_read_ended(could_read);
+        }
         if !succeeded {
             // The kernel reports a lost page once and then calls it clean, so a later sync proves nothing about any
             // byte written so far. That includes writes that this flush did not cover.

@@ -4,9 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{ExtentGeneration, Time, mount::Health};
 
-/// With I/O waiting and none ending for this long, the disk is stalled.
-const STALLED_AFTER: Duration = Duration::from_millis(700);
-/// A sync that takes this long sends puts elsewhere.
+use crate::Direction;
+
+/// With I/O in flight and none ending for this long, transfers stop waiting for it. Shared drives pause for a second or
+/// two, and a put that is sent elsewhere after this still has time left of the default deadline.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+/// A write or a sync that takes this long sends new puts elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
@@ -16,8 +19,12 @@ const MAX_SUSPECTS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    in_flight: usize,
-    last_progress: Time,
+    /// By [`Direction`].
+    activity: [Activity; 2],
+    /// A read has failed since the last trial read began.
+    is_in_doubt: bool,
+    /// The last trial read failed.
+    is_unreadable: bool,
     /// Set from a failed write until a flush succeeds: when to try the next one.
     resting_until: Option<Time>,
     rest: Duration,
@@ -26,17 +33,47 @@ pub(crate) struct Monitor {
     suspects: BTreeMap<ExtentGeneration, (u8, u64)>,
 }
 
+#[derive(Default)]
+struct Activity {
+    in_flight: usize,
+    /// When an I/O last ended, or the first of these began.
+    waiting_since: Time,
+    last_ended: Time,
+}
+
+impl Activity {
+    fn waited(&self, now: Time) -> Duration {
+        if self.in_flight > 0 { now - self.waiting_since } else { Duration::ZERO }
+    }
+}
+
 impl Monitor {
-    pub fn io_began(&mut self, now: Time) {
-        if self.in_flight == 0 {
-            self.last_progress = now;
+    pub fn io_began(&mut self, now: Time, direction: Direction) {
+        let activity = &mut self.activity[direction as usize];
+        if activity.in_flight == 0 {
+            activity.waiting_since = now;
         }
-        self.in_flight += 1;
+        activity.in_flight += 1;
     }
 
-    pub fn io_ended(&mut self, now: Time) {
-        self.in_flight -= 1;
-        self.last_progress = now;
+    pub fn io_ended(&mut self, now: Time, direction: Direction) {
+        let activity = &mut self.activity[direction as usize];
+        activity.in_flight -= 1;
+        activity.waiting_since = now;
+        activity.last_ended = now;
+    }
+
+    /// Whether the next flush should try to read the superblock, which tells a bad copy from a bad drive.
+    pub fn wants_trial_read(&self) -> bool {
+        self.is_in_doubt || self.is_failing()
+    }
+
+    pub fn trial_read_began(&mut self) {
+        self.is_in_doubt = false;
+    }
+
+    pub fn trial_read_ended(&mut self, succeeded: bool) {
+        self.is_unreadable = !succeeded;
     }
 
     pub fn write_failed(&mut self, now: Time) {
@@ -69,6 +106,7 @@ impl Monitor {
 
     /// Whether to give this copy up. An outage of the whole disk condemns nothing, since it may pass.
     pub fn read_failed(&mut self, generation: ExtentGeneration) -> bool {
+        self.is_in_doubt = true;
         if self.suspects.len() >= MAX_SUSPECTS {
             self.suspects.clear();
         }
@@ -78,12 +116,28 @@ impl Monitor {
         *strikes >= STRIKES && self.suspects.remove(&generation).is_some()
     }
 
+    /// Whether I/O in this direction has been stuck for too long to wait for.
+    pub fn is_stalled(&self, now: Time, direction: Direction, flushing_since: Option<Time>) -> bool {
+        self.waited(now, direction, flushing_since) >= STALLED_AFTER
+    }
+
+    fn waited(&self, now: Time, direction: Direction, flushing_since: Option<Time>) -> Duration {
+        let for_flush = flushing_since.filter(|_| direction == Direction::Write).map(|since| now - since);
+        self.activity[direction as usize].waited(now).max(for_flush.unwrap_or_default())
+    }
+
     pub fn health(&self, now: Time, flushing_since: Option<Time>) -> Health {
-        if self.in_flight > 0 && now - self.last_progress >= STALLED_AFTER {
+        let [reads, writes] = &self.activity;
+        // A drive whose writes are stuck keeps its objects in sight for as long as it shows that it can read them.
+        let is_stalled = reads.waited(now) >= STALLED_AFTER
+            || writes.waited(now) >= STALLED_AFTER && now - reads.last_ended >= STALLED_AFTER;
+        if self.is_unreadable {
+            Health::Failed
+        } else if is_stalled {
             Health::Stalled
         } else if self.is_failing() {
             Health::ReadOnly
-        } else if flushing_since.is_some_and(|since| now - since >= BEHIND_AFTER) {
+        } else if self.waited(now, Direction::Write, flushing_since).max(reads.waited(now)) >= BEHIND_AFTER {
             Health::Behind
         } else {
             Health::Good

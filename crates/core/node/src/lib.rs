@@ -11,8 +11,8 @@
 //! | Read | [`Node::begin_read`]; for each chunk [`Node::pin`], [`Reader::read`], [`Node::finish_read`] |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
 //!
-//! After any of these, carry out [`Node::take_effects`] in order. A process's disks share a [`Scheduler`] for each
-//! direction, which says when each transfer may begin, and a [`Cache`].
+//! After any of these, carry out [`Node::take_effects`] in order. Each disk has a [`Scheduler`] for each direction, which
+//! says when a transfer may begin, and a [`DriveQueue`], which says when an I/O may. A process's disks share a [`Cache`].
 
 mod access;
 mod audit;
@@ -20,9 +20,11 @@ mod body;
 mod cache;
 mod copies;
 mod disk;
+mod drive_queue;
 mod flush;
 mod health;
 mod index;
+mod meter;
 mod node;
 mod ranges;
 mod schedule;
@@ -36,9 +38,11 @@ pub use audit::{Audit, audit};
 pub use body::{BUFFER_BYTES, Reader, Verified, Writer};
 pub use cache::{Cache, ChunkKey};
 pub use disk::{Disk, MemoryDisk};
+pub use drive_queue::{Direction, DriveQueue, Issued};
 pub use flush::Flush;
+pub use meter::LinkMeter;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
-pub use schedule::{Decision, Scheduler};
+pub use schedule::{Decision, Pace, Scheduler};
 pub use superblock::{
     FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
 };

@@ -11,7 +11,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Access, Disk, OpenError, WriteId,
+    Access, Direction, Disk, OpenError, WriteId,
     copies::Copies,
     flush::{Flusher, erase::Eraser},
     health::Monitor,
@@ -153,6 +153,11 @@ impl Node {
 
     pub fn health(&self, now: Time) -> Health {
         self.monitor.health(now, self.flusher.running_since)
+    }
+
+    /// Whether transfers in this direction should give up on the drive, and not wait for it.
+    pub fn is_stalled(&self, now: Time, direction: Direction) -> bool {
+        self.monitor.is_stalled(now, direction, self.flusher.running_since)
     }
 
     pub(crate) fn next_serial(&mut self) -> u64 {

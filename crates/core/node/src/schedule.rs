@@ -1,9 +1,25 @@
-//! When each transfer may begin, in one direction of a node's link.
+//! When each transfer may begin, for one drive in one direction.
 //!
 //! TCP shares a full link by the connection, so if everything ran at once, everything would be half done at its
-//! deadline. Instead a window bounds the bytes that are running, and the rest wait in order. The window follows the time
-//! that transfers take, whether the link, a disk or the CPU is the limit, and needs to know none of their speeds. Each
-//! tenant has an equal share of it. What can't finish in time is refused, as early as that is known.
+//! deadline. Instead peers take turns, and the rest wait in order. What can't finish in time is refused, as early as that
+//! is known.
+//!
+//! Three things can hold a transfer up, and each has a limit of its own, which follows how long transfers take:
+//!
+//! | What is full | Limit |
+//! |---|---|
+//! | A peer's own link | The bytes that its [`Flow`] may have running |
+//! | The node's link or CPU | The turns of each [`Queue`] |
+//! | The drive | The same turns, since each drive has its own scheduler, and below them its [`DriveQueue`](crate::DriveQueue) |
+//!
+//! From the node, peers behind a full link of their own look just like peers of a full node. So each [`Pace`] of peer has
+//! its own queue, in each tenant. Slow peers then wait only for each other. If it is the node that is full, all peers
+//! become slow, and still take turns.
+//!
+//! No decision walks the peers, and a tick walks only those that have a turn.
+
+mod flow;
+mod queue;
 
 use std::{
     cmp::Reverse,
@@ -14,18 +30,21 @@ use std::{
 use kvkeep_protocol::{
     TenantId, Time,
     data::{Begin, TransferId},
-    limits::{SILENT_AFTER, TRANSFER_TICK},
     probe, time_for,
 };
 
-/// The window grows while transfers run for less than this and [`time_for`] their own bytes, and shrinks otherwise.
+pub use self::flow::Pace;
+use self::{
+    flow::{Flow, Lesson, MIN_WINDOW, Transfer},
+    queue::Queue,
+};
+
+/// A transfer should run for no longer than this and [`time_for`] its bytes. That is half of what a load may take.
 const TARGET: Duration = Duration::from_millis(50);
-const MIN_WINDOW: u64 = 4 << 20;
-const FIRST_WINDOW: u64 = 16 << 20;
-/// One peer's transfers count for at most this part of its tenant's share, since its own link may be what is slow.
-const MIN_PEERS: u64 = 8;
 /// A tenant's further transfers are refused. These take about 100 MB.
 const MAX_TRANSFERS: usize = 1 << 18;
+/// For this long, one quick transfer shows that the slow peers are slow by themselves.
+const QUICK_MEMORY: Duration = Duration::from_secs(1);
 
 /// Whether work that should take `expected` is worth beginning. A third of the time is kept for bad luck.
 fn fits(expected: Duration, time_left: Duration) -> bool {
@@ -35,124 +54,153 @@ fn fits(expected: Duration, time_left: Duration) -> bool {
 /// `P` names a peer: a session, or whatever stands for one.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decision<P> {
-    /// With when it is due. Of a peer's running transfers, the earliest due should move first.
-    Start(P, TransferId, Time),
+    /// With when it is due, and how its peer has done lately. Of a peer's running transfers, the earliest due should
+    /// move first.
+    Start(P, TransferId, Time, Pace),
     /// The scheduler has forgotten it.
     Refuse(P, TransferId),
 }
 
 pub struct Scheduler<P> {
-    /// Only those with transfers. Nodes that copy from this one count as the tenant `None`.
-    tenants: BTreeMap<Option<TenantId>, BTreeMap<P, Peer>>,
-    window: u64,
-    /// How long the latest window of bytes ran for, on average.
-    typical: Duration,
+    /// Nodes that copy from this one count as the tenant `None`.
+    tenants: BTreeMap<Option<TenantId>, Tenant<P>>,
+    /// Every peer that has asked for anything, until it leaves.
+    flows: BTreeMap<P, Flow>,
+    with_turn: BTreeSet<P>,
+    deadlines: BTreeSet<(Time, P, TransferId)>,
+    /// When a peer last showed that the node had room, by moving as fast as any should.
+    last_quick: Option<Time>,
+    /// The highest rate of any other peer, in bytes a second, since there were last no transfers.
+    best_slow_rate: f64,
     decisions: Vec<Decision<P>>,
 }
 
-/// The writes likeliest to be read go first. Otherwise the earliest due does.
-type Rank = (Reverse<u8>, Time, TransferId);
-
-#[derive(Default)]
-struct Peer {
-    transfers: BTreeMap<TransferId, Transfer>,
-    waiting: BTreeSet<Rank>,
-    waiting_bytes: u64,
-    running_bytes: u64,
-    /// The call of the last transfer admitted. The rest of that call is admitted too, so that prefixes come whole.
-    admitted: Option<u64>,
-    /// Ticks since it last moved a chunk, while it had something running.
-    idle_ticks: u32,
-    /// Its transfers are not using the link, so they count for nothing.
-    is_stalled: bool,
+struct Tenant<P> {
+    /// By [`Pace`].
+    queues: [Queue<P>; 3],
+    flows: usize,
+    transfers: usize,
 }
 
-struct Transfer {
-    rank: Rank,
-    bytes: u64,
-    arrived: Time,
-    deadline: Time,
-    started: Option<Time>,
-}
-
-impl Peer {
-    fn charge(&self, share: u64) -> u64 {
-        if self.is_stalled { 0 } else { self.running_bytes.min(share / MIN_PEERS) }
-    }
-
-    fn remove(&mut self, id: TransferId) -> Option<Transfer> {
-        let transfer = self.transfers.remove(&id)?;
-        self.waiting.remove(&transfer.rank);
-        *if transfer.started.is_some() { &mut self.running_bytes } else { &mut self.waiting_bytes } -= transfer.bytes;
-        Some(transfer)
+impl<P> Default for Tenant<P> {
+    fn default() -> Self {
+        Self { queues: Default::default(), flows: 0, transfers: 0 }
     }
 }
 
 impl<P> Default for Scheduler<P> {
     fn default() -> Self {
-        Self { tenants: BTreeMap::new(), window: FIRST_WINDOW, typical: Duration::ZERO, decisions: Vec::new() }
+        Self {
+            tenants: BTreeMap::new(),
+            flows: BTreeMap::new(),
+            with_turn: BTreeSet::new(),
+            best_slow_rate: 0.0,
+            deadlines: BTreeSet::new(),
+            last_quick: None,
+            decisions: Vec::new(),
+        }
     }
 }
 
 impl<P: Ord + Clone> Scheduler<P> {
     /// A transfer of `bytes` has been asked for. Does nothing if its peer has one with that id already.
     pub fn begin(&mut self, now: Time, tenant: Option<TenantId>, peer: &P, begin: &Begin, bytes: u64) {
-        let rank = (Reverse(begin.request.priority()), now + time_for(begin.bytes_ahead), begin.id);
+        if self.deadlines.is_empty() {
+            self.best_slow_rate = 0.0;
+        }
+        if !self.flows.contains_key(peer) {
+            self.flows.insert(peer.clone(), Flow::new(tenant));
+            self.tenants.entry(tenant).or_default().flows += 1;
+        }
+        let flow = &self.flows[peer];
+        if flow.has(begin.id) {
+            return;
+        }
+        let priority = Reverse(begin.request.priority());
         let time_left = Duration::from_millis(begin.time_left_ms.into());
-        let peers = self.tenants.entry(tenant).or_default();
-        let is_full = peers.values().map(|peer| peer.transfers.len()).sum::<usize>() >= MAX_TRANSFERS;
-        let state = peers.entry(peer.clone()).or_default();
-        let (is_admitted, is_repeat) = (state.admitted == Some(begin.call), state.transfers.contains_key(&begin.id));
-        if is_repeat {
-        } else if is_full || !is_admitted && !fits(self.expected_wait(now, tenant, peer, rank.0), time_left) {
+        let Tenant { queues, transfers, .. } = &self.tenants[&flow.tenant];
+        let wait = flow.expected_wait(now, priority).max(queues[flow.queue as usize].expected_wait(now, priority));
+        let is_admitted = flow.verdict_on(now, begin.call).unwrap_or(fits(wait, time_left));
+        if !is_admitted || *transfers >= MAX_TRANSFERS {
             probe::reached("node: refused a call at once");
-            self.decisions.push(Decision::Refuse(peer.clone(), begin.id));
-        } else {
-            let state = self.peer(tenant, peer).expect("just added");
-            let transfer = Transfer { rank, bytes, arrived: now, deadline: now + time_left, started: None };
-            state.transfers.insert(begin.id, transfer);
-            state.waiting.insert(rank);
-            state.waiting_bytes += bytes;
-            state.admitted = Some(begin.call);
+            self.change(peer, |flow| flow.refuse_call(now, begin.call));
+            return self.decisions.push(Decision::Refuse(peer.clone(), begin.id));
+        }
+
+        let rank = (priority, now + time_for(begin.bytes_ahead), begin.id);
+        let deadline = now + time_left;
+        self.deadlines.insert((deadline, peer.clone(), begin.id));
+        self.change(peer, |flow| flow.add(begin.call, Transfer::new(rank, bytes, now, deadline)));
+        self.dispatch(now, tenant);
+    }
+
+    /// A transfer will move no more, and `is_whole` if it has moved all of its body. Does nothing if it is not known.
+    pub fn end(&mut self, now: Time, peer: &P, id: TransferId, is_whole: bool) {
+        let Some(transfer) = self.remove(peer, id) else { return };
+        let tenant = self.flows[peer].tenant;
+        if let Some(lesson) = self.change(peer, |flow| flow.learn(now, &transfer, is_whole)) {
+            let was_crowded = self.was_crowded(now, &lesson);
+            self.queue(tenant, lesson.started_as).learn(&lesson, was_crowded);
+            if self.last_quick >= Some(lesson.started) {
+                self.change(peer, Flow::change_queue);
+            }
         }
         self.dispatch(now, tenant);
     }
 
-    /// A transfer has moved all of its body, or will move no more. Does nothing if it is not known.
-    pub fn end(&mut self, now: Time, tenant: Option<TenantId>, peer: &P, id: TransferId) {
-        let Some(state) = self.peer(tenant, peer) else { return };
-        let (is_stalled, ended) = (state.is_stalled, state.remove(id));
-        if let Some(Transfer { bytes, started: Some(started), .. }) = ended.filter(|_| !is_stalled) {
-            self.learn(bytes, now - started);
+    /// Whether a transfer would have run faster with fewer peers beside it.
+    fn was_crowded(&mut self, now: Time, lesson: &Lesson) -> bool {
+        if lesson.rate * TARGET.as_secs_f64() >= MIN_WINDOW as f64 {
+            self.last_quick = Some(now);
+        } else {
+            self.best_slow_rate = self.best_slow_rate.max(lesson.rate);
         }
-        self.dispatch(now, tenant);
+        if !lesson.was_late || self.last_quick >= Some(lesson.started) {
+            return false;
+        }
+        // Peers that each have a slow link of their own run as fast in any company, and so earn more of it.
+        lesson.started_as != Pace::Slow || lesson.rate < self.best_slow_rate * 0.8
     }
 
     /// A peer has gone, with all its transfers.
-    pub fn leave(&mut self, now: Time, tenant: Option<TenantId>, peer: &P) {
-        self.tenants.entry(tenant).or_default().remove(peer);
+    pub fn leave(&mut self, now: Time, peer: &P) {
+        let Some(flow) = self.flows.get(peer) else { return };
+        let tenant = flow.tenant;
+        for id in flow.ids() {
+            self.remove(peer, id);
+        }
+        self.flows.remove(peer);
         self.dispatch(now, tenant);
+        let flows = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").flows;
+        *flows -= 1;
+        if *flows == 0 {
+            self.tenants.remove(&tenant);
+        }
     }
 
-    /// Call it at each [`TRANSFER_TICK`]. `has_moved` says whether a peer has moved a chunk since the last.
-    pub fn tick(&mut self, now: Time, mut has_moved: impl FnMut(&P) -> bool) {
-        let mut is_link_idle = true;
-        for (name, peer) in self.tenants.values_mut().flatten() {
-            let moved = has_moved(name);
-            peer.idle_ticks = if moved || peer.running_bytes == 0 { 0 } else { peer.idle_ticks + 1 };
-            is_link_idle &= !moved;
+    /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
+    pub fn tick(&mut self, now: Time) {
+        let mut changed = BTreeSet::new();
+        while let Some((_, peer, id)) = self.deadlines.first().filter(|(deadline, ..)| *deadline <= now).cloned() {
+            self.remove(&peer, id);
+            changed.insert(self.flows[&peer].tenant);
+            self.decisions.push(Decision::Refuse(peer, id));
         }
-        for (name, peer) in self.tenants.values_mut().flatten() {
-            // On a full link a healthy peer can wait a while for its turn.
-            let patience = if is_link_idle { TRANSFER_TICK } else { SILENT_AFTER };
-            peer.is_stalled = peer.idle_ticks > 0 && peer.is_stalled || TRANSFER_TICK * peer.idle_ticks > patience;
-            let late = peer.transfers.iter().filter(|(_, transfer)| transfer.deadline <= now);
-            for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
-                peer.remove(id);
-                self.decisions.push(Decision::Refuse(name.clone(), id));
+        for peer in self.with_turn.clone() {
+            let flow = &self.flows[&peer];
+            // While nobody runs quickly, the node may be what is slow, and letting more in would make that worse.
+            let was_crowded = self.last_quick < flow.turn_since();
+            let typical = self.tenants[&flow.tenant].queues[flow.queue as usize].typical;
+            if flow.has_overstayed(now, if was_crowded { typical } else { Duration::ZERO }) {
+                probe::reached("node: a slow peer lost its turn");
+                changed.insert(flow.tenant);
+                self.queue(flow.tenant, flow.queue).overstayed(was_crowded);
+                self.change(&peer, |flow| flow.lose_turn(now));
             }
         }
-        self.tenants.keys().copied().collect::<Vec<_>>().into_iter().for_each(|tenant| self.dispatch(now, tenant));
+        for tenant in changed {
+            self.dispatch(now, tenant);
+        }
     }
 
     /// What the driver must do now.
@@ -162,78 +210,72 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// How many transfers are running or waiting.
     pub fn transfers(&self) -> usize {
-        self.peers().map(|peer| peer.transfers.len()).sum()
+        self.deadlines.len()
     }
 
-    fn peers(&self) -> impl Iterator<Item = &Peer> {
-        self.tenants.values().flat_map(BTreeMap::values)
+    /// The bytes that have not begun to move, but for those that only wait for their own peer's link.
+    pub fn backlog(&self, now: Time) -> u64 {
+        let is_node_quick = self.last_quick.is_some_and(|at| now - at < QUICK_MEMORY);
+        let counted = if is_node_quick { Pace::Unproven } else { Pace::Slow };
+        let queues = self.tenants.values().flat_map(|tenant| &tenant.queues[..=counted as usize]);
+        queues.map(Queue::waiting_bytes).sum()
     }
 
-    fn peer(&mut self, tenant: Option<TenantId>, peer: &P) -> Option<&mut Peer> {
-        self.tenants.get_mut(&tenant)?.get_mut(peer)
+    fn queue(&mut self, tenant: Option<TenantId>, pace: Pace) -> &mut Queue<P> {
+        &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues[pace as usize]
     }
 
-    fn share(&self) -> u64 {
-        (self.window / self.tenants.len() as u64).max(MIN_PEERS)
-    }
-
-    /// Doubles or halves the window for each window of bytes, as TCP's slow start does.
-    fn learn(&mut self, bytes: u64, took: Duration) {
-        let weight = bytes as f64 / (bytes + self.window) as f64;
-        self.typical = self.typical.mul_f64(1.0 - weight) + took.mul_f64(weight);
-        if took > TARGET + time_for(bytes) {
-            self.window = self.window.saturating_sub(bytes / 2).max(MIN_WINDOW);
-        } else if self.peers().any(|peer| !peer.waiting.is_empty() && !peer.is_stalled) {
-            self.window += bytes;
+    /// The only way to change a flow, so that the sums which it is part of stay right.
+    fn change<T>(&mut self, peer: &P, change: impl FnOnce(&mut Flow) -> T) -> T {
+        let flow = self.flows.get_mut(peer).expect("the caller found it");
+        let tenant = self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept");
+        let had_turn = flow.has_turn();
+        tenant.queues[flow.queue as usize].withdraw(peer, flow);
+        tenant.transfers -= flow.transfers();
+        let result = change(flow);
+        if flow.transfers() == 0 {
+            flow.change_queue();
         }
-    }
-
-    /// By Little's law, from the queue that a new call would join. That is its tenant's if the tenant's share is in use,
-    /// and otherwise only its peer's. A queue that has just formed says nothing yet about the rate that it drains at.
-    fn expected_wait(&self, now: Time, tenant: Option<TenantId>, name: &P, priority: Reverse<u8>) -> Duration {
-        let (peers, share) = (&self.tenants[&tenant], self.share());
-        let is_share_used = peers.values().map(|peer| peer.charge(share)).sum::<u64>() >= share;
-        let (mut running, mut waiting, mut is_standing) = (0, 0, false);
-        for (_, peer) in peers.iter().filter(|(other, peer)| *other == name || is_share_used && !peer.is_stalled) {
-            running += peer.running_bytes;
-            if let Some((_, _, first)) = peer.waiting.first().filter(|rank| rank.0 <= priority) {
-                waiting += peer.waiting_bytes;
-                is_standing |= peer.transfers[first].arrived + TARGET <= now;
-            }
+        tenant.queues[flow.queue as usize].enter(peer, flow);
+        tenant.transfers += flow.transfers();
+        match (had_turn, flow.has_turn()) {
+            (false, true) => _ = self.with_turn.insert(peer.clone()),
+            (true, false) => _ = self.with_turn.remove(peer),
+            _ => {}
         }
-        if is_standing { self.typical.mul_f64(1.0 + waiting as f64 / running.max(1) as f64) } else { Duration::ZERO }
+        result
     }
 
-    /// Starts a tenant's waiting transfers in order, while its share has room.
+    fn remove(&mut self, peer: &P, id: TransferId) -> Option<Transfer> {
+        self.flows.get(peer)?;
+        let transfer = self.change(peer, |flow| flow.remove(id))?;
+        self.deadlines.remove(&(transfer.deadline, peer.clone(), id));
+        Some(transfer)
+    }
+
+    /// Starts a tenant's waiting transfers in order, while their peers have turns or can take them.
     fn dispatch(&mut self, now: Time, tenant: Option<TenantId>) {
-        let share = self.share();
-        let peers = self.tenants.get_mut(&tenant).expect("the caller found it");
-        let mut used: u64 = peers.values().map(|peer| peer.charge(share)).sum();
-        loop {
-            let ready = peers.iter_mut().filter(|(_, peer)| peer.running_bytes < share);
-            let heads = ready.filter_map(|(name, peer)| Some((*peer.waiting.first()?, name, peer)));
-            let Some((rank @ (_, due, id), name, peer)) = heads.min_by_key(|(rank, ..)| *rank) else { break };
-            let charged = peer.charge(share);
-            if used >= share && charged < share / MIN_PEERS {
-                break;
+        for pace in [Pace::Fast, Pace::Unproven, Pace::Slow] {
+            while let Some(peer) = self.queue(tenant, pace).first().cloned() {
+                let queue = &self.tenants[&tenant].queues[pace as usize];
+                let flow = &self.flows[&peer];
+                if !flow.has_turn() && !queue.has_free_turn() {
+                    break;
+                }
+                let next = flow.next().expect("a queue holds only flows that can start a transfer");
+                let (_, due, id) = next.rank;
+                if next.has_waited(now) && !fits(flow.typical.unwrap_or(queue.typical), next.deadline - now) {
+                    probe::reached("node: refused a transfer at its turn");
+                    self.remove(&peer, id);
+                    self.change(&peer, Flow::leave_the_newcomers);
+                    self.decisions.push(Decision::Refuse(peer, id));
+                } else {
+                    let turns_taken = queue.turns_taken() + usize::from(!flow.has_turn());
+                    let pace = flow.pace;
+                    self.change(&peer, |flow| flow.start(now, id, turns_taken));
+                    self.decisions.push(Decision::Start(peer, id, due, pace));
+                }
             }
-            let transfer = peer.transfers.get_mut(&id).expect("it is waiting");
-            if transfer.arrived + TARGET <= now && !fits(self.typical, transfer.deadline - now) {
-                probe::reached("node: refused a transfer at its turn");
-                peer.remove(id);
-                self.decisions.push(Decision::Refuse(name.clone(), id));
-                continue;
-            }
-            transfer.started = Some(now);
-            peer.waiting.remove(&rank);
-            peer.waiting_bytes -= transfer.bytes;
-            peer.running_bytes += transfer.bytes;
-            used += peer.charge(share) - charged;
-            self.decisions.push(Decision::Start(name.clone(), id, due));
-        }
-        peers.retain(|_, peer| !peer.transfers.is_empty());
-        if peers.is_empty() {
-            self.tenants.remove(&tenant);
         }
     }
 }

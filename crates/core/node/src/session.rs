@@ -188,6 +188,8 @@ impl Node {
                     self.effects.push(Effect::Copy(order));
                 }
             }
+            // A mount would make its copies count again, and put off their repair.
+            NodeOrder::Remount if self.health(now).is_down() => {}
             NodeOrder::Remount => self.mount(now),
             NodeOrder::Refused(refusal) => self.on_refused(now, refusal),
         }

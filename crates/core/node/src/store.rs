@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Access, Effect, Node, Pin, Reader, Verified, WriteId, Writer,
+    Access, Effect, Node, Pin, Reader, WriteId, Writer,
     copies::{Held, Stage},
     index::Entry,
     ranges::Ranges,
@@ -185,14 +185,14 @@ impl Node {
         }
         let number = self.next_serial();
         self.pins.insert(number, access.clone());
-        self.monitor.io_began(now);
+        self.monitor.io_began(now, access.direction());
         Ok(Some(Pin { number, extents: access.extents.clone() }))
     }
 
     /// Ends a disk I/O. A failed write can never be finished.
     pub fn unpin(&mut self, now: Time, pin: Pin, succeeded: bool) -> Result<(), Refusal> {
         let access = self.pins.remove(&pin.number).expect("a pin is given back once, to its own node");
-        self.monitor.io_ended(now);
+        self.monitor.io_ended(now, access.direction());
         match (access.writes, succeeded) {
             (true, true) => {}
             (false, true) => self.monitor.read_succeeded(access.generation),
@@ -218,12 +218,7 @@ impl Node {
     }
 
     /// Ends a [`Reader::read`].
-    pub fn finish_read(
-        &mut self,
-        now: Time,
-        pin: Pin,
-        outcome: io::Result<Option<Verified>>,
-    ) -> Result<Verified, Refusal> {
+    pub fn finish_read<T>(&mut self, now: Time, pin: Pin, outcome: io::Result<Option<T>>) -> Result<T, Refusal> {
         let access = self.pins[&pin.number].clone();
         self.unpin(now, pin, outcome.is_ok())?;
         outcome.ok().flatten().ok_or_else(|| {

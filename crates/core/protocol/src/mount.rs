@@ -181,10 +181,19 @@ pub enum Health {
     Good,
     /// Writes are failing, so puts go elsewhere. Reads still work.
     ReadOnly,
-    /// The disk does not answer. The namespace counts as silent, but keeps its lease.
+    /// The drive has not answered for seconds.
     Stalled,
-    /// A sync is slow, so puts go elsewhere, or wait if there is nowhere else. Reads still work.
+    /// An I/O or a sync is slow, so puts go elsewhere, or wait if there is nowhere else. Reads wait for the drive.
     Behind,
+    /// The drive fails its reads.
+    Failed,
+}
+
+impl Health {
+    /// A disk that is down counts as silent: its records are hidden, and its lease is not renewed.
+    pub fn is_down(self) -> bool {
+        matches!(self, Self::Stalled | Self::Failed)
+    }
 }
 
 /// How hard a disk and its node's link are working.

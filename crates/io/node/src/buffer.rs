@@ -1,25 +1,45 @@
 //! Chunk buffers, cut from huge pages so that a direct I/O is one piece of memory to the device and not 64.
 //!
-//! A thread gets back the one that it last dropped, which is still in its core's cache, and pages whose buffers all go
-//! unused return to the kernel.
+//! The last to be dropped is the next to be taken, and pages whose buffers all go unused return to the kernel.
 
 #![allow(unsafe_code)]
 
 use std::{
     ops::{Deref, DerefMut},
     slice,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    thread::{self, ThreadId},
+    sync::{Arc, Mutex},
 };
 
-use kvkeep_protocol::data::Refusal;
+use kvkeep_node::BUFFER_BYTES;
+use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
 use memmap2::{Advice, MmapMut, MmapRaw};
-use rustc_hash::FxHashMap;
 
-use crate::huge_pages::HUGE_PAGE;
+const HUGE_PAGE: usize = 2 << 20;
+/// The chunks in a large I/O. That is a megabyte, past which a drive gains nothing, and a core's cache still holds it.
+pub(crate) const SPAN: u32 = 4;
+
+/// Buffers for the I/Os of bodies.
+pub(crate) struct Buffers {
+    for_chunks: Arc<Pool>,
+    for_spans: Arc<Pool>,
+}
+
+impl Buffers {
+    pub fn new() -> Self {
+        let span_bytes = BUFFER_BYTES + (SPAN as usize - 1) * CHUNK_BYTES;
+        Self { for_chunks: Pool::new(BUFFER_BYTES), for_spans: Pool::new(span_bytes) }
+    }
+
+    /// With room for this many chunks, up to a [`SPAN`].
+    pub fn take(&self, chunks: u32) -> Result<Buffer, Refusal> {
+        if chunks > 1 { self.for_spans.take() } else { self.for_chunks.take() }
+    }
+
+    pub fn trim(&self) {
+        self.for_chunks.trim();
+        self.for_spans.trim();
+    }
+}
 
 /// The only way to these bytes of a mapping, which goes when its last piece does.
 struct Piece {
@@ -36,14 +56,11 @@ impl Piece {
 pub(crate) struct Pool {
     buffer_bytes: usize,
     spare: Mutex<Spare>,
-    in_use: AtomicUsize,
 }
 
 #[derive(Default)]
 struct Spare {
     buffers: Vec<Piece>,
-    /// Only until the next trim, since each may hold a whole page in memory.
-    last_dropped: FxHashMap<ThreadId, Piece>,
     /// The fewest that there have been since the last trim.
     fewest: usize,
 }
@@ -56,59 +73,55 @@ pub(crate) struct Buffer {
 
 impl Pool {
     pub fn new(buffer_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { buffer_bytes, spare: Mutex::default(), in_use: AtomicUsize::new(0) })
+        Arc::new(Self { buffer_bytes, spare: Mutex::default() })
     }
 
     pub fn take(self: &Arc<Self>) -> Result<Buffer, Refusal> {
         let memory = self.take_spare().ok_or(Refusal::Overloaded)?;
-        self.in_use.fetch_add(1, Relaxed);
         Ok(Buffer { memory: Some(memory), pool: self.clone() })
-    }
-
-    pub fn in_use(&self) -> usize {
-        self.in_use.load(Relaxed)
     }
 
     fn take_spare(&self) -> Option<Piece> {
         let mut spare = self.spare.lock().unwrap();
-        if let Some(piece) = spare.last_dropped.remove(&thread::current().id()) {
-            return Some(piece);
-        }
         if spare.buffers.is_empty() {
-            spare.buffers = cut_huge_page(self.buffer_bytes)?;
+            spare.buffers = cut_huge_pages(self.buffer_bytes)?;
         }
         spare.fewest = spare.fewest.min(spare.buffers.len().saturating_sub(1));
         spare.buffers.pop()
     }
 
-    /// Frees whole pages, for up to half of the buffers that nobody has needed since the last call. Dropping a buffer
-    /// whose page is still in use would free nothing, and the next burst would cut a new page.
+    /// Frees whole mappings, for up to half of the buffers that nobody has needed since the last call. Dropping a buffer
+    /// whose mapping is still in use would free nothing, and the next burst would cut a new one.
     pub fn trim(&self) {
         let mut spare = self.spare.lock().unwrap();
-        let pieces_per_page = HUGE_PAGE / self.buffer_bytes;
-        let pages = (spare.fewest / 2).div_ceil(pieces_per_page);
+        let pieces_per_mapping = mapping_bytes(self.buffer_bytes) / self.buffer_bytes;
+        let mappings = (spare.fewest / 2).div_ceil(pieces_per_mapping);
         spare.buffers.sort_unstable_by_key(Piece::start);
-        let by_page = spare.buffers.chunk_by(|one, next| Arc::ptr_eq(&one.mapping, &next.mapping));
-        let whole = by_page.filter(|pieces| pieces.len() == pieces_per_page);
-        let freed: Vec<_> = whole.take(pages).map(|pieces| pieces[0].mapping.clone()).collect();
+        let by_mapping = spare.buffers.chunk_by(|one, next| Arc::ptr_eq(&one.mapping, &next.mapping));
+        let whole = by_mapping.filter(|pieces| pieces.len() == pieces_per_mapping);
+        let freed: Vec<_> = whole.take(mappings).map(|pieces| pieces[0].mapping.clone()).collect();
         spare.buffers.retain(|piece| !freed.iter().any(|mapping| Arc::ptr_eq(mapping, &piece.mapping)));
-        let Spare { buffers, last_dropped, fewest } = &mut *spare;
-        buffers.extend(last_dropped.drain().map(|(_, piece)| piece));
-        *fewest = buffers.len();
+        spare.fewest = spare.buffers.len();
         drop((spare, freed));
     }
 }
 
-fn cut_huge_page(piece_bytes: usize) -> Option<Vec<Piece>> {
-    // Twice the size holds one aligned page. The rest is never touched.
-    let mapping = Arc::new(MmapRaw::from(MmapMut::map_anon(2 * HUGE_PAGE).ok()?));
+/// Whole huge pages that hold at least three pieces, so that little is left over.
+fn mapping_bytes(piece_bytes: usize) -> usize {
+    (3 * piece_bytes).next_multiple_of(HUGE_PAGE)
+}
+
+fn cut_huge_pages(piece_bytes: usize) -> Option<Vec<Piece>> {
+    // One page more leaves room to align the others. The rest is never touched.
+    let bytes = mapping_bytes(piece_bytes);
+    let mapping = Arc::new(MmapRaw::from(MmapMut::map_anon(bytes + HUGE_PAGE).ok()?));
     let first = mapping.as_ptr().align_offset(HUGE_PAGE);
     // Otherwise an engine's fork would make the next write to each page copy it.
     mapping.advise(Advice::DontFork).ok()?;
     // Only a hint: small pages work too.
     let _ = mapping.advise(Advice::HugePage);
     let piece = |index| Piece { mapping: mapping.clone(), offset: first + index * piece_bytes };
-    Some((0..HUGE_PAGE / piece_bytes).map(piece).collect())
+    Some((0..bytes / piece_bytes).map(piece).collect())
 }
 
 impl Buffer {
@@ -135,9 +148,6 @@ impl DerefMut for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.pool.in_use.fetch_sub(1, Relaxed);
-        let mut spare = self.pool.spare.lock().unwrap();
-        let earlier = self.memory.take().and_then(|piece| spare.last_dropped.insert(thread::current().id(), piece));
-        spare.buffers.extend(earlier);
+        self.pool.spare.lock().unwrap().buffers.extend(self.memory.take());
     }
 }

@@ -11,6 +11,7 @@ use std::{
 
 use kvkeep_host::open_file_limit;
 use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
+use kvkeep_node::Scheduler;
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -22,8 +23,9 @@ use crate::{
     fork::ParentOnly,
     lane::{self, malformed},
     lane_threads::Spawner,
-    session::{Schedulers, Session, SessionName},
+    session::{Session, SessionName},
     shared::Shared,
+    turns::Turns,
 };
 
 /// Nine lanes for each of 7,000 clients.
@@ -33,7 +35,7 @@ const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
 
 pub(crate) struct Connections {
     pub shared: Arc<Shared>,
-    pub schedulers: Arc<Schedulers>,
+    pub turns: Arc<Turns>,
     limit: usize,
     count: AtomicUsize,
     sessions: Mutex<FxHashMap<SessionName, Arc<Session>>>,
@@ -44,7 +46,8 @@ impl Connections {
         // The rest are for master links, copies, and whatever else the process does.
         let descriptors = open_file_limit();
         let limit = MAX_CONNECTIONS.min(descriptors.saturating_sub((descriptors / 8).max(32)));
-        Self { shared, schedulers: Arc::default(), limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
+        let turns = Arc::new(Turns::new(shared.volumes.len()));
+        Self { shared, turns, limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -83,7 +86,7 @@ impl Connections {
     pub async fn keep_ticking(self: Arc<Self>) {
         loop {
             sleep(TRANSFER_TICK).await;
-            self.schedulers.tick();
+            self.turns.step_all(Scheduler::tick);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
             for session in self.sessions.lock().unwrap().values() {
                 if session.tick(now) >= IDLE_WHEN_CROWDED && is_crowded {
@@ -111,14 +114,14 @@ impl Drop for Place {
 }
 
 async fn serve(Place(connections, joined): &mut Place, socket: TcpStream) -> Result<(), Error> {
-    let Connections { shared, schedulers, sessions, .. } = &**connections;
+    let Connections { shared, turns, sessions, .. } = &**connections;
     let mut lane = Box::pin(shared.endpoint.accept_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {
         return Err(malformed("a lane began without joining").into());
     };
     let name = (if let Principal::Tenant(tenant) = lane.peer { Some(tenant) } else { None }, number);
-    let new = || Arc::new(Session::new(shared.clone(), schedulers.clone(), name, lane.peer.clone()));
+    let new = || Arc::new(Session::new(shared.clone(), turns.clone(), name, lane.peer.clone()));
     let session = joined.insert(sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
     Ok(lane::run(shared, session, &mut lane, index).await?)
 }

@@ -11,7 +11,9 @@ use kvkeep_protocol::{
 };
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{lane_threads::Spawner, shared::Shared, system::random_id, volume::CopyOrders, write::Writing};
+use crate::{
+    buffer::SPAN, lane_threads::Spawner, shared::Shared, system::random_id, volume::CopyOrders, write::Writing,
+};
 
 const MAX_COPIERS: usize = 8;
 /// How long a source may be silent before the next is tried.
@@ -67,7 +69,7 @@ async fn fetch(
             FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
                 let writing = match writing {
                     Some(writing) => writing,
-                    None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write)?),
+                    None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write, SPAN)?),
                 };
                 let chunk = writing.receive(header, &mut lane.receiver).await?;
                 writing.store(chunk).await?;

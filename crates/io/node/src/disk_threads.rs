@@ -1,94 +1,101 @@
 //! The threads that wait for one device. They start on demand and leave when idle.
 
 use std::{
-    collections::VecDeque,
-    sync::{Arc, Condvar, Mutex},
-    time::Duration,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
+
+use kvkeep_node::{Direction, DriveQueue};
+use kvkeep_protocol::{Time, mount::Gauge};
 
 use crate::system::spawn;
 
-/// The queue depth that one disk sees: 16 MiB of chunks.
-const MAX_THREADS: usize = 64;
-/// On a saturated disk, loads go before saves, but never starve them.
-const WRITES_TURN_EVERY: usize = 8;
 const SPARE_THREAD_WAIT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Direction {
-    Read,
-    Write,
-}
 
 type Job = Box<dyn FnOnce() + Send>;
 
-#[derive(Default)]
-pub(crate) struct JobQueue {
-    state: Mutex<Jobs>,
+pub(crate) struct DiskThreads {
+    origin: Instant,
+    state: Mutex<State>,
     arrived: Condvar,
 }
 
 #[derive(Default)]
-struct Jobs {
-    reads: VecDeque<Job>,
-    writes: VecDeque<Job>,
-    taken: usize,
-    threads: usize,
+struct State {
+    /// It bounds the I/Os in flight, and so the threads.
+    queue: DriveQueue<Job>,
+    /// Those that have no job: asleep, or on their way to the queue.
     idle_threads: usize,
     closed: bool,
 }
 
-impl Jobs {
-    fn waiting(&self) -> usize {
-        self.reads.len() + self.writes.len()
-    }
-
-    fn pop(&mut self) -> Option<Job> {
-        self.taken += 1;
-        let writes_turn = self.reads.is_empty() || self.taken.is_multiple_of(WRITES_TURN_EVERY);
-        if writes_turn && !self.writes.is_empty() { &mut self.writes } else { &mut self.reads }.pop_front()
+impl Default for DiskThreads {
+    fn default() -> Self {
+        Self { origin: Instant::now(), state: Mutex::default(), arrived: Condvar::new() }
     }
 }
 
-impl JobQueue {
-    pub fn run(self: &Arc<Self>, direction: Direction, job: Job) {
-        let mut jobs = self.state.lock().unwrap();
-        let short_of_threads = jobs.waiting() >= jobs.idle_threads && jobs.threads < MAX_THREADS;
-        if short_of_threads && spawn("kvkeep-disk", self, Self::run_jobs).is_ok() {
-            jobs.threads += 1;
-        }
-        if jobs.threads == 0 {
-            drop(jobs);
-            return job();
-        }
-        if direction == Direction::Read { &mut jobs.reads } else { &mut jobs.writes }.push_back(job);
-        let any_idle = jobs.idle_threads > 0;
-        drop(jobs);
-        if any_idle {
-            self.arrived.notify_one();
+impl DiskThreads {
+    /// Queues an I/O of about this many bytes.
+    pub fn run(self: &Arc<Self>, direction: Direction, bytes: u64, job: Job) {
+        let mut state = self.state();
+        let was_ready = state.queue.ready();
+        state.queue.push(direction, bytes, job);
+        if state.queue.ready() > was_ready {
+            self.call_a_thread(state);
         }
     }
 
-    fn run_jobs(self: &Arc<Self>) {
-        while let Some(job) = self.next() {
-            job();
-        }
+    pub fn measure(&self, direction: Direction) -> (Gauge, bool) {
+        self.state().queue.measure(self.now(), direction)
     }
 
     /// Lets the threads leave as soon as they are idle.
     pub fn close(&self) {
-        self.state.lock().unwrap().closed = true;
+        self.state().closed = true;
         self.arrived.notify_all();
     }
 
-    /// With `None`, the calling thread is counted out.
-    fn next(&self) -> Option<Job> {
-        let mut jobs = self.state.lock().unwrap();
-        jobs.idle_threads += 1;
-        let nothing = |jobs: &mut Jobs| jobs.waiting() == 0 && !jobs.closed;
-        jobs = self.arrived.wait_timeout_while(jobs, SPARE_THREAD_WAIT, nothing).unwrap().0;
-        jobs.idle_threads -= 1;
-        jobs.threads -= usize::from(jobs.waiting() == 0);
-        jobs.pop()
+    fn now(&self) -> Time {
+        Time(self.origin.elapsed())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    fn call_a_thread(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        if state.queue.ready() <= state.idle_threads {
+            drop(state);
+            return self.arrived.notify_one();
+        }
+        state.idle_threads += 1;
+        drop(state);
+        if spawn("kvkeep-disk", self, |threads| threads.work(SPARE_THREAD_WAIT)).is_err() {
+            // A process that can start no thread lends this one, until the queue is empty.
+            self.work(Duration::ZERO);
+        }
+    }
+
+    /// Runs jobs until there has been none for `patience`.
+    fn work(self: &Arc<Self>, patience: Duration) {
+        let mut state = self.state();
+        loop {
+            let has_no_job = |state: &mut State| state.queue.ready() == 0 && !state.closed;
+            state = self.arrived.wait_timeout_while(state, patience, has_no_job).unwrap().0;
+            state.idle_threads -= 1;
+            let Some((issued, job)) = state.queue.pop(self.now()) else { return };
+            drop(state);
+            job();
+            state = self.state();
+            let was_ready = state.queue.ready();
+            state.queue.finish(self.now(), issued);
+            state.idle_threads += 1;
+            // This thread takes the room that its own job has left. A depth that has grown needs others.
+            for _ in was_ready + 1..state.queue.ready() {
+                self.call_a_thread(state);
+                state = self.state();
+            }
+        }
     }
 }

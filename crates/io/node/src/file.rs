@@ -11,9 +11,9 @@ use std::{
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
 use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
-use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 
-use crate::{DiskConfig, DiskProblem, Error, fork::ParentOnly, huge_pages, system::random_id};
+use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -22,11 +22,10 @@ const SIGNATURES_BYTES: u64 = 1 << 20;
 const COPY_ON_WRITE: [(u32, &str); 3] = [(0x9123_683E, "Btrfs"), (0x2FC1_2FC1, "ZFS"), (0xCA45_1A4E, "bcachefs")];
 
 pub(crate) struct DiskFile {
-    /// Holds the lock. The superblock and the index go through it, and so through the page cache.
+    /// Holds the lock. A start reads and formats through it, and so through the page cache.
     file: ParentOnly<File>,
-    /// For bodies, unless the file system is in RAM or has no direct I/O.
+    /// For all I/O after that, unless the file system has no direct I/O.
     direct: Option<File>,
-    is_in_ram: bool,
 }
 
 /// One descriptor of a disk file.
@@ -125,9 +124,6 @@ impl DiskFile {
     }
 
     fn open_direct(&self, path: &Path) -> io::Result<Option<File>> {
-        if self.is_in_ram {
-            return Ok(None);
-        }
         let direct = match File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(None),
             opened => opened?,
@@ -136,6 +132,9 @@ impl DiskFile {
         if identity(&direct)? != identity(&self.file)? {
             return Err(io::Error::other("it was replaced while it was being opened"));
         }
+        // Otherwise a read after each write updates the access time, and waits for the file system's journal. Only the
+        // file's owner may ask for this.
+        _ = rustix::fs::fcntl_setfl(&direct, OFlags::DIRECT | OFlags::NOATIME);
         Ok(Some(direct))
     }
 
@@ -147,15 +146,16 @@ impl DiskFile {
         Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, inode.dev(), inode.ino())))
     }
 
-    pub fn is_in_ram(&self) -> bool {
-        self.is_in_ram
+    /// For the flushes of a disk that is being served.
+    pub fn index(&self) -> DirectIndex<'_> {
+        DirectIndex { direct: self.bodies(), buffered: self.metadata() }
     }
 
     pub fn bodies(&self) -> Descriptor<'_> {
         Descriptor(self.direct.as_ref().unwrap_or(&self.file))
     }
 
-    /// The descriptor for everything but bodies.
+    /// The descriptor for opening, formatting and checking.
     pub fn metadata(&self) -> Descriptor<'_> {
         Descriptor(&self.file)
     }
@@ -172,7 +172,7 @@ impl DiskFile {
             opened => ParentOnly::new(opened?)?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
-            Ok(Self { is_in_ram: is_in_ram(&file)?, file, direct: None })
+            Ok(Self { file, direct: None })
         } else {
             Err(DiskProblem::Locked)
         }
@@ -198,11 +198,6 @@ pub(crate) fn path_with_mount_point(path: &Path) -> io::Result<String> {
 
 fn is_device(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.file_type().is_block_device())
-}
-
-fn is_in_ram(file: &File) -> io::Result<bool> {
-    // For a device, `statfs` describes /dev.
-    Ok(!is_device(file)? && rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC)
 }
 
 /// Says why a disk could not be given this size.
@@ -259,11 +254,6 @@ impl Disk for Descriptor<'_> {
         let space = rustix::fs::fstatvfs(self.0)?;
         if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size.saturating_sub(before) {
             return Err(io::ErrorKind::StorageFull.into());
-        }
-        if is_in_ram(self.0)?
-            && let Err(error) = huge_pages::allocate(self.0, size)
-        {
-            tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }
         let reserved = rustix::io::retry_on_intr(|| rustix::fs::fallocate(self.0, FallocateFlags::empty(), 0, size));
         // A failure can leave part of the space taken.

@@ -1,7 +1,15 @@
-//! Moves one connection's bytes. Each lane takes the next chunk of its session's most urgent read, so a prefix goes head
-//! first however many lanes there are, and a slow lane takes fewer.
+//! Moves one connection's bytes. Each lane takes the next chunks of its session's most urgent read, so a prefix goes head
+//! first however many lanes there are, and a slow lane takes fewer. One drive's chunks leave in order, and wait for no
+//! other drive's.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    future::poll_fn,
+    io,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
@@ -10,7 +18,10 @@ use kvkeep_protocol::{
     limits::CHUNK_BYTES,
 };
 
-use crate::{disk_threads::Direction, session::Session, shared::Shared};
+use crate::{
+    session::{Claim, Session},
+    shared::Shared,
+};
 
 pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane, index: u8) -> io::Result<()> {
     lane.receiver.report_to(session.heard.clone());
@@ -51,7 +62,6 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
         return lane.body(&mut Scratch::take()[..header.length as usize]).await;
     };
     let chunk = writing.receive(header, lane).await?;
-    session.moved(Direction::Write);
     match writing.store(chunk).await {
         Err(refusal) => session.end(id, Some(Err(refusal))),
         Ok(()) if !writing.is_complete() => session.put_back(id, writing),
@@ -60,7 +70,9 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
             tokio::spawn(async move {
                 let written = writing.wait_for_all_but(0).await;
                 // The sync is shared with other writes, and takes no more for their being under way.
-                session.end_turn(Direction::Write, id);
+                if written.is_ok() {
+                    session.end_turn(id);
+                }
                 session.end(id, Some(if written.is_ok() { writing.finish().await } else { written }));
             });
         }
@@ -68,25 +80,57 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
     Ok(())
 }
 
+/// The chunks that a lane has on their way from each drive.
+struct ReadAhead<F: Future> {
+    by_drive: BTreeMap<usize, FuturesOrdered<F>>,
+    /// Drives take turns, from the one after this.
+    last_drive: usize,
+}
+
+impl<F: Future> ReadAhead<F> {
+    fn len(&self, drive: usize) -> usize {
+        self.by_drive.get(&drive).map_or(0, FuturesOrdered::len)
+    }
+
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<F::Output> {
+        for drives in [self.last_drive + 1..usize::MAX, 0..self.last_drive + 1] {
+            for (drive, chunks) in self.by_drive.range_mut(drives) {
+                if let Poll::Ready(Some(chunk)) = chunks.poll_next_unpin(context) {
+                    self.last_drive = *drive;
+                    return Poll::Ready(chunk);
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    async fn next(&mut self) -> F::Output {
+        poll_fn(|context| self.poll_next(context)).await
+    }
+}
+
 async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
-    let (work, mut ahead) = (session.join(number), FuturesOrdered::new());
+    let work = session.join(number);
+    let mut ahead = ReadAhead { by_drive: BTreeMap::new(), last_drive: 0 };
     loop {
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
             lane.send_with(&message, if message == FromNode::Pong { PING_PADDING } else { &[] }).await?;
         }
-        while let Some((id, reading, index)) = session.claim_chunk(number, ahead.len()) {
-            ahead.push_back(async move {
-                let chunk = reading.chunk(index).await;
-                shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
-                (id, index, chunk)
-            });
+        while let Some(Claim { drive, transfer, source, span }) = session.claim(number, |drive| ahead.len(drive)) {
+            for (index, chunk) in span.clone().zip(source.fetch(span)) {
+                ahead.by_drive.entry(drive).or_default().push_back(async move {
+                    let chunk = chunk.await;
+                    shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
+                    (transfer, index, chunk)
+                });
+            }
         }
-        let (transfer, index, chunk) = match ahead.next().now_or_never().flatten() {
+        let (transfer, index, chunk) = match ahead.next().now_or_never() {
             Some(ready) => ready,
             None => {
                 lane.flush().await?;
                 tokio::select! {
-                    Some(ready) = ahead.next() => ready,
+                    ready = ahead.next() => ready,
                     () = work.notified() => continue,
                 }
             }
@@ -95,7 +139,6 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             Ok(chunk) if session.has(transfer) => {
                 let header = ChunkHeader { transfer, index, length: chunk.len() as u32, checksum: chunk.checksum() };
                 lane.send_with(&FromNode::Chunk(header), &chunk).await?;
-                session.moved(Direction::Read);
             }
             Ok(_) => {}
             Err(refusal) => session.end(transfer, Some(Err(refusal))),

@@ -123,7 +123,15 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
 
 fn keep_beating(connections: &Arc<Connections>) {
     let (shared, mut next_sweep) = (&connections.shared, Instant::now());
+    let mut next_measurement = Instant::now();
     while !shared.is_stopping() {
+        // Each disk has its own beat, and one measurement serves them all.
+        if Instant::now() >= next_measurement {
+            next_measurement = Instant::now() + HEARTBEAT * 3 / 4;
+            for (volume, load) in shared.volumes.iter().zip(connections.turns.measure(shared)) {
+                volume.step(|node, _| node.set_load(load));
+            }
+        }
         let waits = shared.volumes.iter().map(|volume| volume.step(|node, now| node.tick(now) - now));
         let wait = waits.min().unwrap_or(HEARTBEAT);
         if Instant::now() >= next_sweep {
@@ -140,7 +148,7 @@ fn publish_gauges(connections: &Connections) {
     let shared = &connections.shared;
     gauge!("kvkeep_node_connections").set(connections.count() as f64);
     gauge!("kvkeep_node_cache_bytes").set(shared.cache.bytes() as f64);
-    gauge!("kvkeep_node_transfers").set(connections.schedulers.transfers() as f64);
+    gauge!("kvkeep_node_transfers").set(connections.turns.transfers() as f64);
     for DiskStatus { namespace, state, objects, .. } in shared.volumes.iter().map(|volume| status(volume)) {
         let labels = [("namespace", namespace.to_string())];
         gauge!("kvkeep_node_objects", &labels).set(objects as f64);

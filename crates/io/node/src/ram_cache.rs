@@ -25,7 +25,7 @@ pub(crate) struct Held {
 }
 
 pub(crate) enum Memory {
-    Pooled(Buffer, Range<usize>),
+    Pooled(Arc<Buffer>, Range<usize>),
     Small(Box<[u8]>),
 }
 
@@ -57,6 +57,6 @@ impl RamCache {
         }
         let mut buffer = self.pools[chunk.len().div_ceil(SIZE_STEP) - 1].take()?;
         buffer[..chunk.len()].copy_from_slice(chunk);
-        Ok(Memory::Pooled(buffer, 0..chunk.len()))
+        Ok(Memory::Pooled(Arc::new(buffer), 0..chunk.len()))
     }
 }

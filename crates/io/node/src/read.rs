@@ -1,48 +1,24 @@
-//! A read's chunks. Each is verified in memory that nothing can change any more, and those very bytes are handed out.
+//! Reads a copy's chunks from the RAM cache or the drive. Each is verified in the memory that it is handed out in.
 
-use std::{ops::Deref, sync::Arc, time::Instant};
+use std::{ops::Range, sync::Arc};
 
-use kvkeep_node::{ChunkKey, Reader, Verified};
+use futures_util::{FutureExt, future::BoxFuture};
+use kvkeep_node::{ChunkKey, Direction, Reader, Verified};
 use kvkeep_protocol::{
     Principal, chunk_count,
     data::{Read, Refusal},
 };
 
 use crate::{
-    disk_threads::Direction,
+    buffer::Buffer,
     ram_cache::{Held, Memory, Pending},
     shared::Shared,
+    source::{Chunk, Source},
     volume::Volume,
 };
 
-/// The reads after which a chunk is kept in RAM. From a file that is in RAM anyway a hit saves little, and two reads
-/// are often chance.
+/// The reads after which a chunk is kept in RAM.
 const READS_TO_KEEP: u8 = 2;
-const READS_TO_KEEP_FROM_RAM: u8 = 4;
-
-/// A verified chunk, as it is stored.
-pub struct Chunk(Pending);
-
-impl Chunk {
-    fn held(&self) -> &Held {
-        self.0.get().and_then(|outcome| outcome.as_ref().ok()).expect("made only from a read that succeeded")
-    }
-
-    pub fn checksum(&self) -> u64 {
-        self.held().checksum
-    }
-}
-
-impl Deref for Chunk {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match &self.held().memory {
-            Memory::Pooled(buffer, bytes) => &buffer[bytes.clone()],
-            Memory::Small(bytes) => bytes,
-        }
-    }
-}
 
 /// A read that the node has admitted.
 pub struct Reading {
@@ -50,70 +26,108 @@ pub struct Reading {
     volume: Arc<Volume>,
     read: Read,
     reader: Reader,
-    began: Instant,
+}
+
+/// A chunk that the RAM cache does not have.
+struct Missing {
+    index: u32,
+    outcome: Pending,
+    is_kept: bool,
 }
 
 impl Reading {
     pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
-        let reader = volume.unless_stalled(|node, _| node.begin_read(peer, read))?;
-        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader, began: Instant::now() }))
+        let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read(peer, read))?;
+        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader }))
     }
 
     pub fn chunks(&self) -> u32 {
         chunk_count(self.read.identity.size)
     }
 
-    pub(crate) fn footprint(&self) -> u64 {
+    pub async fn chunk(self: &Arc<Self>, index: u32) -> Result<Chunk, Refusal> {
+        self.clone().fetch(index..index + 1).remove(0).await
+    }
+
+    fn bytes_per_chunk(&self) -> u64 {
+        self.footprint() / u64::from(self.chunks())
+    }
+
+    /// Gives the outcome of each chunk, and which of those nobody is reading yet.
+    fn look_up(&self, span: Range<u32>) -> (Vec<Pending>, Vec<Missing>) {
+        let Read { namespace, generation, identity } = self.read;
+        let cache = &self.shared.cache;
+        let mut chunks = cache.chunks.lock().unwrap();
+        let mut outcomes = Vec::with_capacity(span.len());
+        let mut missing = Vec::new();
+        for index in span {
+            let key = ChunkKey { namespace, generation, object: identity.object, index };
+            if let Some(found) = chunks.get(&key).filter(|found| !matches!(found.get(), Some(Err(_)))) {
+                cache.hits.increment(1);
+                outcomes.push(found);
+                continue;
+            }
+            cache.misses.increment(1);
+            let outcome = Pending::default();
+            let is_kept = chunks.missed(&key) >= READS_TO_KEEP;
+            if is_kept {
+                chunks.insert(key, outcome.clone(), self.bytes_per_chunk());
+            }
+            outcomes.push(outcome.clone());
+            missing.push(Missing { index, outcome, is_kept });
+        }
+        (outcomes, missing)
+    }
+
+    /// Runs on a disk thread. `span` covers all that are missing.
+    fn fill(&self, span: Range<u32>, missing: Vec<Missing>) {
+        let read = self.read_span(span.clone());
+        for Missing { index, outcome, is_kept } in missing {
+            let held = read.as_ref().map_err(|refusal| *refusal).and_then(|(buffer, chunks)| {
+                let Verified { bytes, checksum } = chunks[(index - span.start) as usize].clone();
+                let memory = match is_kept {
+                    true => self.shared.cache.copy(&buffer[bytes])?,
+                    false => Memory::Pooled(buffer.clone(), bytes),
+                };
+                Ok(Held { memory, checksum })
+            });
+            _ = outcome.set(held);
+        }
+    }
+
+    fn read_span(&self, span: Range<u32>) -> Result<(Arc<Buffer>, Vec<Verified>), Refusal> {
+        let volume = &self.volume;
+        let mut buffer = self.shared.buffers.take(span.len() as u32)?;
+        let pin = volume.pin(self.reader.access())?;
+        let outcome = self.reader.read_span(&pin, &volume.file.bodies(), span, &mut buffer);
+        volume.log_failure(&outcome);
+        let chunks = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
+        Ok((Arc::new(buffer), chunks))
+    }
+}
+
+impl Source for Reading {
+    fn chunks(&self) -> u32 {
+        self.chunks()
+    }
+
+    fn footprint(&self) -> u64 {
         self.reader.access().footprint()
     }
 
-    /// How many chunks one lane should have on their way from the disk.
-    pub fn depth(&self) -> usize {
-        self.shared.depth(&self.volume)
-    }
-
-    /// The peer has had all that it wants.
-    pub(crate) fn record_time(&self) {
-        self.shared.read_seconds.record(self.began.elapsed());
-    }
-
-    pub async fn chunk(self: &Arc<Self>, index: u32) -> Result<Chunk, Refusal> {
-        let pending = self.find_or_start(index);
-        self.volume.wait_for(pending.wait()).await?.as_ref().map_err(|refusal| *refusal)?;
-        Ok(Chunk(pending))
-    }
-
-    fn find_or_start(self: &Arc<Self>, index: u32) -> Pending {
-        let (Read { namespace, generation, identity }, cache) = (self.read, &self.shared.cache);
-        let key = ChunkKey { namespace, generation, object: identity.object, index };
-        let mut chunks = cache.chunks.lock().unwrap();
-        if let Some(found) = chunks.get(&key).filter(|found| !matches!(found.get(), Some(Err(_)))) {
-            cache.hits.increment(1);
-            return found;
+    fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
+        let (outcomes, missing) = self.look_up(span);
+        if let (Some(first), Some(last)) = (missing.first(), missing.last()) {
+            let span = first.index..last.index + 1;
+            let bytes = self.bytes_per_chunk() * span.len() as u64;
+            let reading = self.clone();
+            self.volume.run(Direction::Read, bytes, move |_| reading.fill(span, missing));
         }
-        cache.misses.increment(1);
-        let pending = Pending::default();
-        let keep =
-            chunks.missed(&key) >= if self.volume.file.is_in_ram() { READS_TO_KEEP_FROM_RAM } else { READS_TO_KEEP };
-        if keep {
-            chunks.insert(key, pending.clone(), self.footprint() / u64::from(self.chunks()));
-        }
-        drop(chunks);
-        let (reading, outcome) = (self.clone(), pending.clone());
-        self.volume.run(Direction::Read, move |_| _ = outcome.set(reading.read(index, keep)));
-        pending
-    }
-
-    fn read(&self, index: u32, keep: bool) -> Result<Held, Refusal> {
-        let (volume, mut buffer) = (&self.volume, self.shared.buffers.take()?);
-        let pin = volume.pin(self.reader.access())?;
-        let outcome = self.reader.read(&pin, &volume.file.bodies(), index, &mut buffer);
-        volume.log_failure(&outcome);
-        let Verified { bytes, checksum } = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
-        Ok(Held {
-            memory: if keep { self.shared.cache.copy(&buffer[bytes])? } else { Memory::Pooled(buffer, bytes) },
-            checksum,
-        })
+        let wait = |outcome| {
+            let volume = self.volume.clone();
+            async move { volume.wait_for(Direction::Read, Chunk::from(outcome)).await? }.boxed()
+        };
+        outcomes.into_iter().map(wait).collect()
     }
 }

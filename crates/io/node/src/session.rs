@@ -1,11 +1,10 @@
-//! One peer's transfers, which all its lanes share, and their way through the node's two schedulers.
-//!
-//! A session's lock and a scheduler's are never held together.
+//! One peer's transfers, which all its lanes share, and their way through the drives' schedulers.
 
 use std::{
     cmp::Ordering,
     collections::BTreeMap,
     io, mem,
+    ops::Range,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_node::{Decision, Scheduler};
+use kvkeep_node::{Direction, Pace};
 use kvkeep_protocol::{
     Principal, TenantId, Time,
     data::{Begin, DataRequest, FromNode, Refusal, TransferId, Write, WriteReply},
@@ -23,46 +22,25 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::{disk_threads::Direction, read::Reading, shared::Shared, write::Writing};
+use crate::{
+    buffer::SPAN,
+    read::Reading,
+    shared::Shared,
+    source::Source,
+    turns::{Line, Turns},
+    write::Writing,
+};
 
 /// A peer that leaves this many short messages unread loses its session.
 const MAX_UNSENT: usize = 1 << 18;
 
-pub(crate) struct Schedulers {
-    origin: Instant,
-    by_direction: [Mutex<Scheduler<Arc<Session>>>; 2],
-}
-
-impl Default for Schedulers {
-    fn default() -> Self {
-        Self { origin: Instant::now(), by_direction: Default::default() }
-    }
-}
-
-impl Schedulers {
-    pub fn transfers(&self) -> usize {
-        self.by_direction.iter().map(|scheduler| scheduler.lock().unwrap().transfers()).sum()
-    }
-
-    /// Runs one step of a scheduler, and carries out what it decides.
-    fn step(&self, direction: Direction, step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time)) {
-        let mut scheduler = self.by_direction[direction as usize].lock().unwrap();
-        step(&mut scheduler, Time(self.origin.elapsed()));
-        let decisions = scheduler.take_decisions();
-        drop(scheduler);
-        for decision in decisions {
-            match decision {
-                Decision::Start(session, id, due) => session.start(id, due),
-                Decision::Refuse(session, id) => _ = session.remove(id, Some(Err(Refusal::Overloaded))),
-            }
-        }
-    }
-
-    pub fn tick(&self) {
-        for direction in [Direction::Read, Direction::Write] {
-            let has_moved = |session: &Arc<Session>| session.moved[direction as usize].swap(false, Relaxed);
-            self.step(direction, |scheduler, now| scheduler.tick(now, has_moved));
-        }
+/// The chunks in each I/O of a peer's transfers, and how many chunks each of its lanes may have on their way from one
+/// drive. A slow peer would only sit on more: this way a thousand of them hold 600 MB.
+fn span_and_read_ahead(pace: Pace) -> (u32, usize) {
+    match pace {
+        Pace::Fast => (SPAN, 4 * SPAN as usize),
+        Pace::Unproven => (1, 4),
+        Pace::Slow => (1, 2),
     }
 }
 
@@ -71,21 +49,19 @@ pub(crate) type SessionName = (Option<TenantId>, u128);
 
 pub(crate) struct Session {
     shared: Arc<Shared>,
-    schedulers: Arc<Schedulers>,
+    turns: Arc<Turns>,
     pub name: SessionName,
     peer: Principal,
     state: Mutex<State>,
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
     pub heard: Arc<AtomicBool>,
-    /// For each direction, whether a chunk has moved since the last tick.
-    moved: [AtomicBool; 2],
 }
 
 struct State {
     transfers: FxHashMap<TransferId, Transfer>,
-    /// The reads that have started, by when they are due, with the next chunk of each.
-    sending: BTreeMap<(Time, TransferId), (Arc<Reading>, u32)>,
+    /// For each drive, the reads that have started and have chunks that no lane has claimed, by when they are due.
+    sending: BTreeMap<usize, BTreeMap<(Time, TransferId), Unclaimed>>,
     unsent: Vec<FromNode>,
     /// Each lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
@@ -100,27 +76,53 @@ impl State {
     }
 }
 
-enum Transfer {
-    /// With when it is due, once it has started.
-    Read(Arc<Reading>, Option<Time>),
-    WaitingWrite(Box<Write>, Instant),
+struct Unclaimed {
+    source: Arc<dyn Source>,
+    next_chunk: u32,
+    pace: Pace,
+}
+
+/// Chunks that one lane has undertaken to send.
+pub(crate) struct Claim {
+    pub drive: usize,
+    pub transfer: TransferId,
+    pub source: Arc<dyn Source>,
+    pub span: Range<u32>,
+}
+
+struct Transfer {
+    line: Line,
+    began: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    WaitingRead(Arc<dyn Source>),
+    /// With when it is due.
+    Read(Time),
+    WaitingWrite(Box<Write>),
     /// Empty while a lane has it, and from its last chunk on.
-    Write(Option<Box<Writing>>, Instant),
+    Write(Option<Box<Writing>>),
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, schedulers: Arc<Schedulers>, name: SessionName, peer: Principal) -> Self {
-        let (transfers, sending, unsent, lanes) = Default::default();
-        let state = Mutex::new(State { transfers, sending, unsent, lanes, width: 1, last_busy: Instant::now() });
+    pub fn new(shared: Arc<Shared>, turns: Arc<Turns>, name: SessionName, peer: Principal) -> Self {
+        let state = State {
+            transfers: FxHashMap::default(),
+            sending: BTreeMap::new(),
+            unsent: Vec::new(),
+            lanes: BTreeMap::new(),
+            width: 1,
+            last_busy: Instant::now(),
+        };
         Self {
             shared,
-            schedulers,
+            turns,
             name,
             peer,
-            state,
+            state: Mutex::new(state),
             closed: CancellationToken::new(),
             heard: Arc::default(),
-            moved: Default::default(),
         }
     }
 
@@ -151,109 +153,126 @@ impl Session {
     }
 
     pub fn begin(self: &Arc<Self>, begin: &Begin) -> io::Result<()> {
-        let (direction, bytes, transfer) = match &begin.request {
-            DataRequest::Read(read) => match Reading::begin(&self.shared, &self.peer, read) {
-                Ok(reading) => (Direction::Read, reading.footprint(), Transfer::Read(reading, None)),
-                Err(refusal) => {
-                    count_refusal("read", refusal);
-                    self.say(self.state(), FromNode::Ended(begin.id, Err(refusal)));
-                    return Ok(());
-                }
-            },
-            DataRequest::Write(write) => {
-                let transfer = Transfer::WaitingWrite(Box::new(write.clone()), Instant::now());
-                (Direction::Write, write.grant.footprint(), transfer)
+        let (transfer, bytes) = match self.admit(&begin.request) {
+            Ok(admitted) => admitted,
+            Err(refusal) => {
+                let is_read = matches!(begin.request, DataRequest::Read(_));
+                count_refusal(if is_read { Direction::Read } else { Direction::Write }, refusal);
+                self.say(self.state(), FromNode::Ended(begin.id, Err(refusal)));
+                return Ok(());
             }
         };
+        let line = transfer.line;
         let replaced = self.state().transfers.insert(begin.id, transfer);
         if replaced.is_some() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
         }
-        self.schedulers.step(direction, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
+        self.turns.step(line, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
         Ok(())
     }
 
-    fn start(self: &Arc<Self>, id: TransferId, due: Time) {
+    /// Gives a request's transfer, and its bytes. A write is checked only at its turn.
+    fn admit(&self, request: &DataRequest) -> Result<(Transfer, u64), Refusal> {
+        let drive = self.shared.drive(request.namespace())?;
+        let (direction, bytes, stage) = match request {
+            DataRequest::Read(read) => {
+                let reading = Reading::begin(&self.shared, &self.peer, read)?;
+                (Direction::Read, reading.footprint(), Stage::WaitingRead(reading))
+            }
+            DataRequest::Write(write) => {
+                (Direction::Write, write.grant.footprint(), Stage::WaitingWrite(Box::new(write.clone())))
+            }
+        };
+        Ok((Transfer { line: (drive, direction), began: Instant::now(), stage }, bytes))
+    }
+
+    /// It is this transfer's turn.
+    pub fn start(self: &Arc<Self>, id: TransferId, due: Time, pace: Pace) {
         let mut state = self.state();
-        let State { transfers, sending, .. } = &mut *state;
-        match transfers.get_mut(&id) {
-            Some(Transfer::Read(reading, started @ None)) => {
-                *started = Some(due);
-                sending.insert((due, id), (reading.clone(), 0));
-                let is_bulk = reading.footprint() >= BULK_BYTES;
-                state.wake(if is_bulk { state.width } else { 1 });
+        let Some(Transfer { line: (drive, direction), stage, .. }) = state.transfers.get_mut(&id) else { return };
+        let drive = *drive;
+        let started = if *direction == Direction::Read { Stage::Read(due) } else { Stage::Write(None) };
+        match mem::replace(stage, started) {
+            Stage::WaitingRead(source) => {
+                let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
+                state.sending.entry(drive).or_default().insert((due, id), Unclaimed { source, next_chunk: 0, pace });
+                state.wake(lanes);
             }
-            Some(transfer @ &mut Transfer::WaitingWrite(_, began)) => {
-                let Transfer::WaitingWrite(write, _) = mem::replace(transfer, Transfer::Write(None, began)) else {
-                    return;
-                };
+            Stage::WaitingWrite(write) => {
                 drop(state);
-                match Writing::begin(&self.shared, &self.peer, &write) {
-                    Ok(writing) => {
-                        self.put_back(id, Box::new(writing));
-                        self.say(self.state(), FromNode::Credit(id));
-                    }
-                    // Ending it here would start the next from inside this one, and a fence refuses a whole queue.
-                    Err(refusal) => {
-                        let session = self.clone();
-                        tokio::spawn(async move { session.end(id, Some(Err(refusal))) });
-                    }
-                }
+                self.give_credit(id, &write, pace);
             }
-            _ => {}
+            // The peer has ended a transfer and used its id again, as the first one's turn came.
+            running => *stage = running,
+        }
+    }
+
+    fn give_credit(self: &Arc<Self>, id: TransferId, write: &Write, pace: Pace) {
+        let (span, _) = span_and_read_ahead(pace);
+        match Writing::begin(&self.shared, &self.peer, write, span) {
+            Ok(writing) => {
+                self.put_back(id, Box::new(writing));
+                self.say(self.state(), FromNode::Credit(id));
+            }
+            // Ending it here would start the next from inside this one, and a fence refuses a whole queue.
+            Err(refusal) => {
+                let session = self.clone();
+                tokio::spawn(async move { session.end(id, Some(Err(refusal))) });
+            }
         }
     }
 
     /// Ends a transfer, if it has not ended. `reply` is what to tell the peer, unless it is the peer that ended it.
     pub fn end(self: &Arc<Self>, id: TransferId, reply: Option<WriteReply>) {
-        if let Some(direction) = self.remove(id, reply) {
-            self.end_turn(direction, id);
+        if let Some((line, is_whole)) = self.remove(id, reply) {
+            self.turns.step(line, |scheduler, now| scheduler.end(now, self, id, is_whole));
         }
     }
 
-    /// Lets other transfers have this one's part of the window.
-    pub fn end_turn(self: &Arc<Self>, direction: Direction, id: TransferId) {
-        self.schedulers.step(direction, |scheduler, now| scheduler.end(now, self.name.0, self, id));
+    /// Lets others have the turn of a write whose body has reached the drive.
+    pub fn end_turn(self: &Arc<Self>, id: TransferId) {
+        let line = self.state().transfers.get(&id).map(|transfer| transfer.line);
+        if let Some(line) = line {
+            self.turns.step(line, |scheduler, now| scheduler.end(now, self, id, true));
+        }
     }
 
-    fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<Direction> {
+    /// [`Self::end`], but for telling the scheduler. Gives which that is, and whether this was a read that went out whole.
+    pub fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<(Line, bool)> {
         let mut state = self.state();
-        let transfer = state.transfers.remove(&id)?;
-        if let Transfer::Read(_, Some(due)) = transfer {
-            state.sending.remove(&(due, id));
+        let Transfer { line: line @ (drive, direction), began, stage } = state.transfers.remove(&id)?;
+        let mut is_whole = false;
+        if let Stage::Read(due) = stage {
+            let unclaimed = state.sending.get_mut(&drive).and_then(|reads| reads.remove(&(due, id)));
+            is_whole = unclaimed.is_none() && reply.is_none();
         }
         match reply {
             Some(reply) => self.say(state, FromNode::Ended(id, reply)),
             None => drop(state),
         }
-        let is_read = matches!(transfer, Transfer::Read(..));
-        match (transfer, reply) {
-            (_, Some(Err(refusal))) => count_refusal(if is_read { "read" } else { "write" }, refusal),
-            (Transfer::Read(reading, _), _) => reading.record_time(),
-            (Transfer::Write(_, began), Some(Ok(()))) => self.shared.write_seconds.record(began.elapsed()),
-            _ => {}
+        match (direction, reply) {
+            (_, Some(Err(refusal))) => count_refusal(direction, refusal),
+            (Direction::Read, _) => self.shared.read_seconds.record(began.elapsed()),
+            (Direction::Write, Some(Ok(()))) => self.shared.write_seconds.record(began.elapsed()),
+            (Direction::Write, None) => {}
         }
-        Some(if is_read { Direction::Read } else { Direction::Write })
+        Some((line, is_whole))
     }
 
     pub fn has(&self, id: TransferId) -> bool {
         self.state().transfers.contains_key(&id)
     }
 
-    pub fn moved(&self, direction: Direction) {
-        self.moved[direction as usize].store(true, Relaxed);
-    }
-
     /// Lends a write to the lane that its next chunk is arriving on.
     pub fn take_writing(&self, id: TransferId) -> Option<Box<Writing>> {
-        match self.state().transfers.get_mut(&id)? {
-            Transfer::Write(writing, _) => writing.take(),
+        match &mut self.state().transfers.get_mut(&id)?.stage {
+            Stage::Write(writing) => writing.take(),
             _ => None,
         }
     }
 
     pub fn put_back(&self, id: TransferId, writing: Box<Writing>) {
-        if let Some(Transfer::Write(place @ None, _)) = self.state().transfers.get_mut(&id) {
+        if let Some(Transfer { stage: Stage::Write(place @ None), .. }) = self.state().transfers.get_mut(&id) {
             *place = Some(writing);
         }
     }
@@ -262,17 +281,30 @@ impl Session {
         mem::take(&mut self.state().unsent)
     }
 
-    /// The next chunk of the most urgent read, for a lane that has `ahead` chunks on their way from the disks.
-    pub fn claim_chunk(&self, lane: u8, ahead: usize) -> Option<(TransferId, Arc<Reading>, u32)> {
+    /// The next chunks of the most urgent read, among the drives that this lane may read further ahead on. `ahead` gives
+    /// how many chunks it has on their way from a drive.
+    pub fn claim(&self, lane: u8, ahead: impl Fn(usize) -> usize) -> Option<Claim> {
         let mut state = self.state();
-        let may_carry = lane < state.width;
-        let mut first = state.sending.first_entry().filter(|first| may_carry && ahead < first.get().0.depth())?;
-        let (id, (reading, index)) = (first.key().1, first.get().clone());
-        first.get_mut().1 += 1;
-        if index + 1 == reading.chunks() {
+        if lane >= state.width {
+            return None;
+        }
+        let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
+        let has_room = |drive: usize, read: &Unclaimed| {
+            let (span, read_ahead) = span_and_read_ahead(read.pace);
+            ahead(drive) + span as usize <= read_ahead
+        };
+        let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
+        let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
+        let (_, transfer) = *first.key();
+        let read = first.get_mut();
+        let source = read.source.clone();
+        let (span, _) = span_and_read_ahead(read.pace);
+        let span = read.next_chunk..source.chunks().min(read.next_chunk + span);
+        read.next_chunk = span.end;
+        if span.end == source.chunks() {
             first.remove();
         }
-        Some((id, reading, index))
+        Some(Claim { drive, transfer, source, span })
     }
 
     /// Tells a peer with transfers that the node is alive. Gives how long the session has had none.
@@ -296,9 +328,7 @@ impl Session {
         let mut state = self.state();
         let ended = (mem::take(&mut state.transfers), mem::take(&mut state.sending));
         drop((state, ended));
-        for direction in [Direction::Read, Direction::Write] {
-            self.schedulers.step(direction, |scheduler, now| scheduler.leave(now, self.name.0, self));
-        }
+        self.turns.step_all(|scheduler, now| scheduler.leave(now, self));
     }
 }
 
@@ -323,7 +353,8 @@ impl PartialEq for Session {
 
 impl Eq for Session {}
 
-fn count_refusal(of: &'static str, refusal: Refusal) {
+fn count_refusal(direction: Direction, refusal: Refusal) {
+    let of = if direction == Direction::Read { "read" } else { "write" };
     let reason = match refusal {
         Refusal::Absent => "absent",
         Refusal::Corrupt => "corrupt",

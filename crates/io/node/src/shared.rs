@@ -6,20 +6,15 @@ use std::sync::{
 };
 
 use kvkeep_net::Endpoint;
-use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
-use crate::{Config, buffer::Pool, pacer::Pacer, ram_cache::RamCache, volume::Volume};
-
-/// Chunks that one lane or write may have on their way from or to a device, until this many buffers are in use in all.
-const DEPTH: usize = 16;
-const DEEP_BUFFERS: usize = 256;
+use crate::{Config, buffer::Buffers, pacer::Pacer, ram_cache::RamCache, volume::Volume};
 
 pub(crate) struct Shared {
     pub endpoint: Endpoint,
     pub volumes: Vec<Arc<Volume>>,
-    pub buffers: Arc<Pool>,
+    pub buffers: Buffers,
     pub cache: RamCache,
     pub read_seconds: Histogram,
     pub write_seconds: Histogram,
@@ -33,7 +28,7 @@ impl Shared {
         Self {
             endpoint: config.endpoint.clone(),
             volumes,
-            buffers: Pool::new(BUFFER_BYTES),
+            buffers: Buffers::new(),
             cache: RamCache::new(config.cache_bytes),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),
@@ -43,13 +38,13 @@ impl Shared {
         }
     }
 
-    pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
-        self.volumes.iter().find(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
+    /// A disk's place among the node's.
+    pub fn drive(&self, namespace: NamespaceId) -> Result<usize, Refusal> {
+        self.volumes.iter().position(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
     }
 
-    /// How many chunks one lane or write may have in flight on this disk.
-    pub fn depth(&self, volume: &Volume) -> usize {
-        if volume.file.is_in_ram() || self.buffers.in_use() >= DEEP_BUFFERS { 1 } else { DEPTH }
+    pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
+        Ok(&self.volumes[self.drive(namespace)?])
     }
 
     pub fn is_stopping(&self) -> bool {

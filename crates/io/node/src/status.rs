@@ -20,7 +20,7 @@ pub enum DiskState {
     /// Waiting for a primary to open it.
     Mounting,
     Open,
-    /// Its writes fail or it does not answer. It recovers unaided.
+    /// Its I/O fails, or it does not answer. It recovers unaided.
     Failing,
     Stopped(Stopped),
 }
@@ -34,7 +34,7 @@ pub(crate) fn status(volume: &Volume) -> DiskStatus {
     volume.step(|node, now| {
         let state = match node.stopped() {
             Some(why) => DiskState::Stopped(why),
-            None if node.health(now) != Health::Good => DiskState::Failing,
+            None if !matches!(node.health(now), Health::Good | Health::Behind) => DiskState::Failing,
             None if node.is_open() => DiskState::Open,
             None => DiskState::Mounting,
         };

@@ -9,12 +9,11 @@ use std::{
 };
 
 use kvkeep_net::LinkSender;
-use kvkeep_node::{Access, CopyOrder, Effect, Node, Pin, WriteId, Writer};
+use kvkeep_node::{Access, CopyOrder, Direction, Effect, Node, Pin, WriteId, Writer};
 use kvkeep_protocol::{
     NamespaceId, Time,
     data::{Refusal, WriteReply},
     limits::HEARTBEAT,
-    mount::Health,
 };
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -22,10 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{
-    disk_threads::{Direction, JobQueue},
-    file::DiskFile,
-};
+use crate::{disk_threads::DiskThreads, file::DiskFile};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
@@ -38,7 +34,7 @@ pub(crate) struct Volume {
     pub namespace: NamespaceId,
     pub path: PathBuf,
     pub file: DiskFile,
-    jobs: Arc<JobQueue>,
+    pub threads: Arc<DiskThreads>,
     pub links: OnceLock<LinkSender>,
     copies: CopyQueue,
     started: Instant,
@@ -63,7 +59,7 @@ impl Volume {
             namespace: node.namespace(),
             path,
             file,
-            jobs: Arc::default(),
+            threads: Arc::default(),
             links: OnceLock::new(),
             copies,
             started: Instant::now(),
@@ -74,14 +70,9 @@ impl Volume {
     }
 
     /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
-    ///
-    /// On a file system in RAM the I/O is a copy, which runs here and now, so that the chunk stays in one core's cache.
-    pub fn run(self: &Arc<Self>, direction: Direction, job: impl FnOnce(&Self) + Send + 'static) {
-        if self.file.is_in_ram() {
-            return job(self);
-        }
+    pub fn run(self: &Arc<Self>, direction: Direction, bytes: u64, job: impl FnOnce(&Self) + Send + 'static) {
         let volume = self.clone();
-        self.jobs.run(direction, Box::new(move || job(&volume)));
+        self.threads.run(direction, bytes, Box::new(move || job(&volume)));
     }
 
     fn now(&self) -> Time {
@@ -120,19 +111,21 @@ impl Volume {
     }
 
     /// Begins a read or a write.
-    pub fn unless_stalled<T>(&self, begin: impl FnOnce(&mut Node, Time) -> Result<T, Refusal>) -> Result<T, Refusal> {
-        self.step(
-            |node, now| if node.health(now) == Health::Stalled { Err(Refusal::DiskFailed) } else { begin(node, now) },
-        )
+    pub fn unless_stalled<T>(
+        &self,
+        direction: Direction,
+        begin: impl FnOnce(&mut Node, Time) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        self.step(|node, now| if node.is_stalled(now, direction) { Err(Refusal::DiskFailed) } else { begin(node, now) })
     }
 
-    /// Waits for an I/O, unless the disk stalls. Its lane then goes on with the node's other disks.
-    pub async fn wait_for<T>(&self, io: impl Future<Output = T>) -> Result<T, Refusal> {
+    /// Waits for an I/O, unless the drive stalls for so long that its peer had better go elsewhere.
+    pub async fn wait_for<T>(&self, direction: Direction, io: impl Future<Output = T>) -> Result<T, Refusal> {
         let mut io = pin!(io);
         loop {
             match timeout(HEARTBEAT, &mut io).await {
                 Ok(outcome) => return Ok(outcome),
-                Err(_) => self.unless_stalled(|_, _| Ok(()))?,
+                Err(_) => self.unless_stalled(direction, |_, _| Ok(()))?,
             }
         }
     }
@@ -159,27 +152,24 @@ impl Volume {
         }
     }
 
-    /// Returns once the write is durable. In RAM a sync takes no time, and is done here, which saves two wake-ups.
+    /// Returns once the write is durable.
     pub async fn sync(&self, writer: Writer) -> WriteReply {
         let (waiter, outcome) = oneshot::channel();
         {
             let mut state = self.lock();
             let id = state.node.finish_write(writer)?;
             state.syncing.insert(id, waiter);
-            if self.file.is_in_ram() {
-                state = self.flush(state);
-            }
             if state.node.wants_flush(self.now()) {
                 self.flush_wanted.notify_one();
             }
         }
-        outcome.await.unwrap_or(Err(Refusal::DiskFailed))
+        self.wait_for(Direction::Write, outcome).await?.unwrap_or(Err(Refusal::DiskFailed))
     }
 
     fn flush<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {
         let Some(flush) = state.node.begin_flush(self.now()) else { return state };
         drop(state);
-        let outcome = flush.run(&self.file.metadata());
+        let outcome = flush.run(&self.file.index());
         if let Err(error) = &outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk sync failed");
         }
@@ -189,7 +179,7 @@ impl Volume {
         state
     }
 
-    /// Runs the flushes that no writer does, until the volume closes.
+    /// Runs the flushes, until the volume closes.
     pub fn keep_flushing(&self) {
         let mut state = self.lock();
         loop {
@@ -208,7 +198,7 @@ impl Volume {
     }
 
     pub fn close(&self) {
-        self.jobs.close();
+        self.threads.close();
         let Ok(mut state) = self.state.lock() else { return self.flush_wanted.notify_all() };
         state.closed = true;
         state.node.close();

@@ -3,17 +3,21 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use kvkeep_net::LaneReceiver;
-use kvkeep_node::Writer;
+use kvkeep_node::{BUFFER_BYTES, Direction, Writer};
 use kvkeep_protocol::{
-    Principal,
+    Principal, chunk_count,
     data::{ChunkHeader, Refusal, Write, WriteReply},
 };
 use tokio::sync::oneshot;
 
-use crate::{buffer::Buffer, disk_threads::Direction, shared::Shared, volume::Volume};
+use crate::{buffer::Buffer, shared::Shared, volume::Volume};
+
+/// The I/Os of one write that may wait for the drive, before its lane has to. They hold the smallest blocks whole, so
+/// a slow drive seldom keeps a lane from the others.
+const MAX_QUEUED: usize = 16;
 
 /// A chunk that has been taken off its lane, and not yet checked.
-pub(crate) struct Received(ChunkHeader, Buffer);
+pub(crate) struct Received(ChunkHeader);
 
 /// A write that the node has admitted. Dropping it unfinished gives it up.
 pub(crate) struct Writing {
@@ -21,14 +25,26 @@ pub(crate) struct Writing {
     volume: Arc<Volume>,
     /// Taken only to finish or give up.
     writer: Option<Writer>,
-    in_flight: VecDeque<oneshot::Receiver<WriteReply>>,
+    /// How many chunks to gather for each I/O.
+    span: u32,
+    gathered: Option<Gathered>,
+    queued: VecDeque<oneshot::Receiver<WriteReply>>,
+}
+
+/// Whole blocks that have been checked, at the start of a buffer.
+struct Gathered {
+    buffer: Buffer,
+    length: usize,
+    /// Their position in the copy, once there are any.
+    at: Option<u64>,
 }
 
 impl Writing {
-    pub fn begin(shared: &Arc<Shared>, owner: &Principal, write: &Write) -> Result<Self, Refusal> {
+    pub fn begin(shared: &Arc<Shared>, owner: &Principal, write: &Write, span: u32) -> Result<Self, Refusal> {
         let volume = shared.volume(write.grant.namespace)?.clone();
-        let writer = Some(volume.unless_stalled(|node, now| node.begin_write(now, owner, write))?);
-        Ok(Self { shared: shared.clone(), volume, writer, in_flight: VecDeque::new() })
+        let writer = volume.unless_stalled(Direction::Write, |node, now| node.begin_write(now, owner, write))?;
+        let span = span.min(chunk_count(write.identity.size));
+        Ok(Self { shared: shared.clone(), volume, writer: Some(writer), span, gathered: None, queued: VecDeque::new() })
     }
 
     fn writer(&mut self) -> &mut Writer {
@@ -41,17 +57,34 @@ impl Writing {
 
     /// Reads the chunk that `header` announced, whose length the caller has checked.
     pub async fn receive(&mut self, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<Received> {
-        let mut buffer = self.shared.buffers.take().map_err(io::Error::other)?;
-        lane.body(&mut buffer[self.writer().room(&header)]).await?;
+        let room = self.writer().room(&header);
+        let Gathered { buffer, length, .. } = match &mut self.gathered {
+            Some(gathered) => gathered,
+            none => {
+                let buffer = self.shared.buffers.take(self.span).map_err(io::Error::other)?;
+                none.insert(Gathered { buffer, length: 0, at: None })
+            }
+        };
+        lane.body(&mut buffer[*length..][room]).await?;
         self.shared.receiving.pass(header.length as usize).await;
-        Ok(Received(header, buffer))
+        Ok(Received(header))
     }
 
-    /// Checks a chunk and starts writing it, and waits until the disk has room for another.
-    pub async fn store(&mut self, Received(header, mut buffer): Received) -> WriteReply {
-        let (at, length) = self.writer().accept(&header, &mut buffer)?;
-        let (access, (done, outcome)) = (self.writer().access().clone(), oneshot::channel());
-        self.volume.run(Direction::Write, move |volume| {
+    /// Checks a chunk, and starts writing it unless the next will fit beside it.
+    pub async fn store(&mut self, Received(header): Received) -> WriteReply {
+        let mut gathered = self.gathered.take().expect("the chunk was received into it");
+        let (at, length) = self.writer().accept(&header, &mut gathered.buffer[gathered.length..])?;
+        let at = *gathered.at.get_or_insert(at);
+        gathered.length += length;
+        if !self.is_complete() && gathered.buffer.len() - gathered.length >= BUFFER_BYTES {
+            self.gathered = Some(gathered);
+            return Ok(());
+        }
+
+        let Gathered { buffer, length, .. } = gathered;
+        let access = self.writer().access().clone();
+        let (done, outcome) = oneshot::channel();
+        self.volume.run(Direction::Write, length as u64, move |volume| {
             let written = volume.pin(&access).and_then(|pin| {
                 let outcome = pin.write(&volume.file.bodies(), at, &buffer[..length]);
                 volume.log_failure(&outcome);
@@ -59,14 +92,14 @@ impl Writing {
             });
             _ = done.send(written);
         });
-        self.in_flight.push_back(outcome);
-        self.wait_for_all_but(self.shared.depth(&self.volume) - 1).await
+        self.queued.push_back(outcome);
+        self.wait_for_all_but(MAX_QUEUED).await
     }
 
     pub async fn wait_for_all_but(&mut self, latest: usize) -> WriteReply {
-        while self.in_flight.len() > latest {
-            let outcome = self.in_flight.pop_front().expect("it is not empty");
-            self.volume.wait_for(outcome).await?.unwrap_or(Err(Refusal::DiskFailed))?;
+        while self.queued.len() > latest {
+            let outcome = self.queued.pop_front().expect("it is not empty");
+            self.volume.wait_for(Direction::Write, outcome).await?.unwrap_or(Err(Refusal::DiskFailed))?;
         }
         Ok(())
     }

@@ -192,7 +192,11 @@ impl World {
             }
             Fault::FailingDisk => {
                 disk.memory.set_failing(true);
-                self.for_a_while(move |_| disk.memory.set_failing(false));
+                disk.memory.set_unreadable(self.rng.random());
+                self.for_a_while(move |_| {
+                    disk.memory.set_failing(false);
+                    disk.memory.set_unreadable(false);
+                });
             }
             Fault::MisdirectedWrite => disk.misdirect_to.set(Some(self.rng.random())),
             Fault::BitRot => {

@@ -15,6 +15,7 @@ mod oracle;
 mod plan;
 mod recovery;
 mod serving;
+mod speeds;
 mod transfers;
 mod turning_back;
 mod world;

@@ -97,6 +97,7 @@ impl World {
         let size = if self.plan.roomy && host == self.node_hosts().start { ROOMY_BYTES } else { self.plan.disk_bytes };
         let state = self.nodes.entry(host).or_default();
         state.disk.memory.set_failing(false);
+        state.disk.memory.set_unreadable(false);
         state.disk.misdirect_to.set(None);
         let node = Node::open(&*state.disk, config.clone()).unwrap_or_else(|_| {
             // The file is new, or so damaged that an operator deletes it.
@@ -166,7 +167,7 @@ impl World {
                     // A sync that hangs for a second takes a disk out of placement, as a failed one does.
                     if let ToMaster::Node(
                         _,
-                        NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled | Health::Behind, _),
+                        NodeMessage::Heartbeat(Health::ReadOnly | Health::Stalled | Health::Behind | Health::Failed, _),
                     ) = message
                     {
                         self.oracle.upset(self.plan.lease);

@@ -1,4 +1,4 @@
-//! A node's side of the data path: the production scheduler, cache, reader and writer, one chunk and one disk I/O at a
+//! A node's side of the data path: the production scheduler, drive queue, cache, reader and writer, one chunk and one disk I/O at a
 //! time, so that anything can happen between any two.
 
 use std::{
@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Reader, Scheduler, Writer};
+use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Reader, Scheduler, Writer};
 use kvkeep_protocol::{
-    Principal, TenantId, Time, chunk_count,
+    Principal, Time, chunk_count,
     data::{Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
     limits::TRANSFER_TICK,
     probe,
@@ -18,27 +18,26 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    speeds::Part,
     transfers::Body,
     world::{HostId, World},
 };
-
-/// The scheduler is told that the largest object is this big, so that small ones fill its window.
-const SCALED_BYTES: u64 = 16 << 20;
 
 pub struct Server {
     /// For reads and for writes.
     schedulers: [Scheduler<HostId>; 2],
     cache: Cache<Rc<(Vec<u8>, u64)>>,
     served: BTreeMap<TransferId, Served>,
-    moved: [BTreeSet<HostId>; 2],
+    /// Each I/O pins its range as it is issued, and gives what to do once the device has served it.
+    drive: DriveQueue<(u64, Io)>,
     is_ticking: bool,
 }
 
 type Step = Box<dyn FnOnce(&mut World)>;
+type Io = Box<dyn FnOnce(&mut World) -> Step>;
 
 struct Served {
     from: HostId,
-    tenant: Option<TenantId>,
     direction: usize,
     /// What to do at its turn.
     start: Option<Step>,
@@ -61,8 +60,8 @@ fn buffer_for(footprint: u64) -> Vec<u8> {
 impl World {
     fn server(&mut self, host: HostId) -> &mut Server {
         self.transfers.servers.entry(host).or_insert_with(|| {
-            let (schedulers, served, moved) = Default::default();
-            Server { schedulers, cache: Cache::new(1 << 20), served, moved, is_ticking: false }
+            let (schedulers, served, drive) = Default::default();
+            Server { schedulers, cache: Cache::new(1 << 20), served, drive, is_ticking: false }
         })
     }
 
@@ -89,8 +88,8 @@ impl World {
                 (1, bytes, Box::new(move |world| world.give_credit(id, (from, host), &principal, write, body)))
             }
         };
-        let bytes = bytes * SCALED_BYTES / self.plan.max_object_bytes;
-        self.server(host).served.insert(id, Served { from, tenant, direction, start: Some(start) });
+        let bytes = self.scaled(bytes);
+        self.server(host).served.insert(id, Served { from, direction, start: Some(start) });
         self.schedule_transfers(host, direction, |scheduler, now| scheduler.begin(now, tenant, &from, &begin, bytes));
         if !std::mem::replace(&mut self.server(host).is_ticking, true) {
             self.step(host, TRANSFER_TICK, move |world| world.tick_server(host));
@@ -103,7 +102,7 @@ impl World {
         act(scheduler, now);
         for decision in scheduler.take_decisions() {
             match decision {
-                Decision::Start(_, id, _) => {
+                Decision::Start(_, id, ..) => {
                     let start = self.server(host).served.get_mut(&id).and_then(|served| served.start.take());
                     start.into_iter().for_each(|start| self.step(host, Duration::ZERO, start));
                 }
@@ -114,8 +113,7 @@ impl World {
 
     fn tick_server(&mut self, host: HostId) {
         for direction in 0..2 {
-            let moved = std::mem::take(&mut self.server(host).moved[direction]);
-            self.schedule_transfers(host, direction, |scheduler, now| scheduler.tick(now, |peer| moved.contains(peer)));
+            self.schedule_transfers(host, direction, Scheduler::tick);
         }
         let peers: BTreeSet<_> = self.server(host).served.values().map(|served| served.from).collect();
         self.server(host).is_ticking = !peers.is_empty();
@@ -126,16 +124,40 @@ impl World {
     }
 
     /// The node is done with a transfer, or has heard that its peer is.
-    pub fn stop_serving(&mut self, host: HostId, id: TransferId) {
-        if let Some(Served { from, tenant, direction, .. }) = self.server(host).served.remove(&id) {
-            self.schedule_transfers(host, direction, |scheduler, now| scheduler.end(now, tenant, &from, id));
+    pub fn stop_serving(&mut self, host: HostId, id: TransferId, is_whole: bool) {
+        if let Some(Served { from, direction, .. }) = self.server(host).served.remove(&id) {
+            self.schedule_transfers(host, direction, |scheduler, now| scheduler.end(now, &from, id, is_whole));
         }
     }
 
-    /// Whether the transfer is still being served.
-    fn moves(&mut self, host: HostId, id: TransferId) -> bool {
-        let Server { served, moved, .. } = self.server(host);
-        served.get(&id).map(|served| moved[served.direction].insert(served.from)).is_some()
+    fn is_served(&mut self, host: HostId, id: TransferId) -> bool {
+        self.server(host).served.contains_key(&id)
+    }
+
+    fn queue_io(
+        &mut self,
+        host: HostId,
+        direction: Direction,
+        bytes: u64,
+        io: impl FnOnce(&mut World) -> Step + 'static,
+    ) {
+        let scaled = self.scaled(bytes);
+        self.server(host).drive.push(direction, scaled, (bytes, Box::new(io)));
+        self.issue_io(host);
+    }
+
+    fn issue_io(&mut self, host: HostId) {
+        let now = self.clock(host);
+        while let Some((issued, (bytes, io))) = self.server(host).drive.pop(now) {
+            let served = io(self);
+            let delay = self.disk_delay() + self.time_through(host, Part::Drive, bytes) + self.stall() / 2;
+            self.step(host, delay, move |world| {
+                let now = world.clock(host);
+                world.server(host).drive.finish(now, issued);
+                served(world);
+                world.issue_io(host);
+            });
+        }
     }
 
     /// As on several lanes, the chunks go independently and arrive in any order.
@@ -153,31 +175,33 @@ impl World {
         };
         let Read { namespace, generation, identity } = read;
         let key = ChunkKey { namespace, generation, object: identity.object, index };
-        if !self.moves(host, id) {
+        if !self.is_served(host, id) {
             return;
         } else if let Some(chunk) = self.server(host).cache.get(&key) {
             probe::reached("sim: a chunk came from RAM");
             return send(self, chunk);
         }
         let keep = self.server(host).cache.missed(&key) >= 4;
-        let pin = match self.drive_node(host, |node, now| node.pin(now, reader.access())) {
-            Ok(pin) => pin.expect("a reader never waits"),
-            Err(refusal) => return self.answer(id, host, Err(refusal)),
-        };
-        let delay = self.disk_delay() + self.stall() / 2;
-        self.step(host, delay, move |world| {
-            let mut buffer = buffer_for(reader.access().footprint());
-            let outcome = reader.read(&pin, &*world.disk(host), index, &mut buffer);
-            match world.drive_node(host, |node, now| node.finish_read(now, pin, outcome)) {
-                Ok(verified) => {
-                    let chunk = Rc::new((buffer[verified.bytes].to_vec(), verified.checksum));
-                    if keep {
-                        world.server(host).cache.insert(key, chunk.clone(), buffer.len() as u64);
+        let bytes = reader.access().footprint() / u64::from(chunk_count(identity.size));
+        self.queue_io(host, Direction::Read, bytes, move |world| {
+            let pin = match world.drive_node(host, |node, now| node.pin(now, reader.access())) {
+                Ok(pin) => pin.expect("a reader never waits"),
+                Err(refusal) => return Box::new(move |world| world.answer(id, host, Err(refusal))),
+            };
+            Box::new(move |world| {
+                let mut buffer = buffer_for(reader.access().footprint());
+                let outcome = reader.read(&pin, &*world.disk(host), index, &mut buffer);
+                match world.drive_node(host, |node, now| node.finish_read(now, pin, outcome)) {
+                    Ok(verified) => {
+                        let chunk = Rc::new((buffer[verified.bytes].to_vec(), verified.checksum));
+                        if keep {
+                            world.server(host).cache.insert(key, chunk.clone(), buffer.len() as u64);
+                        }
+                        send(world, chunk);
                     }
-                    send(world, chunk);
+                    Err(refusal) => world.answer(id, host, Err(refusal)),
                 }
-                Err(refusal) => world.answer(id, host, Err(refusal)),
-            }
+            })
         });
     }
 
@@ -208,9 +232,10 @@ impl World {
             }
             return;
         }
-        let stall = self.stall();
-        self.send(from, self.process(host), stall, move |world| {
-            if !world.moves(host, id) || !world.transfers.is_wanted(id) {
+        let bytes = writing.body[writing.next as usize].len() as u64;
+        let delay = self.stall() + self.time_between(from, host, bytes);
+        self.send(from, self.process(host), delay, move |world| {
+            if !world.is_served(host, id) || !world.transfers.is_wanted(id) {
                 probe::reached("sim: a write outlived its caller");
                 if world.rng.random_ratio(1, 3) {
                     return world.give_up(writing, Refusal::Malformed);
@@ -228,21 +253,23 @@ impl World {
     }
 
     fn write_chunk(&mut self, writing: Writing, at: u64, bytes: Vec<u8>) {
-        let (host, delay) = (writing.host, self.disk_delay() + self.stall() / 2);
-        match self.drive_node(host, |node, now| node.pin(now, writing.writer.access())) {
-            Ok(Some(pin)) => self.step(host, delay, move |world| {
-                let namespace = writing.write.grant.namespace;
-                pin.pieces(at, bytes.len())
-                    .for_each(|(offset, range)| world.oracle.landing(namespace, offset, range.len() as u64));
-                let written = pin.write(&*world.disk(host), at, &bytes).is_ok();
-                match world.drive_node(host, |node, now| node.unpin(now, pin, written)) {
-                    Ok(()) => world.await_chunk(writing),
-                    Err(refusal) => world.give_up(writing, refusal),
-                }
-            }),
-            Ok(None) => self.step(host, Duration::from_millis(5), move |world| world.write_chunk(writing, at, bytes)),
-            Err(refusal) => self.give_up(writing, refusal),
-        }
+        let host = writing.host;
+        self.queue_io(host, Direction::Write, bytes.len() as u64, move |world| {
+            match world.drive_node(host, |node, now| node.pin(now, writing.writer.access())) {
+                Ok(Some(pin)) => Box::new(move |world| {
+                    let namespace = writing.write.grant.namespace;
+                    pin.pieces(at, bytes.len())
+                        .for_each(|(offset, range)| world.oracle.landing(namespace, offset, range.len() as u64));
+                    let written = pin.write(&*world.disk(host), at, &bytes).is_ok();
+                    match world.drive_node(host, |node, now| node.unpin(now, pin, written)) {
+                        Ok(()) => world.await_chunk(writing),
+                        Err(refusal) => world.give_up(writing, refusal),
+                    }
+                }),
+                Ok(None) => Box::new(move |world| world.write_chunk(writing, at, bytes)),
+                Err(refusal) => Box::new(move |world| world.give_up(writing, refusal)),
+            }
+        });
     }
 
     fn give_up(&mut self, Writing { id, host, writer, .. }: Writing, refusal: Refusal) {

@@ -19,6 +19,7 @@ use rand::Rng;
 
 use crate::{
     serving::Server,
+    speeds::Speeds,
     world::{HostId, Process, World, address, host_at},
 };
 
@@ -61,6 +62,7 @@ pub struct Transfers {
     /// Those that someone still waits for.
     wanted: BTreeMap<TransferId, Transfer>,
     last: u64,
+    pub speeds: Speeds,
     pub servers: BTreeMap<HostId, Server>,
 }
 
@@ -115,12 +117,12 @@ impl World {
     pub fn stop_job(&mut self, host: HostId, stopped: TransferId) {
         let is_it = |transfer: &Transfer| matches!(&transfer.purpose, Purpose::Job(job) if job.begin.id == stopped);
         let found = self.transfers.wanted.iter().find(|(_, transfer)| transfer.from.host == host && is_it(transfer));
-        found.map(|(id, _)| *id).and_then(|id| self.end_transfer(id));
+        found.map(|(id, _)| *id).and_then(|id| self.end_transfer(id, false));
     }
 
-    fn end_transfer(&mut self, id: TransferId) -> Option<Transfer> {
+    fn end_transfer(&mut self, id: TransferId, is_whole: bool) -> Option<Transfer> {
         let transfer @ Transfer { from, node, .. } = self.transfers.wanted.remove(&id)?;
-        self.send(from.host, self.process(node), Duration::ZERO, move |world| world.stop_serving(node, id));
+        self.send(from.host, self.process(node), Duration::ZERO, move |world| world.stop_serving(node, id, is_whole));
         Some(transfer)
     }
 
@@ -152,7 +154,7 @@ impl World {
 
     /// The node ends a transfer.
     pub fn answer(&mut self, id: TransferId, node: HostId, reply: Result<(), Refusal>) {
-        self.stop_serving(node, id);
+        self.stop_serving(node, id, reply.is_ok());
         self.finish(id, node, Duration::ZERO, reply.map_err(Failure::Refused));
     }
 
@@ -163,7 +165,10 @@ impl World {
     }
 
     fn finished(&mut self, id: TransferId, result: Result<(), Failure>) {
-        let Some(Transfer { from: Process { host, .. }, node, purpose, .. }) = self.end_transfer(id) else { return };
+        let Some(Transfer { from: Process { host, .. }, node, purpose, .. }) = self.end_transfer(id, result.is_ok())
+        else {
+            return;
+        };
         tracing::debug!(?id, ?result);
         match purpose {
             Purpose::Job(Job { node: Some(address), .. }) if result == Err(Failure::Broken) => {
@@ -199,8 +204,8 @@ impl World {
 
     pub fn send_chunk(&mut self, node: HostId, header: ChunkHeader, stored: Vec<u8>) {
         let Some(to) = self.transfers.wanted.get(&header.transfer).map(|transfer| transfer.from) else { return };
-        let stall = self.stall();
-        self.send(node, to, stall, move |world| match world.receive_chunk(&header, stored) {
+        let delay = self.stall() + self.time_between(node, to.host, stored.len() as u64);
+        self.send(node, to, delay, move |world| match world.receive_chunk(&header, stored) {
             Ok(false) => {}
             outcome => world.finished(header.transfer, outcome.map(drop)),
         });

@@ -8,7 +8,7 @@ mod rig;
 
 use std::time::Duration;
 
-pub use crate::common::{Ran, command, in_ram, kvkeep, metric};
+pub use crate::common::{Ran, command, kvkeep, metric};
 pub use anyhow::Result;
 pub use firewall::Firewall;
 pub use kvkeep::Status;

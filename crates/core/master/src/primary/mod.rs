@@ -7,6 +7,7 @@ mod admin;
 mod barriers;
 mod clashes;
 mod copies;
+mod drives;
 mod eviction;
 mod grants;
 mod handover;
@@ -43,6 +44,7 @@ use self::{
     admin::Admin,
     barriers::Barriers,
     copies::Copies,
+    drives::Drives,
     eviction::Evictions,
     grants::{Declined, Granting, Reserving},
     handover::Handover,
@@ -75,6 +77,7 @@ pub(crate) struct Primary {
     mounts: Mounts,
     openings: Openings,
     leases: Leases,
+    drives: Drives,
     placement: Placement,
     declined: Declined,
     reservations: Reservations,
@@ -106,6 +109,7 @@ impl Primary {
             mounts: Mounts::new(secret),
             openings: Openings::default(),
             leases: Leases::default(),
+            drives: Drives::default(),
             placement: Placement::new(hash_seed),
             declined: Declined::new(hash_seed),
             reservations: Reservations::new(hash_seed),
@@ -275,6 +279,12 @@ impl Primary {
         let (catalog, namespaces) = (cx.catalog, &mut self.namespaces);
         let linked = catalog.namespace_number(id).filter(|&number| namespaces[number].link == Some(link));
         let current = linked.map(|number| catalog.namespace(number).mounted.mount);
+        // A drive that has failed loses its lease and so its link, and its node goes on saying why.
+        if let NodeMessage::Heartbeat(health, load) = &message
+            && catalog.namespace_number(id).is_some_and(|number| catalog.namespace(number).mounted.owner == owner)
+        {
+            self.drives.heard(cx.now, id, *health, load);
+        }
         match (message, linked) {
             (NodeMessage::Mount(mount), _) => {
                 let request = MountRequest { connection: link, owner, namespace: id, mount };
@@ -378,6 +388,7 @@ impl Primary {
         let gap = cx.now - self.last_round;
         if gap >= ROUND {
             self.last_round = cx.now;
+            self.drives.review(cx.now);
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
             self.roll_call.review(cx, gap);
@@ -526,7 +537,7 @@ impl Primary {
     pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
         let namespace = &self.namespaces[number];
         status.state = namespace.state();
-        status.silent = namespace.silent || namespace.health == Health::Stalled;
+        status.silent = namespace.silent || namespace.health.is_down();
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
         status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).heard };
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
@@ -551,6 +562,7 @@ impl Primary {
         self.mounts.problems(problems);
         problems.extend(clashes::problems(catalog, &self.namespaces));
         self.roll_call.problems(problems);
+        self.drives.problems(catalog, problems);
         problems.extend(self.copies.problem());
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);

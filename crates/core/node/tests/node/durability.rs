@@ -1,5 +1,6 @@
 //! An acknowledged write survives any crash, and a failing disk says so.
 
+use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Generations,
     data::{Refusal, Write},
@@ -56,8 +57,12 @@ fn a_disk_that_does_not_answer_is_stalled_until_it_does() {
     let reader = rig.node.begin_read(&OWNER, &read_of(&write)).unwrap();
     let pin = rig.node.pin(rig.now, reader.access()).unwrap().unwrap();
     assert_eq!(rig.node.health(rig.now), Health::Good);
+    rig.pass(2000);
+    assert_eq!(rig.node.health(rig.now), Health::Behind);
+    assert!(!rig.node.is_stalled(rig.now, Direction::Read), "transfers wait out a short pause");
     rig.pass(1000);
     assert_eq!(rig.node.health(rig.now), Health::Stalled);
+    assert!(rig.node.is_stalled(rig.now, Direction::Read));
     rig.node.unpin(rig.now, pin, true).unwrap();
     assert_eq!(rig.node.health(rig.now), Health::Good);
 }
@@ -73,6 +78,26 @@ fn a_disk_that_reads_during_a_long_sync_is_behind_until_that_ends() {
     flush.run(&rig.disk).unwrap();
     rig.node.finish_flush(rig.now, flush, true);
     assert_eq!(rig.node.health(rig.now), Health::Good);
+}
+
+#[test]
+fn a_drive_that_fails_its_reads_stays_unmounted_and_loses_nothing() {
+    let mut rig = Rig::open(1 << 20);
+    let saved = rig.put(0, 100);
+    rig.disk.set_unreadable(true);
+    for _ in 0..10 {
+        assert_eq!(rig.get(&saved), Err(Refusal::DiskFailed));
+        rig.pass(5000);
+        rig.flush();
+        assert_eq!(rig.node.health(rig.now), Health::Failed);
+    }
+    rig.order(kvkeep_protocol::mount::NodeOrder::Remount);
+    assert_eq!(rig.sent(), []);
+
+    rig.disk.set_unreadable(false);
+    rig.pass(5000);
+    rig.flush();
+    assert_eq!((rig.node.health(rig.now), rig.get(&saved)), (Health::Good, Ok(())));
 }
 
 #[test]

@@ -28,7 +28,8 @@ struct Link {
     /// The bytes left, in each peer's order.
     running: BTreeMap<Peer, BTreeMap<(Time, TransferId), u64>>,
     calls: Vec<Call>,
-    moved: Vec<Peer>,
+    /// Peers of tenant 1 from this number on share a link of their own, of this rate.
+    shared_link: Option<(u64, u64)>,
 }
 
 struct Call {
@@ -37,6 +38,8 @@ struct Call {
     block: u64,
     arrived: u64,
     refused_at: Option<Time>,
+    /// When its latest block arrived.
+    ended: Time,
 }
 
 fn tenant(peer: Peer) -> Option<TenantId> {
@@ -60,7 +63,7 @@ impl Link {
 
     fn ask(&mut self, peer: Peer, block: u64, time_left_ms: u32, request: DataRequest) {
         let call = self.calls.len() as u64;
-        self.calls.push(Call { peer, began: self.now, block, arrived: 0, refused_at: None });
+        self.calls.push(Call { peer, began: self.now, block, arrived: 0, refused_at: None, ended: self.now });
         for index in 0..BLOCKS {
             let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
             let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, request };
@@ -71,7 +74,7 @@ impl Link {
     fn step(&mut self) {
         for decision in self.scheduler.take_decisions() {
             match decision {
-                Decision::Start(peer, id, due) => {
+                Decision::Start(peer, id, due, _) => {
                     self.running.entry(peer).or_default().insert((due, id), self.calls[(id.0 / BLOCKS) as usize].block);
                 }
                 Decision::Refuse(peer, id) => {
@@ -82,22 +85,33 @@ impl Link {
         }
         self.now = self.now + STEP;
         self.running.retain(|_, transfers| !transfers.is_empty());
-        let moving = self.running.keys().filter(|peer| self.peer_rates.get(peer) != Some(&0)).count() as u64;
-        for (peer, transfers) in &mut self.running {
-            let bytes = self.peer_rates.get(peer).copied().unwrap_or(u64::MAX).min(self.rate / moving.max(1)) / 1000;
+        let (first_sharer, shared_rate) = self.shared_link.unwrap_or((u64::MAX, 0));
+        let sharers = self.running.keys().filter(|peer| peer.1 >= first_sharer).count() as u64;
+        let own_rate = |peer: &Peer| match peer.1 >= first_sharer {
+            true => shared_rate / sharers,
+            false => self.peer_rates.get(peer).copied().unwrap_or(u64::MAX),
+        };
+        // As TCP does, give the slowest what they can take and share the rest equally.
+        let mut running: Vec<_> =
+            self.running.iter_mut().map(|(peer, transfers)| (own_rate(peer), peer, transfers)).collect();
+        running.sort_by_key(|(rate, ..)| *rate);
+        let mut spare = self.rate;
+        for (peers_left, (rate, peer, transfers)) in (1..=running.len() as u64).rev().zip(running) {
+            let rate = rate.min(spare / peers_left);
+            spare -= rate;
+            let bytes = rate / 1000;
             let mut first = transfers.first_entry().unwrap();
-            self.moved.extend((bytes > 0).then_some(*peer));
             *first.get_mut() = first.get().saturating_sub(bytes);
             if *first.get() == 0 {
                 let ((_, id), _) = first.remove_entry();
                 let call = &mut self.calls[(id.0 / BLOCKS) as usize];
                 call.arrived += u64::from(id.0 % BLOCKS == call.arrived);
-                self.scheduler.end(self.now, tenant(*peer), peer, id);
+                call.ended = self.now;
+                self.scheduler.end(self.now, peer, id, true);
             }
         }
         if self.now.0.as_millis().is_multiple_of(TRANSFER_TICK.as_millis()) {
-            let moved = std::mem::take(&mut self.moved);
-            self.scheduler.tick(self.now, |peer| moved.contains(peer));
+            self.scheduler.tick(self.now);
         }
     }
 
@@ -182,6 +196,39 @@ fn slow_peers_together_fill_a_fast_link() {
     link.peer_rates.extend((0..32).map(|peer| ((1, peer), 125 * MB)));
     link.flood(32, 1, 2 * MB, |_, _| {});
     assert!(link.usable_bytes(|_| true) > 30 * link.rate * 9 / 10);
+}
+
+#[test]
+fn healthy_peers_are_on_time_however_many_are_slow() {
+    for (slow, is_shared) in [(16, true), (16, false), (1000, true), (1000, false)] {
+        let mut link = Link::new(4000 * MB);
+        link.shared_link = is_shared.then_some((100, 50 * MB));
+        link.peer_rates.extend((100..100 + slow).map(|peer| ((1, peer), 2 * MB)));
+        (0..8).for_each(|peer| link.load((1, peer), 2 * MB, 5000));
+        link.run(1000);
+        for millisecond in 0..15_000 {
+            // Each slow peer asks for eight times what it could take alone.
+            (100..100 + slow)
+                .filter(|peer| peer % 1000 == millisecond % 1000)
+                .for_each(|peer| link.load((1, peer), 2 * MB, 5000));
+            if millisecond % 20 == 0 {
+                link.load((1, millisecond / 20 % 8), 2 * MB, 5000);
+            }
+            link.step();
+        }
+        link.run(200);
+        let is_on_time = |call: &Call| call.arrived == BLOCKS && call.ended - call.began <= Duration::from_millis(116);
+        assert!(link.calls.iter().filter(|call| call.peer.1 < 8).all(is_on_time), "beside {slow}, shared: {is_shared}");
+    }
+}
+
+#[test]
+fn peers_with_slow_links_of_their_own_do_not_wait_for_each_other() {
+    let mut link = Link::new(2000 * MB);
+    link.peer_rates.extend((0..100).map(|peer| ((1, peer), 20 * MB)));
+    link.flood(100, 1, 2 * MB, |_, _| {});
+    let percent = link.usable_bytes(|_| true) * 100 / (30 * link.rate);
+    assert!(percent >= 85, "{percent}%");
 }
 
 #[test]

@@ -1,0 +1,282 @@
+//! One peer's transfers on one drive, and what has been learnt of that peer's speed.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kvkeep_protocol::{TenantId, Time, data::TransferId, time_for};
+
+use super::TARGET;
+
+/// Two of the smallest blocks that engines save, so that one moves while the other's end is on its way.
+pub(super) const MIN_WINDOW: u64 = 4 << 20;
+
+/// How a peer's transfers have run lately. It moves one step at a time, so one stall makes nobody slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Fast,
+    /// It is new, or has been late once.
+    Unproven,
+    Slow,
+}
+
+/// The writes likeliest to be read go first. Otherwise the earliest due does.
+pub(super) type Rank = (Reverse<u8>, Time, TransferId);
+
+pub(super) struct Transfer {
+    pub rank: Rank,
+    pub arrived: Time,
+    pub deadline: Time,
+    bytes: u64,
+    start: Option<Start>,
+}
+
+#[derive(Clone, Copy)]
+struct Start {
+    at: Time,
+    queue: Pace,
+    /// Its flow's, at that time.
+    delivered: (u64, Time),
+    /// Of its queue, its own included.
+    turns_taken: usize,
+    /// All that its flow then had running, itself included.
+    bytes_running: u64,
+}
+
+impl Transfer {
+    pub fn new(rank: Rank, bytes: u64, arrived: Time, deadline: Time) -> Self {
+        Self { rank, arrived, deadline, bytes: bytes.max(1), start: None }
+    }
+
+    /// A queue that has just formed says nothing yet about the rate that it drains at.
+    pub fn has_waited(&self, now: Time) -> bool {
+        self.arrived + TARGET <= now
+    }
+}
+
+/// What a transfer that has ended tells the queue that started it.
+pub(super) struct Lesson {
+    pub started_as: Pace,
+    pub turns_taken: usize,
+    pub bytes: u64,
+    pub took: Duration,
+    pub started: Time,
+    pub was_late: bool,
+    /// Its flow's bytes a second meanwhile. Zero if it was cut short.
+    pub rate: f64,
+}
+
+pub(super) struct Flow {
+    pub tenant: Option<TenantId>,
+    pub pace: Pace,
+    /// The queue that it stands in. On a full node this follows `pace` only between calls, or a call that one queue had
+    /// admitted would be cut short at the back of another.
+    pub queue: Pace,
+    pub waiting_bytes: u64,
+    pub running_bytes: u64,
+    /// How long its transfers have run for lately.
+    pub typical: Option<Duration>,
+    admitted_call: Option<u64>,
+    /// The last call that was refused, and when.
+    refused_call: Option<(u64, Time)>,
+    transfers: BTreeMap<TransferId, Transfer>,
+    waiting: BTreeSet<Rank>,
+    /// It starts no transfer while it has this many bytes running.
+    window: u64,
+    /// The bytes of all its whole transfers, and when the last ended or it last began to move.
+    delivered: (u64, Time),
+    /// If it has a turn: when it took that, or last ended a transfer.
+    turn: Option<Time>,
+    /// The transfers that were running then share that one fault.
+    demoted_at: Option<Time>,
+}
+
+impl Flow {
+    pub fn new(tenant: Option<TenantId>) -> Self {
+        Self {
+            tenant,
+            pace: Pace::Unproven,
+            queue: Pace::Unproven,
+            delivered: (0, Time::default()),
+            admitted_call: None,
+            refused_call: None,
+            waiting_bytes: 0,
+            running_bytes: 0,
+            typical: None,
+            transfers: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            window: MIN_WINDOW,
+            turn: None,
+            demoted_at: None,
+        }
+    }
+
+    pub fn has(&self, id: TransferId) -> bool {
+        self.transfers.contains_key(&id)
+    }
+
+    pub fn ids(&self) -> Vec<TransferId> {
+        self.transfers.keys().copied().collect()
+    }
+
+    pub fn transfers(&self) -> usize {
+        self.transfers.len()
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    pub fn turn_since(&self) -> Option<Time> {
+        self.turn
+    }
+
+    pub fn first_waiting(&self) -> Option<&Transfer> {
+        self.waiting.first().map(|(_, _, id)| &self.transfers[id])
+    }
+
+    /// The transfer to start, if the window has room for one.
+    pub fn next(&self) -> Option<&Transfer> {
+        self.first_waiting().filter(|_| self.running_bytes < self.window)
+    }
+
+    /// How long a new call would wait for this peer's own earlier ones, by Little's law.
+    pub fn expected_wait(&self, now: Time, priority: Reverse<u8>) -> Duration {
+        if !self.first_waiting().is_some_and(|first| first.rank.0 <= priority && first.has_waited(now)) {
+            return Duration::ZERO;
+        }
+        let windows_ahead = self.waiting_bytes as f64 / self.running_bytes.max(self.window) as f64;
+        self.typical.unwrap_or_default().mul_f64(1.0 + windows_ahead)
+    }
+
+    /// A call's transfers are admitted or refused together, so that prefixes come whole. A later retry is judged afresh.
+    pub fn verdict_on(&self, now: Time, call: u64) -> Option<bool> {
+        if self.admitted_call == Some(call) {
+            return Some(true);
+        }
+        self.refused_call.is_some_and(|(refused, at)| refused == call && now - at < TARGET).then_some(false)
+    }
+
+    pub fn refuse_call(&mut self, now: Time, call: u64) {
+        if self.verdict_on(now, call).is_none() {
+            self.refused_call = Some((call, now));
+        }
+        self.leave_the_newcomers();
+    }
+
+    pub fn add(&mut self, call: u64, transfer: Transfer) {
+        self.admitted_call = Some(call);
+        self.waiting.insert(transfer.rank);
+        self.waiting_bytes += transfer.bytes;
+        self.transfers.insert(transfer.rank.2, transfer);
+    }
+
+    pub fn start(&mut self, now: Time, id: TransferId, turns_taken: usize) {
+        let transfer = self.transfers.get_mut(&id).expect("it is waiting");
+        self.waiting.remove(&transfer.rank);
+        self.waiting_bytes -= transfer.bytes;
+        if self.running_bytes == 0 {
+            self.delivered.1 = now;
+        }
+        self.running_bytes += transfer.bytes;
+        transfer.start = Some(Start {
+            at: now,
+            queue: self.queue,
+            delivered: self.delivered,
+            turns_taken,
+            bytes_running: self.running_bytes,
+        });
+        self.turn.get_or_insert(now);
+    }
+
+    pub fn remove(&mut self, id: TransferId) -> Option<Transfer> {
+        let transfer = self.transfers.remove(&id)?;
+        if transfer.start.is_some() {
+            self.running_bytes -= transfer.bytes;
+        } else {
+            self.waiting.remove(&transfer.rank);
+            self.waiting_bytes -= transfer.bytes;
+        }
+        if self.running_bytes == 0 {
+            self.turn = None;
+        }
+        Some(transfer)
+    }
+
+    /// Whether it has ended nothing for twice as long as it should take. `typical` is that of its queue.
+    pub fn has_overstayed(&self, now: Time, typical: Duration) -> bool {
+        let expected = (TARGET + time_for(self.running_bytes) / 2).max(typical);
+        self.turn.is_some_and(|since| now - since >= 2 * expected)
+    }
+
+    /// What it has running goes on, but keeps nobody else waiting.
+    pub fn lose_turn(&mut self, now: Time) {
+        self.turn = None;
+        self.window = MIN_WINDOW;
+        self.demote(now);
+        self.change_queue();
+    }
+
+    pub fn change_queue(&mut self) {
+        self.queue = self.pace;
+    }
+
+    /// A crowd of peers that never get a turn must not keep every later newcomer from showing its pace.
+    pub fn leave_the_newcomers(&mut self) {
+        if self.pace == Pace::Unproven && self.typical.is_none() {
+            self.pace = Pace::Slow;
+        }
+    }
+
+    fn demote(&mut self, now: Time) {
+        self.pace = if self.pace == Pace::Fast { Pace::Unproven } else { Pace::Slow };
+        self.demoted_at = Some(now);
+    }
+
+    /// Takes account of a transfer that has just been removed. One that was cut short shows nothing by ending soon.
+    pub fn learn(&mut self, now: Time, transfer: &Transfer, is_whole: bool) -> Option<Lesson> {
+        let start = transfer.start?;
+        let took = now - start.at;
+        let allowed = TARGET + time_for(transfer.bytes);
+        if !is_whole && took <= allowed {
+            return None;
+        }
+        self.turn = self.turn.map(|_| now);
+        self.typical = Some(self.typical.map_or(took, |typical| (typical * 3 + took) / 4));
+
+        // As in TCP's slow start, the window doubles or halves with each window of bytes.
+        if took > allowed {
+            self.window = self.window.saturating_sub(transfer.bytes / 2).max(MIN_WINDOW);
+        } else if !self.waiting.is_empty() {
+            self.window += transfer.bytes;
+        }
+
+        // Time spent behind the flow's own transfers says nothing of others, so judge it as if at the smallest window.
+        let least_running = start.bytes_running.min(transfer.bytes.max(MIN_WINDOW)) as f64;
+        let least_time = took.mul_f64(least_running / start.bytes_running as f64);
+        let was_quick = least_time <= allowed && is_whole;
+        if was_quick {
+            self.pace = if self.pace == Pace::Slow { Pace::Unproven } else { Pace::Fast };
+        } else if least_time > 2 * allowed && self.demoted_at.is_none_or(|at| at < start.at) {
+            self.demote(now);
+        }
+
+        let mut rate = 0.0;
+        if is_whole {
+            let (bytes_before, since) = start.delivered;
+            self.delivered = (self.delivered.0 + transfer.bytes, now);
+            rate = (self.delivered.0 - bytes_before) as f64 / (now - since).as_secs_f64().max(1e-6);
+        }
+        Some(Lesson {
+            started_as: start.queue,
+            turns_taken: start.turns_taken,
+            bytes: transfer.bytes,
+            took,
+            started: start.at,
+            was_late: !was_quick,
+            rate,
+        })
+    }
+}

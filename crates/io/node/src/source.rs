@@ -1,0 +1,52 @@
+//! Where the chunks that a node sends come from. Sessions and lanes know no more of that than this.
+
+use std::{
+    ops::{Deref, Range},
+    sync::Arc,
+};
+
+use futures_util::future::BoxFuture;
+use kvkeep_protocol::data::Refusal;
+
+use crate::ram_cache::{Held, Memory, Pending};
+
+/// One object that a peer has been allowed to read.
+pub(crate) trait Source: Send + Sync {
+    fn chunks(&self) -> u32;
+
+    /// Its bytes as they are stored.
+    fn footprint(&self) -> u64;
+
+    /// Begins to fetch these chunks together, and gives a way to wait for each.
+    fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>>;
+}
+
+/// A verified chunk, as it is stored, in memory that nothing can change any more.
+pub struct Chunk(Pending);
+
+impl Chunk {
+    /// Waits for the outcome of a read.
+    pub(crate) async fn from(pending: Pending) -> Result<Self, Refusal> {
+        pending.wait().await.as_ref().map_err(|refusal| *refusal)?;
+        Ok(Self(pending))
+    }
+
+    fn held(&self) -> &Held {
+        self.0.get().and_then(|outcome| outcome.as_ref().ok()).expect("made only from a read that succeeded")
+    }
+
+    pub fn checksum(&self) -> u64 {
+        self.held().checksum
+    }
+}
+
+impl Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.held().memory {
+            Memory::Pooled(buffer, bytes) => &buffer[bytes.clone()],
+            Memory::Small(bytes) => bytes,
+        }
+    }
+}
