@@ -258,9 +258,10 @@ impl Node {
                 tracing::error!(namespace = %self.namespace(), "{refusal}");
                 self.close();
             }
-            (MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::InUse, _) => {
-                self.stop(Stopped::Refused(refusal))
-            }
+            (
+                MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::TooManyDisks | MountRefusal::InUse,
+                _,
+            ) => self.stop(Stopped::Refused(refusal)),
         }
     }
 

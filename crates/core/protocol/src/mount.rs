@@ -165,6 +165,8 @@ pub enum MountRefusal {
     NotAllowed,
     #[error("this disk's size or description is not valid")]
     Invalid,
+    #[error("the cluster has as many disks as it allows; `kvkeep forget` those that have departed")]
+    TooManyDisks,
     /// Stop for good.
     #[error("it is a copy of a disk that another process is serving; delete it, or stop that process first")]
     InUse,

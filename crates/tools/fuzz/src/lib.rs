@@ -1,16 +1,19 @@
-//! Every decoder of bytes from a peer or a disk, as a fuzz target.
+//! Every decoder of bytes from a peer or a disk, and the primary itself, as a fuzz target.
 //!
 //! Invariant: whatever the input, a target neither panics nor holds more than [`MEMORY_CAP`]. Targets repair checksums
 //! first, so that mutations reach the code behind them.
 
 mod chunks;
 mod disks;
+mod draw;
 mod local_cache;
 mod memory;
 mod mutate;
+pub mod primary;
 mod records;
 mod wire;
 
+pub use draw::Draw;
 pub use memory::{Capped, MEMORY_CAP, peak_of};
 pub use mutate::mutate;
 
@@ -22,7 +25,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     wire::FRAMES,
     wire::HANDSHAKE,
     records::ENTRIES,
@@ -31,6 +34,7 @@ pub const TARGETS: [Target; 8] = [
     disks::NODE_DISK,
     chunks::CHUNKS,
     local_cache::LEDGER,
+    primary::PRIMARY,
 ];
 
 pub fn target(name: &str) -> &'static Target {

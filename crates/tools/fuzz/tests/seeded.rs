@@ -2,14 +2,19 @@
 
 use std::{env, panic};
 
-use kvkeep_fuzz::{Capped, MEMORY_CAP, mutate, peak_of, target};
+use kvkeep_fuzz::{Capped, MEMORY_CAP, mutate, peak_of, primary, target};
 use rand::{SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: Capped = Capped;
 
+fn scaled(cases: usize) -> usize {
+    cases * env::var("KVKEEP_FUZZ_SCALE").map_or(1, |scale| scale.parse().expect("a whole number"))
+}
+
 fn fuzz(name: &str, cases: usize) {
-    let cases = cases * env::var("KVKEEP_FUZZ_SCALE").map_or(1, |scale| scale.parse().expect("a whole number"));
+    let cases = scaled(cases);
     let (run, seeds) = (target(name).run, (target(name).seeds)());
     assert!(seeds.iter().all(|seed| run(seed)), "a seed is no longer valid");
     let (mut rng, mut accepted) = (SmallRng::seed_from_u64(1), 0);
@@ -66,4 +71,24 @@ fn chunks() {
 #[test]
 fn local_cache() {
     fuzz("local-cache", 20_000);
+}
+
+/// `KVKEEP_FUZZ_TRACE=SEED` plays only that script, and prints each message.
+#[test]
+fn primary() {
+    let only: Option<u64> = env::var("KVKEEP_FUZZ_TRACE").ok().map(|seed| seed.parse().expect("a seed"));
+    let seeds = only.map_or(0..scaled(1000) as u64, |seed| seed..seed + 1);
+    let play = |seed| (seed, peak_of(|| panic::catch_unwind(|| primary::play(&primary::script(seed)))));
+    let (mut totals, mut failed) = (primary::Counts::new(), Vec::new());
+    for (seed, outcome) in seeds.into_par_iter().map(play).collect::<Vec<_>>() {
+        match outcome {
+            (Ok(counts), ..=MEMORY_CAP) => {
+                counts.into_iter().for_each(|(what, count)| *totals.entry(what).or_default() += count)
+            }
+            _ => failed.push(seed),
+        }
+    }
+    println!("{totals:?}");
+    assert!(failed.is_empty(), "the scripts with these seeds failed: {failed:?}");
+    assert!(only.is_some() || totals.values().filter(|&&count| count > 300).count() == 9, "the scripts do too little");
 }

@@ -28,6 +28,10 @@ impl<T> Barriers<T> {
         self.0.pop_front_if(|(ours, _)| *ours == token).map(|(_, value)| value)
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.0.iter().map(|(_, value)| value)
     }

@@ -40,6 +40,8 @@ pub(super) struct Evictions {
     accounts: FxHashMap<TenantNumber, limits::Account>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
+    /// For the record limit, in this round. Asking the policy again at once would only keep both threads spinning.
+    found_no_victim: bool,
     next_scan: Time,
     /// What the pins on all of the nodes' disks may hold together, as of the last review.
     nodes_pin_bytes: Option<u64>,
@@ -54,6 +56,7 @@ impl Evictions {
             growing: Growing::new(hash_seed),
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
+            found_no_victim: false,
             next_scan: Time::default(),
             nodes_pin_bytes: None,
         }
@@ -84,6 +87,9 @@ impl Evictions {
         cx.catalog.prefetch_records(advice.victims.iter().flatten().copied());
         // One order's victims count for the others too, as a disk's do for their tenant.
         let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
+        let mut for_limit =
+            advice.orders.iter().filter(|(order, _)| matches!(order.goal, Goal::RecordLimit)).peekable();
+        self.found_no_victim |= for_limit.peek().is_some() && for_limit.all(|&(_, count)| count == 0);
         let mut rest = &advice.victims[..];
         for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
             let mut victims = rest.split_off(..*count).expect("each order has its victims").iter().flatten();
@@ -197,6 +203,7 @@ impl Evictions {
 
     pub fn review(&mut self, cx: &Context) {
         self.nodes_pin_bytes = None;
+        self.found_no_victim = false;
         self.growing.review(cx.now);
         self.review_quotas(cx.catalog);
     }

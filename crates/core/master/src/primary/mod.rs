@@ -316,7 +316,7 @@ impl Primary {
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
-                self.mounts.ponged(cx, ping);
+                self.mounts.ponged(cx, link, ping);
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),

@@ -20,6 +20,8 @@ use rand::Rng;
 use super::barriers::Barriers;
 use crate::{context::Context, secrets::derive};
 
+const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
+const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
 const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
@@ -80,8 +82,10 @@ impl Mounts {
         self.contenders
             .retain(|it| (it.request.connection, it.request.namespace) != (request.connection, request.namespace));
         let known = cx.catalog.namespace_number(request.namespace).map(|it| &cx.catalog.namespace(it).mounted);
-        if let Err(refusal) = check(cx.catalog, &request, known) {
+        if let Err(refusal) = check(cx.catalog, &request) {
             self.refuse(cx, &request, refusal);
+        } else if known.is_none() && !self.has_room_for_another(cx.catalog, request.owner) {
+            self.refuse(cx, &request, MountRefusal::TooManyDisks);
         } else if request.has_seen_lost_history(cx.catalog) {
             // The roll call has proposed that history is lost. No one is told until every master would act on that.
             self.in_log.push(cx, request);
@@ -92,6 +96,19 @@ impl Mounts {
         } else {
             self.decided(cx, namespaces, request);
         }
+    }
+
+    /// Dormant disks count too. No tenant can leave the others no room, nor can all tenants leave the nodes none.
+    fn has_room_for_another(&self, catalog: &Catalog, owner: Option<TenantId>) -> bool {
+        if catalog.namespaces().len() + self.in_log.len() < MAX_LENT_BY_ONE {
+            return true;
+        }
+        let logged = catalog.namespaces().map(|(_, namespace)| namespace.mounted.owner);
+        let new = self.in_log.iter().filter(|request| catalog.namespace_number(request.namespace).is_none());
+        let owners: Vec<_> = logged.chain(new.map(|request| request.owner)).collect();
+        let lent = owners.iter().flatten().count();
+        let its_own = owners.iter().filter(|&&other| other == owner).count();
+        owners.len() < MAX_NAMESPACES && (owner.is_none() || lent < MAX_LENT && its_own < MAX_LENT_BY_ONE)
     }
 
     /// Proposes the mount, unless the current instance may still answer. One that does keeps its disk.
@@ -112,7 +129,6 @@ impl Mounts {
         }
         let Mount { instance, replaces, .. } = *mount;
         cx.out.propose(&Command::Mount { namespace, instance, replaces, disk: mount.disk.clone(), owner });
-        cx.out.propose(&Command::SetPath { namespace, instance, path: mount.path.clone() });
         self.in_log.push(cx, contender.request);
     }
 
@@ -122,8 +138,9 @@ impl Mounts {
         }
     }
 
-    pub fn ponged(&mut self, cx: &mut Context, ping: u64) {
-        for Contender { request, .. } in self.contenders.extract_if(.., |it| it.ping == ping).collect::<Vec<_>>() {
+    pub fn ponged(&mut self, cx: &mut Context, link: ConnectionId, ping: u64) {
+        let is_answered = |contender: &mut Contender| (contender.pinged_on, contender.ping) == (Some(link), ping);
+        for Contender { request, .. } in self.contenders.extract_if(.., is_answered).collect::<Vec<_>>() {
             probe::reached("master: a live instance kept its disk");
             tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "refused a copy of a disk that is in use");
             self.refuse(cx, &request, MountRefusal::InUse);
@@ -157,6 +174,10 @@ impl Mounts {
     fn decided(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
         let MountRequest { connection, namespace: id, .. } = request;
         let still_connected = self.undecided.remove(&(connection, id));
+        // Another owner may have mounted this id since the request was checked.
+        if still_connected && is_anothers(cx.catalog, &request) {
+            return self.refuse(cx, &request, MountRefusal::NotAllowed);
+        }
         if still_connected && request.has_seen_lost_history(cx.catalog) {
             probe::reached("master: a disk has seen lost history");
             self.refuse(cx, &request, MountRefusal::HistoryLost);
@@ -171,6 +192,9 @@ impl Mounts {
         }
         if mounted.instance != request.mount.instance {
             return self.refuse(cx, &request, MountRefusal::Held { current: mounted.mount });
+        }
+        if mounted.path != request.mount.path {
+            cx.out.propose(&Command::SetPath { namespace: id, instance: mounted.instance, path: request.mount.path });
         }
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
@@ -209,9 +233,14 @@ impl Mounts {
     }
 }
 
-fn check(catalog: &Catalog, request: &MountRequest, known: Option<&Mounted>) -> Result<(), MountRefusal> {
+fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {
+    let known = catalog.namespace_number(request.namespace);
+    known.is_some_and(|number| catalog.namespace(number).mounted.owner != request.owner)
+}
+
+fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
     let (Mount { disk, seen, path, problems, .. }, epoch) = (&request.mount, catalog.epoch());
-    if known.is_some_and(|old| old.owner != request.owner) {
+    if is_anothers(catalog, request) {
         return Err(MountRefusal::NotAllowed);
     }
     if !disk.geometry.is_valid()
@@ -219,7 +248,6 @@ fn check(catalog: &Catalog, request: &MountRequest, known: Option<&Mounted>) -> 
         || path.len() > MAX_TEXT_BYTES
         || problems.len() > Problem::MOST_PER_NODE
         || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)
-        || known.is_none() && catalog.namespaces().len() >= MAX_NAMESPACES
         || seen.is_some_and(|seen| seen.epoch > Epoch(epoch.0 + MAX_EPOCHS_AHEAD))
     {
         return Err(MountRefusal::Invalid);

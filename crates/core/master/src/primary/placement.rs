@@ -207,6 +207,10 @@ impl Placement {
     pub fn forget(&mut self, disk: NamespaceNumber) {
         self.reachability.forget(disk);
         self.loads.forget(disk);
+        // Its number may go to another disk, or to none.
+        for (_, claim) in self.claims.extract_if(|_, claim| claim.home == disk) {
+            self.pools[disk].claimed -= claim.bytes;
+        }
     }
 
     fn add_claim(&mut self, need: &Need, claim: Claim) {

@@ -347,3 +347,33 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
     assert!((1..=DISKS).all(|disk| stage.namespace(disk).state == NamespaceState::Open));
     assert_eq!(released, DISKS as usize * COPIES as usize, "the masters know none of these copies");
 }
+
+#[test]
+fn a_tenant_that_races_a_nodes_first_mount_with_the_same_ids_gets_no_key_to_the_disk() {
+    let (mut stage, node) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(node, Principal::Node);
+    let mount = ToMaster::Node(1.into(), NodeMessage::Mount(Mount { replaces: None, ..stage.node(0).mount.clone() }));
+    stage.master.receive(Time(stage.now), node, mount.clone());
+    stage.send(CLIENT, mount);
+    let orders = Vec::from_iter(stage.unobeyed.iter().map(|(_, order)| order));
+    assert!(
+        matches!(orders[..], [NodeOrder::Fence { .. }, NodeOrder::Refused(MountRefusal::NotAllowed)]),
+        "{orders:?}"
+    );
+}
+
+#[test]
+fn a_tenant_that_lends_disks_without_end_leaves_room_for_others() {
+    const ITS_SHARE: u128 = 1 << 15;
+    let (mut stage, rival) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(rival, Principal::Tenant(TenantId::of("rival")));
+    let mount = NodeMessage::Mount(Mount { replaces: None, ..stage.node(0).mount.clone() });
+    for disk in 0..=ITS_SHARE {
+        stage.master.receive(Time(stage.now), rival, ToMaster::Node((100 + disk).into(), mount.clone()));
+    }
+    stage.settle();
+    assert!(stage.unobeyed.contains(&((100 + ITS_SHARE).into(), NodeOrder::Refused(MountRefusal::TooManyDisks))));
+    stage.lent.push(1.into());
+    [1, 2].into_iter().for_each(|disk: u128| stage.add_node(disk.into()));
+    assert!([1, 2].into_iter().all(|disk| stage.namespace(disk).writable));
+}

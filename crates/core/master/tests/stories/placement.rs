@@ -335,3 +335,27 @@ fn a_client_that_names_a_disk_it_does_not_lend_is_refused_and_evicts_nothing() {
     }
     assert_eq!(stage.hits(0..60), 60);
 }
+
+#[test]
+fn a_put_may_be_declined_after_the_disk_that_was_making_room_for_it_is_forgotten() {
+    let mut stage = Stage::with_nodes(1);
+    stage.lent.push(1.into());
+    stage.add_node(1.into());
+    let on_lent_disk = |reserve| Reserve { own_disk: Some(1.into()), ..reserve };
+    for key in 0..60 {
+        let reserve = on_lent_disk(stage.wanted(key, SMALL));
+        stage.save(CLIENT, &reserve);
+    }
+    let mut waiting = on_lent_disk(stage.wanted(100, 20 * SMALL));
+    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Later);
+    let lender = stage.nodes.remove(&1.into()).unwrap();
+    stage.master.closed(lender.link);
+    stage.settle();
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.put(101);
+
+    // So deep in a chain, it would outgrow the cache.
+    waiting.objects[0].link = Some(Link { parent: Some(99.into()), depth: 1000, is_last: true });
+    waiting.own_disk = None;
+    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Declined);
+}

@@ -101,7 +101,9 @@ impl Evictions {
             let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
             self.evict_up_to(cx, scope, Amount { bytes, extents: 0 }, most, effort);
         }
-        self.keep_to_record_limit(cx, reserved, most);
+        if !self.found_no_victim {
+            self.keep_to_record_limit(cx, reserved, most);
+        }
     }
 
     /// How many more victims it takes for the puts under way to fit the record limit.

@@ -1,0 +1,226 @@
+//! Follows the log and all that the primary sends, and panics at an overlap or at an effect that nobody had the right to.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kvkeep_catalog::{Catalog, Cause, Change, Command, Name, Removal, Save};
+use kvkeep_protocol::{
+    NamespaceId, ObjectId, Principal, TenantId, Time,
+    admin::AdminRequest,
+    control::{FromMaster, ToMaster},
+    data::Grant,
+    mount::{NodeMessage, NodeOrder},
+    objects::{Found, Reply, Request, Reserved},
+};
+
+use super::{LIAR, RETENTION};
+
+pub struct Judge {
+    /// The log, applied a second time.
+    pub catalog: Catalog,
+    pub now: Time,
+    /// The nodes have more room than the run can use, on as many hosts as any put needs.
+    pub has_room: bool,
+    /// Honest commits that came within their reservations, and have yet to reach the log.
+    pub commits_due: BTreeSet<ObjectId>,
+    /// Disks that a node has lied about, and that it had the right to speak for.
+    pub tampered: BTreeSet<NamespaceId>,
+    pub counts: Counts,
+    applied: u64,
+    removes: BTreeSet<(Name, ObjectId)>,
+    with_quota: BTreeSet<TenantId>,
+    unwanted: BTreeSet<NamespaceId>,
+    dormant_since: BTreeMap<NamespaceId, Time>,
+    saved: BTreeSet<(TenantId, ObjectId)>,
+}
+
+/// How often each thing happened, to show that a run gets somewhere.
+pub type Counts = BTreeMap<&'static str, u64>;
+
+impl Judge {
+    pub fn new(has_room: bool) -> Self {
+        Self {
+            catalog: Catalog::new(0),
+            now: Time::default(),
+            has_room,
+            commits_due: BTreeSet::new(),
+            tampered: BTreeSet::new(),
+            counts: Counts::new(),
+            applied: 0,
+            removes: BTreeSet::new(),
+            with_quota: BTreeSet::new(),
+            unwanted: BTreeSet::new(),
+            dormant_since: BTreeMap::new(),
+            saved: BTreeSet::new(),
+        }
+    }
+
+    fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    /// Notes what a message entitles the primary to do.
+    pub fn asked(&mut self, sender: &Principal, message: &ToMaster) {
+        match (sender, message) {
+            (&Principal::Tenant(tenant), &ToMaster::Request(_, Request::Remove { key, object: Some(object) })) => {
+                self.removes.insert((Name { tenant, key }, object));
+            }
+            (Principal::Tenant(_), ToMaster::Request(_, Request::Reserve(reserve))) => {
+                self.has_room &= reserve.copies <= 2
+            }
+            // A client that can't reach the empty disks may evict on the others.
+            (Principal::Tenant(_), ToMaster::Request(_, Request::Unreachable(_))) => self.has_room = false,
+            (Principal::Operator, &ToMaster::Admin(_, AdminRequest::Forget(disk))) => _ = self.unwanted.insert(disk),
+            (Principal::Operator, &ToMaster::Admin(_, AdminRequest::SetQuota { tenant, .. })) => {
+                self.with_quota.insert(tenant);
+            }
+            _ => {}
+        }
+    }
+
+    /// Any node may mount a node's disk, since disks move between machines. Its other lies must count only for its own.
+    pub fn node_lies(&mut self, message: &ToMaster) {
+        if let ToMaster::Node(disk, NodeMessage::Mount(_)) = message {
+            self.tampered.insert(*disk);
+            self.has_room = false;
+        }
+    }
+
+    pub fn applied(&mut self, index: u64, entry: &[u8]) {
+        // A restarted master applies its log again.
+        if index <= self.applied {
+            return;
+        }
+        self.applied = index;
+        for command in Command::decode_entry(entry).expect("the master has read it") {
+            self.before(&command);
+            let must_accept = matches!(&command, Command::Save(save) if self.is_current(save));
+            let mut changes = Vec::new();
+            self.catalog.apply(index, &command, &mut changes);
+            for change in &changes {
+                match change {
+                    Change::Stored(verdict) => assert!(verdict.accepted || !must_accept, "an overlap: {command:?}"),
+                    Change::Removed(removal) => self.removed(removal, &command),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn before(&mut self, command: &Command) {
+        match *command {
+            Command::Save(ref save) => {
+                self.commits_due.remove(&save.identity.object);
+                self.saved.insert((save.tenant, save.identity.object));
+                self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
+            }
+            Command::AddCopy { .. } => self.count("a further copy"),
+            Command::Purge { .. } => self.count("a purge"),
+            Command::Expire { namespace, .. } => {
+                self.dormant_since.insert(namespace, self.now);
+                self.count("an expiry");
+            }
+            Command::Forget { namespace, .. } => {
+                // The log counts whole seconds.
+                let is_over = |&since| self.now - since + Duration::from_secs(1) >= RETENTION;
+                let has_run_out = self.dormant_since.get(&namespace).is_some_and(is_over);
+                assert!(has_run_out || self.unwanted.contains(&namespace), "{namespace} was forgotten");
+                self.count(if has_run_out { "a retention's end" } else { "a forgetting" });
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether only an overlap could make the log refuse it.
+    fn is_current(&self, save: &Save) -> bool {
+        let catalog = &self.catalog;
+        let holder = catalog.holder(Name { tenant: save.tenant, key: save.identity.key });
+        let purged_below = catalog.tenant_number(save.tenant).map(|tenant| catalog.tenant(tenant).purged_below);
+        holder.is_none_or(|record| Some(record.object) == save.replaces)
+            && save.places.iter().all(|place| {
+                let disk = catalog.namespace_number(place.namespace).map(|disk| &catalog.namespace(disk).mounted);
+                disk.is_some_and(|disk| disk.mount == place.mount && disk.is_confirmed())
+                    && place.generation.epoch() == catalog.epoch()
+                    && Some(place.generation) >= purged_below
+            })
+    }
+
+    fn removed(&mut self, removal: &Removal, command: &Command) {
+        let &Removal { ref record, cause, heir, .. } = removal;
+        let name = Name { tenant: self.catalog.tenant(record.tenant).id, key: record.key };
+        let disk = self.catalog.get_namespace(removal.namespace).map(|disk| &disk.mounted);
+        let is_tampered = disk.is_some_and(|disk| self.tampered.contains(&disk.id));
+        let is_justified = match cause {
+            Cause::Removed => {
+                let is_replaced = matches!(command, Command::Save(save) if save.tenant == name.tenant);
+                is_replaced || self.catalog.is_dead(record) || self.removes.contains(&(name, record.object))
+            }
+            Cause::Evicted => {
+                // The eviction of one copy takes the others, and one of those may be on a lent disk.
+                let may_be_lent = record.terms().copies > 1 || disk.is_none_or(|disk| disk.owner.is_some());
+                !self.has_room || heir.is_some() || may_be_lent || self.with_quota.contains(&name.tenant)
+            }
+            // A liar commits what it never wrote, and may shrink the disk that it lends.
+            Cause::Lost(_) | Cause::Corrupt => is_tampered || name.tenant == LIAR,
+            Cause::Surplus | Cause::SurplusV1 => heir.is_some(),
+            Cause::Forgotten => true,
+        };
+        assert!(is_justified, "{name:?} lost a copy without cause: {command:?}");
+        if cause == Cause::Evicted {
+            self.count("an eviction");
+        }
+    }
+
+    pub fn sent(&mut self, to: &Principal, message: &FromMaster) {
+        match (to, message) {
+            (&Principal::Tenant(tenant), FromMaster::Reply(_, Reply::Reserved(answers))) => {
+                for answer in answers {
+                    if let Reserved::Granted(grants) = answer {
+                        grants.iter().for_each(|grant| self.granted(tenant, grant));
+                    }
+                }
+            }
+            (&Principal::Tenant(tenant), FromMaster::Reply(_, Reply::Found(answers))) => {
+                for answer in answers {
+                    if let Found::Hit(stored) = answer {
+                        assert!(self.saved.contains(&(tenant, stored.object)), "{tenant} found another's object");
+                        self.count("a hit");
+                    }
+                }
+            }
+            (Principal::Node, FromMaster::Node(_, NodeOrder::Copy { tenant, grant, .. })) => {
+                self.granted(*tenant, grant)
+            }
+            (&Principal::Tenant(lender), FromMaster::Node(_, NodeOrder::Copy { tenant, grant, .. })) => {
+                assert_eq!(lender, *tenant, "a lender was sent another tenant's object");
+                self.granted(lender, grant);
+            }
+            (_, FromMaster::Node(id, NodeOrder::Fence { mount, .. })) => {
+                let disk = self.catalog.namespace_number(*id).map(|disk| &self.catalog.namespace(disk).mounted);
+                let holder = disk
+                    .filter(|disk| disk.mount == *mount)
+                    .map(|disk| disk.owner.map_or(Principal::Node, Principal::Tenant));
+                assert!(holder.is_none_or(|holder| holder == *to), "{to:?} was given the key to {id}");
+            }
+            (Principal::Tenant(_) | Principal::Node, FromMaster::Admin(_, answer)) => {
+                assert!(matches!(answer, kvkeep_protocol::admin::AdminReply::Refused(_)), "{to:?} got {answer:?}");
+            }
+            _ => {}
+        }
+    }
+
+    fn granted(&self, tenant: TenantId, grant: &Grant) {
+        let Some(number) = self.catalog.namespace_number(grant.namespace) else { return };
+        let records = self.catalog.freeze(number);
+        if records.mounted.mount != grant.mount {
+            return;
+        }
+        assert!(records.mounted.owner.is_none_or(|owner| owner == tenant), "{tenant} was granted another's disk");
+        for &extent in &grant.extents {
+            assert!(extent.fits(records.mounted.disk.geometry.data), "{grant:?} is out of bounds");
+            assert!(records.extents().all(|(_, taken)| !taken.overlaps(extent)), "{grant:?} overlaps a record");
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! What honest clients, nodes and operators do, and what liars do.
+
+use std::time::Duration;
+
+use kvkeep_catalog::Name;
+use kvkeep_protocol::{
+    Identity, KeyDigest, NamespaceId, Principal, RequestId,
+    admin::AdminRequest,
+    control::ToMaster,
+    footprint,
+    mount::{Gauge, Health, Load, NodeMessage},
+    objects::{Link, Request, Reserve, Wanted},
+};
+use rand::Rng;
+
+use super::{
+    HONEST_CLIENTS, LARGE_DISKS, LENT_DISK, LIAR, LYING_LENDER, LYING_NODE, TENANTS, host::Stuck, world::World,
+};
+use crate::{Draw, mutate::improvise};
+
+/// As many as [`Draw`] draws from.
+const KEYS: u128 = 40;
+
+type Step = fn(&mut World, &mut Draw);
+
+/// A step is listed as many times as it should be likely.
+pub const STEPS: [Step; 32] = [
+    save,
+    save,
+    save,
+    save,
+    save,
+    commit,
+    commit,
+    commit,
+    commit,
+    commit,
+    abort,
+    look_up,
+    remove,
+    reconnect,
+    pass_time,
+    pass_time,
+    hold_up,
+    upset_disk,
+    upset_disk,
+    operate,
+    operate,
+    restart,
+    ask_nonsense,
+    ask_nonsense,
+    ask_nonsense,
+    mount_nonsense,
+    mount_nonsense,
+    claim_load,
+    replay,
+    replay,
+    claim_lost,
+    improvise_message,
+];
+
+/// Reserves some blocks of a chain, in which each key follows the one before.
+fn save(world: &mut World, draw: &mut Draw) {
+    let client = draw.0.random_range(0..world.clients.len());
+    let size = draw.of(&[100, 100, 20_000, 2 << 20, 20 << 20, 64 << 20]);
+    let first = draw.0.random_range(0..KEYS);
+    let (end, is_chain) = (first + draw.of(&[1, 1, 2, 5]), draw.0.random_ratio(3, 4));
+    let mut block = |key: u128| {
+        let identity = Identity { key: key.into(), object: u128::from(world.fresh()).into(), size };
+        let link = Link { parent: key.checked_sub(1).map(Into::into), depth: key as u16, is_last: key + 1 == end };
+        Wanted { identity, footprint: footprint(size), link: is_chain.then_some(link) }
+    };
+    let objects = (first..end).map(&mut block).collect();
+    let lent = world.disks.iter().find(|disk| disk.principal == Principal::Tenant(world.clients[client].tenant));
+    let reserve = Reserve {
+        objects,
+        copies: draw.of(&[1, 1, 1, 2]),
+        own_disk: lent.map(|disk| disk.id).filter(|_| draw.0.random_ratio(1, 4)),
+        avoid: Vec::new(),
+        hold_ms: draw.of(&[50, 1000, 30_000]),
+        ttl_s: draw.of(&[0, 0, 0, 0, 0, 1]),
+        pin: draw.0.random_ratio(1, 10),
+    };
+    world.request(client, Request::Reserve(reserve));
+}
+
+fn commit(world: &mut World, draw: &mut Draw) {
+    let Some(client) = world.granted.last().map(|put| put.client) else { return };
+    let puts: Vec<_> = world.granted.extract_if(.., |put| put.client == client && draw.0.random_ratio(7, 8)).collect();
+    for put in &puts {
+        let (until, connection) = put.held;
+        if client < HONEST_CLIENTS && world.host.now < until && connection == world.clients[client].connection {
+            world.judge.commits_due.insert(put.identity.object);
+        }
+    }
+    let written = puts.iter().map(|put| world.write(put)).collect();
+    world.request(client, Request::Commit(written));
+}
+
+fn abort(world: &mut World, draw: &mut Draw) {
+    if !world.granted.is_empty() {
+        let put = world.granted.remove(draw.0.random_range(0..world.granted.len()));
+        world.request(put.client, Request::Abort(vec![(put.identity.key, put.identity.object)]));
+    }
+}
+
+fn look_up(world: &mut World, draw: &mut Draw) {
+    let first = draw.0.random_range(0..KEYS);
+    let lookup = draw.lookup((first..first + 8).map(KeyDigest::from).collect());
+    world.request(draw.0.random_range(0..world.clients.len()), Request::Lookup(lookup));
+}
+
+/// Names the object that the key holds for one tenant, which may not be the sender's.
+fn remove(world: &mut World, draw: &mut Draw) {
+    let name = Name { tenant: draw.of(&TENANTS), key: draw.id(KEYS) };
+    let object = world.judge.catalog.holder(name).map(|record| record.object);
+    world.request(draw.0.random_range(0..world.clients.len()), Request::Remove { key: name.key, object });
+}
+
+fn reconnect(world: &mut World, draw: &mut Draw) {
+    // Commits that the primary has not read yet go with the connection.
+    world.turn();
+    world.reconnect_client(draw.0.random_range(0..world.clients.len()));
+}
+
+fn pass_time(world: &mut World, draw: &mut Draw) {
+    world.turn();
+    world.pass(Duration::from_millis(draw.of(&[1, 60, 60, 300, 1300])));
+}
+
+fn hold_up(world: &mut World, draw: &mut Draw) {
+    let mut is_stuck = || draw.0.random_ratio(1, 4);
+    world.host.stuck = Stuck { log: is_stuck(), jobs: is_stuck(), policy: is_stuck() };
+}
+
+/// The large disks are spared for as long as the judge counts on their room.
+fn any_disk(world: &World, draw: &mut Draw) -> usize {
+    draw.0.random_range(if world.judge.has_room { LARGE_DISKS } else { 0 }..world.disks.len())
+}
+
+fn upset_disk(world: &mut World, draw: &mut Draw) {
+    let disk = any_disk(world, draw);
+    match draw.0.random_range(0..8) {
+        0 | 1 => world.stop_disk(disk),
+        2 => world.reconnect_disk(disk),
+        3 => world.disks[disk].health = None,
+        4 => world.disks[disk].health = Some(improvise(&mut draw.0)),
+        _ => {
+            world.disks[disk].health = Some(Health::Good);
+            world.start_disk(disk);
+        }
+    }
+}
+
+fn operate(world: &mut World, draw: &mut Draw) {
+    let (disk, tenant) = (any_disk(world, draw), draw.of(&TENANTS));
+    let namespace = world.disks[disk].id;
+    let request = match draw.0.random_range(0..10) {
+        0..3 => {
+            world.stop_disk(disk);
+            world.turn();
+            AdminRequest::Forget(namespace)
+        }
+        3..6 => AdminRequest::Drain { namespace, on: draw.0.random() },
+        6 => AdminRequest::Purge(tenant),
+        7 => AdminRequest::SetQuota { tenant, bytes: draw.of(&[None, Some(0), Some(100_000), Some(300 << 20)]) },
+        8 => draw.of(&[AdminRequest::Status, AdminRequest::Dump]),
+        _ => return world.host.master.snapshot_now(),
+    };
+    world.send(world.operator, ToMaster::Admin(RequestId(0), request));
+}
+
+fn restart(world: &mut World, draw: &mut Draw) {
+    if draw.0.random_ratio(1, 3) {
+        world.restart_master();
+    }
+}
+
+fn disk_ids(world: &World) -> Vec<NamespaceId> {
+    (0..=world.disks.len() as u128).map(NamespaceId::from).collect()
+}
+
+fn ask_nonsense(world: &mut World, draw: &mut Draw) {
+    let address_of =
+        |id| world.disks.iter().find(|disk| disk.id == id).unwrap_or(&world.disks[0]).mount.disk.address.clone();
+    let request = draw.request(&disk_ids(world), address_of);
+    let needs_room = match &request {
+        Request::Reserve(reserve) => reserve.copies > 2,
+        other => matches!(other, Request::Unreachable(_)),
+    };
+    if !(needs_room && world.judge.has_room) {
+        world.request(draw.0.random_range(HONEST_CLIENTS..world.clients.len()), request);
+    }
+}
+
+/// Sends it as the lying tenant's client or lender, or as the lying node.
+fn lie(world: &mut World, draw: &mut Draw, message: ToMaster) {
+    let connection = match draw.0.random_range(0..5) {
+        0 | 1 => Some(world.clients[HONEST_CLIENTS].connection),
+        2 | 3 => world.disks[LYING_LENDER].link,
+        _ if world.judge.has_room && matches!(message, ToMaster::Node(_, NodeMessage::Mount(_))) => None,
+        _ => {
+            world.judge.node_lies(&message);
+            world.disks[LYING_NODE].link
+        }
+    };
+    connection.into_iter().for_each(|connection| world.send(connection, message.clone()));
+}
+
+fn mount_nonsense(world: &mut World, draw: &mut Draw) {
+    let (any, liars) = (draw.of(&disk_ids(world)), [LYING_LENDER, LYING_NODE].map(|disk| world.disks[disk].id));
+    let id = draw.of(&[any, any, liars[0], liars[1]]);
+    let catalog = &world.judge.catalog;
+    let mount = catalog.namespace_number(id).map(|disk| catalog.namespace(disk).mounted.mount).unwrap_or_default();
+    let address = world.disks[draw.of(&[0, LENT_DISK, LYING_NODE])].mount.disk.address.clone();
+    let message = draw.node_message(mount, &TENANTS, &address);
+    lie(world, draw, ToMaster::Node(id, message));
+}
+
+fn claim_load(world: &mut World, draw: &mut Draw) {
+    let disk = draw.of(&[LYING_LENDER, LYING_NODE]);
+    let mut gauge = || Gauge { rate: draw.number(), moved: draw.number(), queued: draw.number() };
+    let load = Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge() };
+    world.disks[disk].load = load;
+}
+
+/// Sends again what someone has lately sent, or else aborts or commits another's put.
+fn replay(world: &mut World, draw: &mut Draw) {
+    let message = match world.granted.last().filter(|_| draw.0.random()) {
+        Some(put) => {
+            let abort = Request::Abort(vec![(put.identity.key, put.identity.object)]);
+            let commit = Request::Commit(vec![kvkeep_protocol::objects::Written::new(put.identity, &put.grants[0])]);
+            ToMaster::Request(RequestId(0), draw.of(&[abort, commit]))
+        }
+        None => match draw.of(&world.overheard[world.overheard.len().saturating_sub(24)..]) {
+            ToMaster::Request(_, request) => ToMaster::Request(RequestId(0), request),
+            other => other,
+        },
+    };
+    lie(world, draw, message);
+}
+
+/// Says that a real copy is lost, with every id right.
+fn claim_lost(world: &mut World, draw: &mut Draw) {
+    let (catalog, name) = (&world.judge.catalog, Name { tenant: draw.of(&[TENANTS[0], LIAR]), key: draw.id(KEYS) });
+    let Some(slot) = catalog.copies(name).next() else { return };
+    let home = &catalog.namespace(catalog.namespace_of(slot)).mounted;
+    let lost = NodeMessage::Lost {
+        mount: home.mount,
+        tenant: name.tenant,
+        key: name.key,
+        copy: catalog.record(slot).copy_id(),
+    };
+    let message = ToMaster::Node(home.id, lost);
+    lie(world, draw, message);
+}
+
+/// Any message that decodes, so that a new kind needs no step of its own.
+fn improvise_message(world: &mut World, draw: &mut Draw) {
+    let message: ToMaster = improvise(&mut draw.0);
+    lie(world, draw, message);
+}
