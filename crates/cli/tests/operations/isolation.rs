@@ -53,7 +53,7 @@ fn the_same_key_is_another_object_for_another_tenant() {
 fn a_master_gives_nothing_away_for_anothers_digest_and_object_id() {
     let (site, acme, location) = victim();
     let (rival, key, object) = (RawTenant::new(&site, "rival"), location.key, location.object);
-    let lookup = Lookup { keys: vec![key], prefix: false, probe: false, asked: 0 };
+    let lookup = Lookup { keys: vec![key], prefix: false, probe: false, asked: 0, wait_ms: 1000, yields: false };
     assert_eq!(rival.ask(Request::Lookup(lookup)), Reply::Found(vec![Found::Miss]));
     assert_eq!(rival.ask(Request::Remove { key, object: None }), Reply::Removed(Removed::Miss));
     let theirs =

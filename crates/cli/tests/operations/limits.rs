@@ -64,8 +64,16 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     save(&client, &longest);
     assert!(client.get(longest.clone() + "k").unwrap_err().to_string().contains("1 to 1024 bytes"));
 
-    let lookup =
-        |keys| Request::Lookup(Lookup { keys: vec![KeyDigest::default(); keys], prefix: false, probe: true, asked: 0 });
+    let lookup = |keys| {
+        Request::Lookup(Lookup {
+            keys: vec![KeyDigest::default(); keys],
+            prefix: false,
+            probe: true,
+            asked: 0,
+            wait_ms: 1000,
+            yields: false,
+        })
+    };
     assert!(matches!(raw.ask(lookup(MAX_BATCH)), Reply::Found(_)));
     assert!(matches!(raw.ask(lookup(MAX_BATCH + 1)), Reply::Invalid(_)));
     for size in [0, MAX_OBJECT_BYTES + 1, u64::MAX] {

@@ -55,7 +55,16 @@ fn half_full_disks_survive_a_frozen_primary_and_restarted_nodes() -> Result<()> 
 
 #[test]
 fn a_namespace_that_is_not_rebuilt_neither_allocates_nor_serves_while_others_do() -> Result<()> {
-    let mut cluster = Cluster::plan(spec(2))?;
+    hold_a_namespace_in_quarantine(spec(2))
+}
+
+#[test]
+fn no_standby_names_a_quarantined_record() -> Result<()> {
+    hold_a_namespace_in_quarantine(crowded(spec(2)))
+}
+
+fn hold_a_namespace_in_quarantine(spec: Spec) -> Result<()> {
+    let mut cluster = Cluster::plan(spec)?;
     let board = Switchboard::install(&mut cluster)?;
     let mut rig = Rig::start(cluster)?;
     let old = rig.put("old", 64, &[100 * KB])?;
@@ -79,6 +88,9 @@ fn a_namespace_that_is_not_rebuilt_neither_allocates_nor_serves_while_others_do(
         rig.all_hit(&new)?;
         let impatient = rig.client.with_timeout(BRIEFLY);
         assert_eq!(count(&there.try_get(&impatient)?, Status::Unavailable), there.len());
+        // These ask no node, which would refuse a read by itself.
+        let lookups = impatient.run(kvkeep::Operation::exists(&there.keys()))?.answers?;
+        assert_eq!(count(&lookups, Status::Unavailable), there.len());
         assert_eq!(count(&there.version(1).try_put(&impatient)?, Status::Unavailable), there.len());
         let mut buffer = vec![7; 100 * KB];
         assert_eq!(impatient.read_into(&location, &mut buffer)?.status, Status::Unavailable);

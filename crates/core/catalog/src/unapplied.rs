@@ -1,15 +1,18 @@
 //! Which answers the entries that a master holds but has not applied could change.
 
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{NamespaceId, TenantId};
 use rustc_hash::FxHashSet;
 
-use crate::{Command, Name, Record};
+use crate::{Catalog, Command, Name, Slot};
 
 #[derive(Default)]
 pub struct Unapplied {
     names: FxHashSet<Name>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
+    /// The namespaces that go into quarantine. A promotion does that to all.
+    mounted: Vec<NamespaceId>,
+    promotes: bool,
     forgets: bool,
 }
 
@@ -21,16 +24,22 @@ impl Unapplied {
             Command::Recover | Command::Forget { .. } | Command::Doubt | Command::HistoryLost { .. } => {
                 self.forgets = true
             }
+            Command::Promote { .. } => self.promotes = true,
+            Command::Mount { namespace, .. } => self.mounted.push(namespace),
             Command::AddCopy { name, .. } => _ = self.names.insert(name),
             _ => command.names(|name| _ = self.names.insert(name)),
         }
     }
 
-    /// Whether the key, which now has this record, may come to hold another object, other copies or none.
-    pub fn may_change(&self, name: Name, holder: Option<&Record>) -> bool {
-        self.forgets
-            || self.names.contains(&name)
-            || self.purged.contains(&name.tenant)
-            || holder.is_some_and(|record| record.terms().expired(self.clock_unix_s))
+    /// Whether the key, which now has these copies, may come to hold another object, other copies or none, or may go
+    /// into quarantine.
+    pub fn may_change(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
+        let affects = |&slot: &Slot| {
+            let home = || catalog.namespace(catalog.namespace_of(slot)).mounted.id;
+            self.promotes
+                || catalog.record(slot).terms().expired(self.clock_unix_s)
+                || !self.mounted.is_empty() && self.mounted.contains(&home())
+        };
+        self.forgets || self.names.contains(&name) || self.purged.contains(&name.tenant) || copies.iter().any(affects)
     }
 }

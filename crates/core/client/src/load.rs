@@ -150,7 +150,9 @@ impl Load {
         }
         let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
         let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].location.is_some());
-        let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32 };
+        let wait_ms = self.terms.millis_left(cx.now);
+        let yields = first == self.slots.len();
+        let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32, wait_ms, yields };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
 

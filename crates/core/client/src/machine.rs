@@ -57,16 +57,19 @@ struct Active {
 impl Machine {
     /// Object ids come from `seed`, so no two clients may share one.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
+        let mut random = blake3::Hasher::new_keyed(&seed).finalize_xof();
+        let mut salt = [0; 8];
+        random.fill(&mut salt);
         let cx = Context {
             matches: Default::default(),
             tally: Default::default(),
             now: Time::default(),
-            masters: Masters::default(),
+            masters: Masters::new(u64::from_le_bytes(salt)),
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,
             has_local_cache: false,
-            random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
+            random,
         };
         Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None }
     }
@@ -144,16 +147,15 @@ impl Machine {
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
             FromMaster::Reply(sending, reply) => {
-                for answered in self.cx.masters.replied(now, connection, sending, reply) {
-                    let Some(active) = self.calls.get_mut(&answered.call) else { continue };
-                    let handled = match answered.reply {
-                        Reply::Invalid(why) => Err(CallError::Refused(why)),
-                        reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
-                    };
-                    match handled {
-                        Ok(()) => self.advance(answered.call),
-                        Err(error) => self.give_up(answered.call, None, Some(error)),
-                    }
+                let Some(answered) = self.cx.masters.replied(now, connection, sending, reply) else { return };
+                let Some(active) = self.calls.get_mut(&answered.call) else { return };
+                let handled = match answered.reply {
+                    Reply::Invalid(why) => Err(CallError::Refused(why)),
+                    reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
+                };
+                match handled {
+                    Ok(()) => self.advance(answered.call),
+                    Err(error) => self.give_up(answered.call, None, Some(error)),
                 }
             }
             FromMaster::Node(..) | FromMaster::Admin(..) => {}

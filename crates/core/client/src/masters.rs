@@ -1,4 +1,4 @@
-//! Gets each request to the primary, whoever that is by now, and each lookup answered by a majority of masters.
+//! Gets each request to the primary, whoever that is by now, and each lookup answered by some master.
 //!
 //! Every sending to the primary has its own request id, so a reply is only ever taken for the sending that it answers.
 //!
@@ -9,6 +9,7 @@ mod lookups;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use kvkeep_protocol::{
@@ -22,11 +23,16 @@ use kvkeep_protocol::{
 use self::lookups::Lookups;
 use crate::{
     CallId, Effect,
-    timing::{Backoff, earliest},
+    timing::{Backoff, earliest, millis_after},
 };
+
+/// So a primary that refuses everything hears from each client about twice a second.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
 
 #[derive(Default)]
 pub(crate) struct Masters {
+    /// Random, so that clients spread evenly over the standbys.
+    salt: u64,
     finder: PrimaryFinder,
     primary: Option<(ConnectionId, Epoch)>,
     lookups: Lookups,
@@ -44,7 +50,7 @@ struct Queue {
     /// The newest call goes first. In an overload the oldest would be served just as their deadlines passed.
     unsent: BTreeSet<(Reverse<CallId>, RequestId)>,
     sent_keys: usize,
-    /// How much of [`REQUEST_WINDOW`] is shut. A refusal shuts all of it, and each answered key opens it by one.
+    /// How much of [`REQUEST_WINDOW`] is shut. Word of a queue, or a refusal, shuts all of it. Each answered key opens it by one.
     shut: usize,
     backoff: Backoff,
     retry_at: Option<Time>,
@@ -53,6 +59,7 @@ struct Queue {
 struct Ask {
     call: CallId,
     request: Request,
+    began: Time,
     sending: Option<RequestId>,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
@@ -61,6 +68,15 @@ struct Ask {
 impl Ask {
     fn queue(&self) -> usize {
         usize::from(matches!(self.request, Request::Reserve(_)))
+    }
+
+    /// The request, less the part of its deadline that has passed here.
+    fn to_send(&self, now: Time) -> Request {
+        let mut request = self.request.clone();
+        if let Request::Reserve(reserve) = &mut request {
+            reserve.hold_ms = millis_after(reserve.hold_ms, now - self.began);
+        }
+        request
     }
 }
 
@@ -72,6 +88,10 @@ pub(crate) struct Answered {
 }
 
 impl Masters {
+    pub fn new(salt: u64) -> Self {
+        Self { salt, ..Self::default() }
+    }
+
     pub fn is_connected(&self) -> bool {
         self.finder.masters().next().is_some()
     }
@@ -90,8 +110,21 @@ impl Masters {
         self.follow_primary(now, connection, out);
     }
 
+    /// The masters in the order that this client prefers them. A primary that is not crowded comes first, and otherwise last.
+    fn preference(&self) -> Vec<ConnectionId> {
+        let primary = self.finder.primary().map(|(primary, _)| primary);
+        let (primary, mut standbys): (Vec<_>, Vec<_>) =
+            self.finder.masters().partition(|&(link, _)| Some(link) == primary);
+        standbys.sort_by_key(|(_, announce)| &announce.sender);
+        let first = (self.salt as usize).checked_rem(standbys.len()).unwrap_or(0);
+        standbys.rotate_left(first);
+        let is_crowded = primary.iter().any(|(_, announce)| announce.crowded);
+        let order = if is_crowded { [standbys, primary] } else { [primary, standbys] };
+        order.into_iter().flatten().map(|(link, _)| link).collect()
+    }
+
     fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
-        self.lookups.reconsider(now, changed);
+        self.lookups.follow(&self.preference(), changed);
         if self.primary != self.finder.primary() {
             self.primary = self.finder.primary();
             (self.sendings, self.queues) = Default::default();
@@ -110,10 +143,9 @@ impl Masters {
     pub fn ask(&mut self, now: Time, call: CallId, request: Request, out: &mut Vec<Effect>) -> RequestId {
         let id = next_id(&mut self.last_id);
         if let Request::Lookup(lookup) = request {
-            self.last_id += 1;
-            self.lookups.begin(id, call, lookup);
+            self.lookups.begin(now, id, call, lookup);
         } else {
-            self.enqueue(id, Ask { call, request, sending: None, resent: false });
+            self.enqueue(id, Ask { call, request, began: now, sending: None, resent: false });
             self.send_due(now, out);
         }
         id
@@ -121,7 +153,7 @@ impl Masters {
 
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
-        self.lookups.flush(now, &self.finder, out);
+        self.lookups.flush(now, out);
         self.send_due(now, out);
     }
 
@@ -152,24 +184,25 @@ impl Masters {
         ask.sending.is_some() || ask.resent
     }
 
-    /// One reply may settle several lookups.
-    pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Vec<Answered> {
-        let Some(id) = self.sendings.remove(&sending) else {
-            return self.lookups.replied(now, from, self.primary.map(|(primary, _)| primary), sending, reply);
-        };
+    pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
+        if reply == Reply::Queued {
+            self.queues[self.asks[self.sendings.get(&sending)?].queue()].shut = REQUEST_WINDOW;
+            return None;
+        }
+        let Some(id) = self.sendings.remove(&sending) else { return self.lookups.replied(now, from, sending, reply) };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             (queue.shut, queue.backoff) = (queue.shut.saturating_sub(keys), Backoff::default());
-            return vec![Answered { call: ask.call, id, reply, resent: ask.resent }];
+            return Some(Answered { call: ask.call, id, reply, resent: ask.resent });
         }
         queue.shut = REQUEST_WINDOW;
-        queue.backoff.wait(now);
+        queue.backoff.wait_up_to(now, LONGEST_BACKOFF);
         ask.sending = None;
         ask.resent |= reply == Reply::NotPrimary;
         self.enqueue(id, ask);
-        Vec::new()
+        None
     }
 
     fn enqueue(&mut self, id: RequestId, ask: Ask) {
@@ -190,7 +223,7 @@ impl Masters {
                 queue.sent_keys += ask.request.batch_len();
                 let sending = *ask.sending.insert(next_id(&mut self.last_id));
                 self.sendings.insert(sending, id);
-                out.push(Effect::Send(primary, ToMaster::Request(sending, ask.request.clone())));
+                out.push(Effect::Send(primary, ToMaster::Request(sending, ask.to_send(now))));
             }
         }
     }

@@ -35,8 +35,12 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     pub fn wait(&mut self, now: Time) {
+        self.wait_up_to(now, Duration::from_millis(32));
+    }
+
+    pub fn wait_up_to(&mut self, now: Time, longest: Duration) {
         if self.until <= now {
-            self.until = now + Duration::from_millis(1 << self.waits.min(5));
+            self.until = now + longest.min(Duration::from_millis(1 << self.waits.min(16)));
             self.waits += 1;
         }
     }
@@ -45,6 +49,11 @@ impl Backoff {
     pub fn pending(&self, now: Time) -> Option<Time> {
         (self.until > now).then_some(self.until)
     }
+}
+
+/// What is left of so many milliseconds after this long.
+pub(crate) fn millis_after(millis: u32, passed: Duration) -> u32 {
+    millis.saturating_sub(passed.as_millis().try_into().unwrap_or(u32::MAX))
 }
 
 pub(crate) fn earliest(times: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {

@@ -23,6 +23,7 @@ mod limits;
 mod log;
 mod membership;
 mod message;
+mod polls;
 mod replica;
 
 pub use api::*;
@@ -33,4 +34,5 @@ pub use disk::{
 pub use entry::SnapshotMeta;
 pub use limits::*;
 pub use message::PeerMessage;
+pub use polls::{LogEnd, PollReply, Polls, Round};
 pub use replica::Consensus;

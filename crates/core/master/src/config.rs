@@ -20,6 +20,8 @@ pub struct Config {
     pub hot_bytes_per_s: u64,
     /// The eviction policy leaves the master's thread only for a turn of this many notes or more.
     pub least_policy_turn: usize,
+    /// A primary with more connections than this sends its clients to the standbys. That costs each put two more hops.
+    pub direct_connections: usize,
     /// For freezing the records, and for writing and loading snapshots.
     pub run_all: RunAll,
 }
@@ -35,6 +37,7 @@ impl Config {
             hot_bytes_per_s: 256 << 20,
             // Some 20 µs of work, which is what waking another thread and hearing back costs.
             least_policy_turn: 64,
+            direct_connections: 128,
             run_all: run_in_turn,
         }
     }

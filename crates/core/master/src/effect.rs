@@ -1,17 +1,17 @@
 //! All that a master asks of the world.
 
 use kvkeep_catalog::Image;
-use kvkeep_consensus::{PeerMessage, StoreBatch, TransferJob};
+use kvkeep_consensus::{StoreBatch, TransferJob};
 use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster};
 
-use crate::{Job, LoadJob, PolicyTurn, SnapshotJob};
+use crate::{Job, LoadJob, PolicyTurn, SnapshotJob, ToPeer};
 
 /// What a driver must do for a [`Master`](crate::Master).
 pub enum Effect {
     /// Keep the order on each connection. One that can't keep up is closed, never skipped.
     Send(ConnectionId, FromMaster),
     /// Send this, or drop it.
-    SendToPeer { to: Address, message: PeerMessage },
+    SendToPeer { to: Address, message: ToPeer },
     /// Write it to the log, then call `stored`.
     Store(StoreBatch),
     /// Run it on the snapshot store, then call `transferred`.

@@ -6,6 +6,7 @@
 //! A driver passes in a batch of events, calls [`Master::flush`], and carries out the effects in order. It also has the
 //! duties that [`kvkeep_consensus`] lists.
 
+mod briefing;
 mod clock;
 mod config;
 mod context;
@@ -14,6 +15,7 @@ mod effect;
 mod job;
 mod log;
 mod lookups;
+mod peers;
 mod primary;
 mod ranking;
 mod reports;
@@ -30,9 +32,9 @@ mod tenant_names;
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
-use kvkeep_consensus::{Consensus, PeerMessage, Restored, Stored, TransferDone};
+use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
 use kvkeep_protocol::{
-    Address, ConnectionId, Principal, Time,
+    ConnectionId, Principal, Time,
     control::{Announce, FromMaster},
 };
 
@@ -40,11 +42,12 @@ pub use config::Config;
 pub use effect::Effect;
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
-pub use lookups::Lookups;
+pub use lookups::{LookupQueue, Lookups, Turn, Waiting};
+pub use peers::ToPeer;
 pub use ranking::{PolicyTurn, PolicyTurnDone};
 pub use snapshot::{LoadJob, SnapshotJob, SnapshotWritten, State};
 
-use crate::{context::Outbox, ranking::Ranking, role::Role, secrets::derive};
+use crate::{briefing::Briefed, context::Outbox, ranking::Ranking, role::Role, secrets::derive};
 
 pub struct Master {
     config: Config,
@@ -53,6 +56,8 @@ pub struct Master {
     lookups: Lookups,
     ranking: Ranking,
     role: Role,
+    /// What the primary has told this master as a standby.
+    briefed: Option<Briefed>,
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
@@ -84,7 +89,7 @@ impl Master {
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
-            announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters },
+            announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, crowded: false },
             forced_at_start: consensus.forced_recoveries(),
             news: true,
             lookups: Lookups::new(catalog),
@@ -92,6 +97,7 @@ impl Master {
             config,
             consensus,
             role: Role::Standby,
+            briefed: None,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
             commands: Vec::new(),
@@ -137,14 +143,6 @@ impl Master {
         }
     }
 
-    pub fn peer_message(&mut self, now: Time, from: &Address, message: PeerMessage) {
-        self.consensus.receive(now, from, message);
-    }
-
-    pub fn peer_closed(&mut self, now: Time, peer: &Address) {
-        self.consensus.peer_closed(now, peer);
-    }
-
     pub fn stored(&mut self, now: Time, stored: Stored) {
         self.consensus.stored(now, stored);
     }
@@ -188,6 +186,8 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, cx| primary.tick(cx));
+        self.brief_standbys(now, true);
+        self.pass_on_uses();
         self.slow_disks.tick(now);
         self.reports.tick(now);
         self.log_new_problems(now);
@@ -207,8 +207,10 @@ impl Master {
         now: Time,
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
-        let hits = self.lookups.take_hits();
-        self.as_primary(now, |primary, cx| primary.used(cx, &hits));
+        if let Role::Primary(_) = self.role {
+            let hits = self.lookups.take_hits();
+            self.as_primary(now, |primary, cx| primary.used(cx, &hits));
+        }
         self.drain_consensus(now, watch)?;
         if self.as_primary(now, |primary, cx| primary.flush(cx)).is_none() {
             self.ranking.begin_turn(now, self.config.least_policy_turn, &mut self.out.effects);
@@ -216,7 +218,8 @@ impl Master {
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
-        self.lookups.publish(&self.consensus, self.role.source(), self.time);
+        self.brief_standbys(now, false);
+        self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
         if mem::take(&mut self.news) {
             self.announce();
         }

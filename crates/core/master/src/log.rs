@@ -6,7 +6,7 @@ use kvkeep_catalog::{Catalog, Change, Command};
 use kvkeep_consensus::{Bytes, Output};
 use kvkeep_protocol::{Epoch, Time};
 
-use crate::{Effect, LoadJob, Master, context::Context, primary::Primary, role::Role, secrets::derive};
+use crate::{Effect, LoadJob, Master, ToPeer, context::Context, primary::Primary, role::Role, secrets::derive};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const PREFETCHED_KEYS: usize = 64;
@@ -30,7 +30,9 @@ impl Master {
                 committed_bytes = 0;
             }
             match output {
-                Output::Send { to, message } => self.out.effects.push(Effect::SendToPeer { to, message }),
+                Output::Send { to, message } => {
+                    self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Consensus(message) })
+                }
                 Output::Store(batch) => self.out.effects.push(Effect::Store(batch)),
                 Output::Transfer(job) => self.out.effects.push(Effect::Transfer(job)),
                 Output::Apply { index, bytes } => {

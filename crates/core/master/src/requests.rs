@@ -18,13 +18,28 @@ use crate::{Master, context::Caller, primary::Primary, role::Role};
 impl Master {
     pub fn receive(&mut self, now: Time, connection: ConnectionId, message: ToMaster) {
         if let Some(principal) = self.connections.get(&connection).cloned() {
-            self.receive_from(now, connection, &principal, message);
+            self.receive_from(now, connection, &principal, message, Duration::ZERO);
         }
     }
 
     /// For a driver that knows who is at the other end. With thousands of connections, that saves two cache misses.
-    pub fn receive_from(&mut self, now: Time, connection: ConnectionId, principal: &Principal, message: ToMaster) {
+    /// The message has `waited` this long in the driver's queues.
+    pub fn receive_from(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        principal: &Principal,
+        message: ToMaster,
+        waited: Duration,
+    ) {
         match (message, principal) {
+            // Its caller has gone.
+            (ToMaster::Request(request, Request::Reserve(reserve)), _)
+                if waited.as_millis() > reserve.hold_ms.into() =>
+            {
+                metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
+                self.out.reply(Caller { connection, request }, Reply::Overloaded);
+            }
             (ToMaster::Request(request, body), &Principal::Tenant(tenant)) => {
                 self.request(now, Caller { connection, request }, tenant, body);
             }
@@ -50,7 +65,9 @@ impl Master {
         if request.batch_len() > MAX_BATCH {
             self.out.reply(caller, Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
         } else if let Request::Lookup(lookup) = request {
-            self.out.reply(caller, self.lookups.answer(tenant, &lookup, self.time.wall_unix_s, || Duration::ZERO));
+            // A driver of several masters passes lookups through a `LookupQueue` instead.
+            let reply = self.lookups.answer_alone(tenant, &lookup, self.time.wall_unix_s);
+            self.out.reply(caller, reply.unwrap_or(Reply::Overloaded));
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
             self.reports.add(is_known.then_some(tenant), *outcomes);

@@ -62,11 +62,14 @@ impl Master {
 
     pub(crate) fn announce(&mut self) {
         let status = self.consensus.status();
+        let is_primary = matches!(self.role, Role::Primary(_));
         let announce = Announce {
             cluster: status.cluster,
-            leads: matches!(self.role, Role::Primary(_)).then(|| self.catalog().epoch()),
+            leads: is_primary.then(|| self.catalog().epoch()),
             sender: self.config.consensus.me.clone(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
+            // It stays so, since each change is a message to every client.
+            crowded: is_primary && (self.announced.crowded || self.connections.len() > self.config.direct_connections),
         };
         if announce != self.announced {
             self.announced = announce;

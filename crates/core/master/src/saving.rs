@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
 
@@ -28,18 +29,64 @@ impl Saving {
         Self { cells: (0..CELLS).map(|_| AtomicU64::new(0)).collect(), seed }
     }
 
-    fn cell(&self, name: Name) -> (&AtomicU64, u64) {
-        let hash = FixedState::with_seed(self.seed).hash_one(name);
-        (&self.cells[hash as usize % CELLS], hash | 1)
+    fn hash(&self, name: Name) -> u64 {
+        FixedState::with_seed(self.seed).hash_one(name) | 1
     }
 
-    pub fn set(&self, name: Name, is_under_way: bool) {
-        let (cell, hash) = self.cell(name);
-        cell.store(if is_under_way { hash } else { 0 }, Relaxed);
+    fn cell(&self, hash: u64) -> &AtomicU64 {
+        &self.cells[(hash >> 1) as usize % CELLS]
+    }
+
+    fn store(&self, hash: u64, is_under_way: bool) {
+        self.cell(hash).store(if is_under_way { hash } else { 0 }, Relaxed);
+    }
+
+    /// On a standby, follows the primary's.
+    pub fn copy(&self, changes: &SavingChanges) {
+        changes.hashes.iter().for_each(|&(hash, is_under_way)| self.store(hash, is_under_way));
     }
 
     pub fn has(&self, name: Name) -> bool {
-        let (cell, hash) = self.cell(name);
-        cell.load(Relaxed) == hash
+        let hash = self.hash(name);
+        self.cell(hash).load(Relaxed) == hash
+    }
+}
+
+/// The primary's hints, with the changes that the standbys have yet to hear of.
+pub(crate) struct SavingLog {
+    pub hints: Saving,
+    untold: Vec<(u64, bool)>,
+}
+
+impl SavingLog {
+    pub fn new(seed: u64) -> Self {
+        Self { hints: Saving::new(seed), untold: Vec::new() }
+    }
+
+    pub fn set(&mut self, name: Name, is_under_way: bool) {
+        let hash = self.hints.hash(name);
+        self.hints.store(hash, is_under_way);
+        self.untold.push((hash, is_under_way));
+    }
+
+    pub fn take_changes(&mut self) -> SavingChanges {
+        SavingChanges { seed: self.hints.seed, hashes: std::mem::take(&mut self.untold) }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SavingChanges {
+    seed: u64,
+    hashes: Vec<(u64, bool)>,
+}
+
+impl SavingChanges {
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    /// Hints that have none of these changes yet.
+    pub fn start_copy(&self) -> Saving {
+        Saving::new(self.seed)
     }
 }

@@ -1,12 +1,14 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_catalog::{Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
-    Address, NamespaceId,
+    Address, MountGeneration, NamespaceId,
     mount::Health,
     objects::{CopyAt, Found, Stored},
     probe::{self, Guard},
 };
+use rustc_hash::FxHashMap;
 
 use crate::{Namespace, Visibility, serving::Site};
 
@@ -51,6 +53,22 @@ impl Directory {
         each_readable(catalog, copies, |home| self.access(home), |slot, _| readable.push(slot))
     }
 
+    /// Every mount, in order. The catalog must be the one that this directory shows.
+    pub fn list(&self, catalog: &Catalog) -> Vec<Listing> {
+        let mut listings = Vec::new();
+        for (number, namespace) in catalog.namespaces() {
+            let sight = match self.entries.get(number.0 as usize) {
+                Some(Entry::Open(_)) => Sight::Open,
+                Some(Entry::Soon) | None => Sight::Soon,
+                Some(Entry::Hidden) => Sight::Hidden,
+                Some(Entry::Unmounted(_)) => Sight::Unmounted,
+            };
+            listings.push(Listing { mount: namespace.mounted.mount, sight });
+        }
+        listings.sort_unstable();
+        listings
+    }
+
     fn access(&self, home: NamespaceNumber) -> Access<'_> {
         match self.entries.get(home.0 as usize) {
             Some(Entry::Open(site)) => Ok((site.namespace, &site.address)),
@@ -61,13 +79,62 @@ impl Directory {
     }
 }
 
-/// A standby has no table, and goes by the log. A node that has been fenced and not yet opened refuses the read itself.
-pub fn look_up_on_standby(catalog: &Catalog, copies: &[Slot]) -> Found {
-    answer(catalog, copies, |home| match &catalog.namespace(home).mounted {
-        mounted if mounted.is_confirmed() => Ok((mounted.id, &mounted.disk.address)),
-        mounted if mounted.is_dormant() => Err(Found::Hidden),
-        _ => Err(Found::Later),
-    })
+/// How one mount looks to lookups, as the primary tells the standbys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    mount: MountGeneration,
+    sight: Sight,
+}
+
+/// An [`Entry`], less what the catalog says too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Sight {
+    Open,
+    Soon,
+    Hidden,
+    Unmounted,
+}
+
+/// What a standby has heard of one primary's [`Directory`].
+///
+/// It names a copy only on a mount that this primary has opened. A promotion or a new mount in the standby's catalog
+/// thereby quarantines the records at once, however old the copy is.
+#[derive(Clone, Default)]
+pub struct DirectoryCopy {
+    /// Of that primary's promotion.
+    nonce: u64,
+    mounts: FxHashMap<MountGeneration, Sight>,
+}
+
+impl DirectoryCopy {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, mounts: FxHashMap::default() }
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub fn update(&mut self, listings: Vec<Listing>) {
+        self.mounts.extend(listings.into_iter().map(|listing| (listing.mount, listing.sight)));
+    }
+
+    /// A standby's answer for a key with these copies.
+    pub fn look_up(&self, catalog: &Catalog, copies: &[Slot]) -> Found {
+        let is_current = self.nonce == catalog.mark().nonce;
+        answer(catalog, copies, |home| {
+            let mounted = &catalog.namespace(home).mounted;
+            let site = (mounted.id, &mounted.disk.address);
+            match self.mounts.get(&mounted.mount).filter(|_| is_current) {
+                Some(Sight::Unmounted) => Err(Found::Unmounted(mounted.id)),
+                Some(Sight::Hidden) => Err(Found::Hidden),
+                _ if mounted.is_dormant() => Err(Found::Hidden),
+                Some(Sight::Open) if mounted.is_confirmed() => Ok(site),
+                _ if probe::broken(Guard::StandbyQuarantine) => Ok(site),
+                Some(Sight::Open | Sight::Soon) | None => Err(Found::Later),
+            }
+        })
+    }
 }
 
 /// Where a namespace is read, or else the answer for a key that has no other copy.

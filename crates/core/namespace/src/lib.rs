@@ -122,7 +122,7 @@ mod releases;
 mod serving;
 mod table;
 
-pub use directory::{Directory, look_up_on_standby};
+pub use directory::{Directory, DirectoryCopy, Listing};
 pub use hold::{Hold, Proposed};
 pub use namespace::{Namespace, Visibility};
 pub use rebuild::{Rebuild, Rebuilt};

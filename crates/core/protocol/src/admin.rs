@@ -226,6 +226,15 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// Adds the counts that lookups make.
+    pub fn add_lookups(&mut self, other: &Self) {
+        self.hits += other.hits;
+        self.misses += other.misses;
+        self.quarantined += other.quarantined;
+        self.hidden += other.hidden;
+        self.lookup_micros.iter_mut().zip(other.lookup_micros).for_each(|(ours, theirs)| *ours += theirs);
+    }
+
     pub fn lookup_took(&mut self, time: Duration) {
         self.lookup_micros[(time.as_micros().max(1).ilog2() as usize).min(self.lookup_micros.len() - 1)] += 1;
     }

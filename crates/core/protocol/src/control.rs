@@ -36,6 +36,8 @@ pub struct Announce {
     /// The sender's advertised address, which may differ from the one that was dialled.
     pub sender: Address,
     pub masters: Vec<Address>,
+    /// The sender leads, and has so many clients that they should use the standbys.
+    pub crowded: bool,
 }
 
 /// Follows announcements to tell which connection leads to the primary.

@@ -10,6 +10,11 @@ pub const MAX_BATCH: usize = 1024;
 /// A client sends no more new puts while the primary owes answers for more keys than this, and likewise for commits and
 /// removals. A master reads that far ahead, so the lookups behind them never wait.
 pub const REQUEST_WINDOW: usize = 2 * MAX_BATCH;
+/// A client sends a master no more lookups while it owes answers for this much, by their weights. At 100 bytes a key that
+/// is well under what a link may queue, so a call of any size is paced by the master.
+pub const LOOKUP_WINDOW: usize = 16 * MAX_BATCH;
+/// A master drops a lookup that it has not answered in this time.
+pub const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(1);
 pub const MAX_COPIES: usize = 8;
 /// Extents of one copy.
 pub const MAX_EXTENTS: usize = 64;

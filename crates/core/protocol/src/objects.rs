@@ -2,8 +2,6 @@
 //!
 //! A master never holds a request back for a namespace. It says "later", and the client asks again within its deadline.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -12,7 +10,7 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// At any master. Answered by [`Reply::View`], or by [`Reply::Found`] if that master is a majority by itself.
+    /// At any master. Answered by [`Reply::Found`], or by [`Reply::Overloaded`] once it has waited too long there.
     Lookup(Lookup),
     /// Answered by [`Reply::Reserved`].
     Reserve(Reserve),
@@ -55,7 +53,6 @@ pub enum Reply {
     /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
     /// may be [`Found::EXPECTED`].
     Found(Vec<Found>),
-    View(View),
     Reserved(Vec<Reserved>),
     Committed(Vec<Committed>),
     Removed(Removed),
@@ -63,6 +60,8 @@ pub enum Reply {
     NotPrimary,
     /// Nothing was done. Ask again shortly.
     Overloaded,
+    /// Not the answer, which will follow. The primary has a queue of new puts, so send it only one at a time.
+    Queued,
     /// The caller's mistake: past a limit, or not allowed to this credential.
     Invalid(String),
 }
@@ -77,6 +76,22 @@ pub struct Lookup {
     /// For the hit rate: how many blocks the caller asked for, from the first of `keys` on. Zero when it asks again.
     /// A probe counts only what it does not find, and the load that follows it counts the hits.
     pub asked: u32,
+    /// What is left of the caller's deadline. The master spends nothing on it after that.
+    pub wait_ms: u32,
+    /// It is late already, or asks again. It is answered only when no other lookup waits.
+    pub yields: bool,
+}
+
+impl Lookup {
+    /// Of keys that are no chain, with no deadline.
+    pub fn of(keys: Vec<KeyDigest>) -> Self {
+        Self { keys, prefix: false, probe: false, asked: 0, wait_ms: u32::MAX, yields: false }
+    }
+
+    /// What it costs a master, in keys. A message costs several by itself.
+    pub fn weight(&self) -> usize {
+        self.keys.len().max(8)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,44 +127,6 @@ pub struct CopyAt {
     pub namespace: NamespaceId,
     pub address: Address,
     pub generation: ExtentGeneration,
-}
-
-/// One master's own answer to a lookup. Counting only replies to requests sent after the lookup began, it is
-/// linearizable in either of two cases:
-///
-/// - It is a primary's, and a majority of its voters were in its term. Then no later primary had been elected, and this
-///   one applies each entry before it tells anyone that the entry has committed.
-/// - It is the most `applied` of the answers from a majority of standbys in one membership. Some member of any majority
-///   holds each committed entry, and would not have answered had it yet to apply one that bears on these keys.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct View {
-    pub status: RaftStatus,
-    /// As in [`Reply::Found`]. `None` if the master can't vouch for these keys.
-    pub found: Option<Vec<Found>>,
-}
-
-/// Where a master stands in its group.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct RaftStatus {
-    /// A hash of its name, so that a master dialled under two addresses counts once.
-    pub master: u64,
-    /// Its Raft term. Zero while it is recovering, since it may have forgotten a later one.
-    pub term: u64,
-    pub leads: bool,
-    /// It has applied the log at least this far.
-    pub applied: u64,
-    /// The position in the log at which its voters were set.
-    pub membership: u64,
-    /// The voters, and during a change also those from before it.
-    pub voters: Arc<Vec<Vec<u64>>>,
-}
-
-impl RaftStatus {
-    /// Whether the masters that pass the test are a majority of each set of voters.
-    pub fn is_majority(&self, test: impl Fn(u64) -> bool) -> bool {
-        let carries = |voters: &Vec<u64>| voters.iter().filter(|&&voter| test(voter)).count() > voters.len() / 2;
-        !self.voters.is_empty() && self.voters.iter().all(carries)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -23,8 +23,12 @@ pub enum Guard {
     StopOldWriters,
     /// Broken: a range is granted again before the entry that frees it commits.
     FreeAfterCommit,
-    /// Broken: a primary answers lookups without confirming that it still leads.
+    /// Broken: a master answers lookups, or a primary's other reads, without asking a majority.
     ReadBarrier,
+    /// Broken: a standby answers for keys that its unapplied entries bear on.
+    UnappliedEntries,
+    /// Broken: a standby names copies on mounts that it has not heard the primary open.
+    StandbyQuarantine,
     /// Broken: a recovering master's votes and acknowledgements count.
     Recovering,
     /// Broken: a master acknowledges entries without syncing its log.

@@ -32,6 +32,9 @@ pub struct Args {
     /// Further clients and nodes are turned away. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
+    /// A primary with more connections than this sends its clients to the standbys. [default: 128]
+    #[arg(long, value_name = "COUNT")]
+    pub direct_connections: Option<usize>,
     /// Take a snapshot after this much log, or after a sixth of the last snapshot's size if that is more. [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub snapshot_after: Option<u64>,
@@ -55,6 +58,7 @@ impl Args {
     pub(crate) fn config(&self) -> anyhow::Result<Config> {
         let mut config = Config::new(self.group()?);
         config.max_records = self.max_records.unwrap_or(config.max_records);
+        config.direct_connections = self.direct_connections.unwrap_or(config.direct_connections);
         config.lease = self.lease.unwrap_or(config.lease);
         config.retention = self.retention.unwrap_or(config.retention);
         config.hot_bytes_per_s = self.hot_rate.unwrap_or(config.hot_bytes_per_s);
@@ -132,7 +136,7 @@ mod tests {
     #[test]
     fn the_help_states_the_real_defaults() {
         let stated = "--max-records 200000000 --snapshot-after 64MiB --election-timeout 300ms --lease 10s \
-                      --retention 7d --hot-rate 256MiB";
+                      --direct-connections 128 --retention 7d --hot-rate 256MiB";
         assert_eq!(format!("{:?}", config(stated).unwrap()), format!("{:?}", config("").unwrap()));
     }
 }

@@ -1,33 +1,32 @@
-//! The connections of clients, nodes and operators. Lookups are answered here. All else goes to the core thread, and
-//! its replies come back a turn's worth at a time.
+//! The connections of clients, nodes and operators. Lookups go to the [`LookupService`]. All else goes to the core
+//! thread, and its replies come back a turn's worth at a time.
 //!
 //! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
 //! peer can make the master hold more than a bounded amount for it.
 
 use std::{convert::Infallible, io, sync::Arc, time::Instant};
 
-use kvkeep_master::{Effect, Lookups};
+use kvkeep_master::Effect;
 use kvkeep_net::{Accepted, FrameSender, Link, Role};
 use kvkeep_protocol::{
     ConnectionId, Principal,
     control::{FromMaster, ToMaster},
-    frame,
-    limits::{MAX_BATCH, REQUEST_WINDOW},
+    limits::{LOOKUP_WINDOW, MAX_BATCH, REQUEST_WINDOW},
     mount::NodeMessage,
     objects::{Reply, Request},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
-    sync::{Semaphore, mpsc::UnboundedReceiver},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedReceiver},
     time::timeout,
 };
 
 use crate::{
-    driver::unix_seconds,
     dumps::{Dumps, UNREAD_LIMIT},
-    event::{Event, Events},
-    inbox::TURN_WORK,
+    event::{Event, Events, Received},
+    inbox::{Backlog, TURN_WORK},
+    lookups::{Caller, LookupService},
 };
 
 const MAX_UNREAD_BYTES: usize = 256 << 10;
@@ -36,12 +35,12 @@ const WINDOW_WORK: u32 = 2 * (REQUEST_WINDOW + MAX_BATCH) as u32;
 
 pub struct Connections {
     events: Events,
-    lookups: Lookups,
+    lookups: Arc<LookupService>,
     senders: Mutex<FxHashMap<ConnectionId, FrameSender>>,
 }
 
 impl Connections {
-    pub fn new(events: Events, lookups: Lookups) -> Arc<Self> {
+    pub fn new(events: Events, lookups: Arc<LookupService>) -> Arc<Self> {
         Arc::new(Self { events, lookups, senders: Mutex::default() })
     }
 
@@ -57,7 +56,7 @@ impl Connections {
         self.events.urgent(Event::Connected(connection, link.peer.clone()));
         let ended = self.read(connection, &mut link).await;
         // Behind its last reserve, so that no reservation outlives it.
-        self.events.request(1, Event::Closed(connection));
+        self.events.behind_puts(1, Event::Closed(connection));
         self.senders.lock().remove(&connection);
         open.decrement(1);
         ended
@@ -65,40 +64,54 @@ impl Connections {
 
     async fn read(&self, connection: ConnectionId, Link { peer, reader, sender }: &mut Link) -> io::Result<Infallible> {
         let window = Arc::new(Semaphore::new(WINDOW_WORK as usize));
+        let lookup_window = Arc::new(Semaphore::new(LOOKUP_WINDOW + MAX_BATCH));
         loop {
-            // The replies to requests that came together leave together.
-            let (mut next, mut replies) = (Some(reader.next().await?), Vec::new());
-            let (arrived, unix_s) = (Instant::now(), unix_seconds());
-            while let Some(message) = next {
-                match (message, &*peer) {
-                    (ToMaster::Request(id, Request::Lookup(lookup)), &Principal::Tenant(tenant)) => {
-                        let reply = self.lookups.answer(tenant, &lookup, unix_s, || arrived.elapsed());
-                        frame::encode(&FromMaster::Reply(id, reply), &mut replies);
-                    }
-                    // Only new puts. Shedding a commit or an abort would throw away work that is nearly done.
-                    (ToMaster::Request(id, Request::Reserve(_)), _) if self.events.is_full() => {
-                        metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
-                        frame::encode(&FromMaster::Reply(id, Reply::Overloaded), &mut replies);
-                    }
-                    // Only a hint, of which an overload brings a flood.
-                    (ToMaster::Request(_, Request::Slow(_)), _) if self.events.is_full() => {}
-                    (message, _) => {
-                        let (work, is_urgent) =
-                            (work(&message).min(WINDOW_WORK), matches!(message, ToMaster::Node(..)));
-                        let room = window.clone().acquire_many_owned(work).await.expect("it is never closed");
-                        let event = Event::Message(connection, peer.clone(), message, room);
-                        if is_urgent { self.events.urgent(event) } else { self.events.request(work, event) }
+            match (reader.next().await?, &*peer) {
+                (ToMaster::Request(request, Request::Lookup(lookup)), &Principal::Tenant(tenant))
+                    if lookup.keys.len() <= MAX_BATCH =>
+                {
+                    let _room = take_room(&lookup_window, lookup.weight() as u32).await;
+                    self.lookups.ask(Caller { sender: sender.clone(), request, _room }, tenant, lookup);
+                }
+                (message, _) => {
+                    let _room = take_room(&window, work(&message)).await;
+                    let received = Received { connection, from: peer.clone(), message, arrived: Instant::now(), _room };
+                    if let Some(reply) = self.admit(received) {
+                        sender.send(&reply);
                     }
                 }
-                next = if replies.len() < MAX_UNREAD_BYTES { reader.buffered()? } else { None };
-            }
-            if !replies.is_empty() {
-                sender.push(&replies, true);
             }
             if sender.queued_bytes() > MAX_UNREAD_BYTES {
                 timeout(UNREAD_LIMIT, sender.flushed()).await?;
             }
         }
+    }
+
+    /// Queues a message for the core thread, or sheds it. Gives what its sender must be told at once.
+    fn admit(&self, received: Received) -> Option<FromMaster> {
+        let work = work(&received.message);
+        let backlog = || self.events.backlog(received.arrived);
+        let mut reply = None;
+        match &received.message {
+            ToMaster::Node(..) => self.events.urgent(Event::Message(received)),
+            ToMaster::Admin(..) | ToMaster::Request(_, Request::Commit(_) | Request::Remove { .. }) => {
+                self.events.ahead_of_puts(work, Event::Message(received));
+            }
+            &ToMaster::Request(id, Request::Reserve(_)) => match backlog() {
+                Backlog::Full => {
+                    metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
+                    reply = Some(FromMaster::Reply(id, Reply::Overloaded));
+                }
+                backlog => {
+                    reply = (backlog == Backlog::Slow).then_some(FromMaster::Reply(id, Reply::Queued));
+                    self.events.behind_puts(work, Event::Message(received));
+                }
+            },
+            // Only a hint, of which an overload brings a flood.
+            ToMaster::Request(_, Request::Slow(_)) if backlog() != Backlog::Short => {}
+            ToMaster::Request(..) => self.events.behind_puts(work, Event::Message(received)),
+        }
+        reply
     }
 
     /// One task, so that each connection's messages stay in order. The system calls are left to the links' own tasks.
@@ -121,6 +134,10 @@ impl Connections {
     }
 }
 
+async fn take_room(window: &Arc<Semaphore>, amount: u32) -> OwnedSemaphorePermit {
+    window.clone().acquire_many_owned(amount).await.expect("it is never closed")
+}
+
 /// What a message costs the core thread, in keys put.
 fn work(message: &ToMaster) -> u32 {
     let keys = match message {
@@ -130,5 +147,5 @@ fn work(message: &ToMaster) -> u32 {
         // A status lists every namespace.
         ToMaster::Admin(..) => 2 * TURN_WORK as usize,
     };
-    keys.max(1) as u32
+    keys.clamp(1, WINDOW_WORK as usize) as u32
 }

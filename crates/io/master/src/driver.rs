@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    sync::Arc,
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -17,7 +18,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
     background::{Background, SnapshotTask},
-    event::{Event, Events},
+    event::{Event, Events, Received},
+    lookups::LookupService,
     peers::Peers,
     pulse::Progress,
 };
@@ -38,7 +40,8 @@ pub struct Driver {
     pub endpoint: Endpoint,
     /// To the task that sends to clients, nodes and operators.
     pub replies: UnboundedSender<Vec<Effect>>,
-    pub peers: Peers,
+    pub peers: Arc<Peers>,
+    pub lookups: Arc<LookupService>,
     pub progress: Progress,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
@@ -94,7 +97,10 @@ impl Driver {
         match event {
             Event::TenantName(name) => self.master.learn_tenant_name(name),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),
-            Event::Message(connection, from, message, _) => self.master.receive_from(now, connection, &from, message),
+            Event::Message(Received { connection, from, message, arrived, .. }) => {
+                let waited = now - Time(arrived - self.started);
+                self.master.receive_from(now, connection, &from, message, waited);
+            }
             Event::Closed(connection) => self.master.closed(connection),
             Event::Peer(connection, from, message, _) => {
                 self.master.peer_message(now, &from, *message);
@@ -131,7 +137,7 @@ impl Driver {
 
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
     fn flush(&mut self, now: Time) -> anyhow::Result<()> {
-        let (peers, background, mut replies) = (&mut self.peers, &self.background, Vec::new());
+        let (peers, background, mut replies) = (&self.peers, &self.background, Vec::new());
         for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
             match effect {
                 Effect::Send(..) | Effect::Dump { .. } => replies.push(effect),
@@ -144,6 +150,7 @@ impl Driver {
                 Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
             }
         }
+        self.lookups.log_grew();
         if !replies.is_empty() {
             _ = self.replies.send(replies);
         }

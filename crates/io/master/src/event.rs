@@ -1,9 +1,12 @@
 //! The only way to the core thread, which owns all state.
 
-use std::sync::{Arc, mpsc::SyncSender};
+use std::{
+    sync::{Arc, mpsc::SyncSender},
+    time::Instant,
+};
 
-use kvkeep_consensus::{PeerMessage, Stored, TransferDone};
-use kvkeep_master::{Finished, PolicyTurnDone, SnapshotWritten, State};
+use kvkeep_consensus::{Stored, TransferDone};
+use kvkeep_master::{Finished, PolicyTurnDone, SnapshotWritten, State, ToPeer};
 use kvkeep_protocol::{Address, ConnectionId, Principal, admin::ClusterStatus, control::ToMaster};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -16,20 +19,9 @@ pub type Events = Arc<Inbox<Event>>;
 pub enum Event {
     Connected(ConnectionId, Principal),
     TenantName(String),
-    /// The permit is its share of its connection's window.
-    Message(
-        ConnectionId,
-        Principal,
-        ToMaster,
-        #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit,
-    ),
+    Message(Received),
     Closed(ConnectionId),
-    Peer(
-        ConnectionId,
-        Address,
-        Box<PeerMessage>,
-        #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit,
-    ),
+    Peer(ConnectionId, Address, Box<ToPeer>, #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit),
     PeerClosed(ConnectionId, Address),
     Stored(Stored),
     Transferred(Box<TransferDone>),
@@ -39,4 +31,14 @@ pub enum Event {
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
     Status(SyncSender<ClusterStatus>),
+}
+
+/// A message from a client, a node or an operator.
+pub struct Received {
+    pub connection: ConnectionId,
+    pub from: Principal,
+    pub message: ToMaster,
+    pub arrived: Instant,
+    /// Its share of its connection's window.
+    pub _room: OwnedSemaphorePermit,
 }

@@ -1,7 +1,8 @@
 //! The master process: sockets, threads and files round [`kvkeep_master::Master`].
 //!
 //! ```text
-//! connections ──────┐                  ┌─▶ connections, which answer lookups by themselves
+//! connections ─▶ lookups, which poll other masters over the peer links
+//! connections ──────┐                  ┌─▶ connections
 //! peer links ───────┼─▶ inbox ─▶ core ─┼─▶ peer links
 //! background ───────┘                  └─▶ background: log, snapshots, transfers, jobs
 //! ```
@@ -15,6 +16,7 @@ mod event;
 mod folder;
 mod inbox;
 mod listener;
+mod lookups;
 mod memory;
 mod peers;
 mod pulse;
@@ -34,7 +36,7 @@ use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 pub use memory::Allocator;
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::{io::fcntl_dupfd_cloexec, process::setpriority_process, thread::gettid};
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},
     iterator::Signals,
@@ -43,6 +45,7 @@ use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
     sync::{Semaphore, mpsc::unbounded_channel, oneshot},
+    task::JoinSet,
 };
 
 use crate::{
@@ -53,6 +56,7 @@ use crate::{
     event::{Event, Events},
     inbox::Inbox,
     listener::{Listener, SPARE_CONNECTIONS},
+    lookups::LookupService,
     peers::Peers,
     pulse::Progress,
     threads::Threads,
@@ -60,6 +64,7 @@ use crate::{
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
 const OWN_DESCRIPTORS: usize = 80;
+const PEER_NICENESS: i32 = -15;
 const CLOSING_TIME: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -71,6 +76,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.
     let [accept, io, peer] = [("accept", share(2)), ("io", share(6)), ("peer", 1)].map(start_runtime);
     let (runtime, io, peer) = (accept?, io?, peer?);
+    // So that heartbeats go first on a crowded machine. Without the right to that, the thread runs like any other.
+    peer.spawn(async { setpriority_process(Some(gettid()), PEER_NICENESS) });
     // It fails only if the pool exists, as it may in a test.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
@@ -113,14 +120,20 @@ async fn serve(
     memory::start(&threads)?;
     let (replies, turns) = unbounded_channel();
     let progress = Progress::new(config.consensus.timings);
+    let peers = Peers::new(endpoint.clone(), peer.clone(), progress.clone());
+    let tick = config.consensus.timings.tick();
+    let master = Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds());
+    let started = Instant::now();
+    let lookups = LookupService::new(master.lookups(), peers.clone(), started);
     let driver = Driver {
-        tick: config.consensus.timings.tick(),
-        master: Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds()),
-        started: Instant::now(),
+        tick,
+        master,
+        started,
+        lookups: lookups.clone(),
         events: events.clone(),
         endpoint: endpoint.clone(),
         replies,
-        peers: Peers::new(endpoint.clone(), peer.clone(), progress.clone()),
+        peers: peers.clone(),
         progress,
         background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
@@ -128,8 +141,12 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    let connections = Connections::new(events.clone(), driver.master.lookups());
-    let sending = io.spawn(connections.clone().send_all(turns, Dumps::start_threads(&threads)?));
+    let connections = Connections::new(events.clone(), lookups.clone());
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(connections.clone().send_all(turns, Dumps::start_threads(&threads)?), io);
+    for _ in 0..io.metrics().num_workers() {
+        tasks.spawn_on(lookups.clone().run(), io);
+    }
     threads.spawn("core", move || driver.run())?;
 
     let asked = events.clone();
@@ -139,10 +156,11 @@ async fn serve(
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
     let (io_runtime, peer_runtime, places) = (io.clone(), peer.clone(), Semaphore::new(places));
-    let listener = Listener { endpoint, events, connections, io_runtime, peer_runtime, places };
+    let peers = Arc::new(peers::Receiver { events, peers, lookups, io_runtime: io.clone() });
+    let listener = Listener { endpoint, peers, connections, io_runtime, peer_runtime, places };
     tokio::select! {
         never = listener.run(TcpListener::from_std(socket)?) => Ok(never),
-        Err(panic) = sending => Err(panic.into()),
+        Some(Err(panic)) = tasks.join_next() => Err(panic.into()),
     }
 }
 

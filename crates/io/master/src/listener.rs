@@ -12,14 +12,14 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{connections::Connections, event::Events, peers};
+use crate::{connections::Connections, peers};
 
 /// Connections beyond the limit that only masters and operators may keep, so that a full master stays in its group.
 pub const SPARE_CONNECTIONS: usize = 32;
 
 pub struct Listener {
     pub endpoint: Endpoint,
-    pub events: Events,
+    pub peers: Arc<peers::Receiver>,
     pub connections: Arc<Connections>,
     pub io_runtime: Handle,
     /// Where other masters' connections are read.
@@ -65,9 +65,8 @@ impl Listener {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%error, "a handshake failed"),
         };
-        let events = self.events.clone();
         let served = match accepted.peer().clone() {
-            Principal::Master(from) => self.peer_runtime.spawn(peers::receive(connection, from, accepted, events)),
+            Principal::Master(from) => self.peer_runtime.spawn(self.peers.clone().serve(connection, from, accepted)),
             _ => self.io_runtime.spawn(self.connections.clone().serve(connection, accepted)),
         };
         if let Ok(Err(error)) = served.await {

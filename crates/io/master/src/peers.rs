@@ -5,18 +5,21 @@
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_consensus::PeerMessage;
+use kvkeep_consensus::{PollReply, Round};
+use kvkeep_master::ToPeer;
 use kvkeep_net::{Accepted, Endpoint, Error, FrameSender, Link, Rejection};
 use kvkeep_protocol::{Address, ConnectionId, Principal};
+use parking_lot::RwLock;
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
     task::JoinSet,
     time::{Interval, MissedTickBehavior, interval},
 };
 
 use crate::{
     event::{Event, Events},
+    lookups::LookupService,
     pulse::{Progress, Pulse},
 };
 
@@ -32,8 +35,11 @@ const PADDING_BYTES: usize = 10_000;
 const PAD_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Frame {
-    Message(PeerMessage),
+pub enum Frame {
+    Message(ToPeer),
+    /// For lookups. It and its reply never wait for the core thread.
+    Poll(Round),
+    PollReply(PollReply),
     /// Stalls a link whose path drops large packets. Heartbeats alone would pass, and so keep a primary that no
     /// request can reach.
     Padding(Vec<u8>),
@@ -42,24 +48,40 @@ enum Frame {
 pub struct Peers {
     progress: Progress,
     endpoint: Endpoint,
-    links: BTreeMap<Address, Dialled>,
+    links: RwLock<BTreeMap<Address, Dialled>>,
     /// Where links to and from masters are served.
     runtime: Handle,
 }
 
 impl Peers {
-    pub fn new(endpoint: Endpoint, runtime: Handle, progress: Progress) -> Self {
-        Self { progress, endpoint, links: BTreeMap::new(), runtime }
+    pub fn new(endpoint: Endpoint, runtime: Handle, progress: Progress) -> Arc<Self> {
+        Arc::new(Self { progress, endpoint, links: RwLock::default(), runtime })
     }
 
     /// Closes the links to all others.
-    pub fn keep_only(&mut self, peers: Vec<Address>) {
-        self.links.retain(|address, _| peers.contains(address));
+    pub fn keep_only(&self, peers: Vec<Address>) {
+        if self.links.read().keys().any(|address| !peers.contains(address)) {
+            self.links.write().retain(|address, _| peers.contains(address));
+        }
     }
 
-    pub fn send(&mut self, to: Address, message: PeerMessage) {
-        let dial = |to: &Address| Dialled::start(&self.runtime, &self.endpoint, to, Pulse::new(self.progress.clone()));
-        self.links.entry(to).or_insert_with_key(dial).send(message);
+    /// For the core thread. It dials the master if need be, and leaves the system call to the link's own task.
+    pub fn send(&self, to: Address, message: ToPeer) {
+        if !self.links.read().contains_key(&to) {
+            let dialled = Dialled::start(&self.runtime, &self.endpoint, &to, Pulse::new(self.progress.clone()));
+            self.links.write().insert(to.clone(), dialled);
+        }
+        if let Some(link) = self.links.read().get(&to) {
+            link.send(message);
+        }
+    }
+
+    /// Writes from this thread, if there is a link.
+    pub fn send_now(&self, to: &Address, frame: &Frame) {
+        let sender = self.links.read().get(to).and_then(|link| link.sender.borrow().clone());
+        if let Some(sender) = sender.filter(has_room) {
+            sender.send(frame);
+        }
     }
 }
 
@@ -83,16 +105,22 @@ impl Dialled {
         dialled
     }
 
-    fn send(&self, message: PeerMessage) {
-        self.pulse.sending(&message);
+    fn send(&self, message: ToPeer) {
+        if let ToPeer::Consensus(message) = &message {
+            self.pulse.sending(message);
+        }
         if let Some(sender) = self.sender.borrow().as_ref() {
             queue(sender, &Frame::Message(message));
         }
     }
 }
 
+fn has_room(sender: &FrameSender) -> bool {
+    sender.queued_bytes() < MAX_UNSENT_BYTES
+}
+
 fn queue(sender: &FrameSender, frame: &Frame) {
-    if sender.queued_bytes() < MAX_UNSENT_BYTES {
+    if has_room(sender) {
         sender.queue(frame);
     }
 }
@@ -122,7 +150,7 @@ async fn keep_alive(link: &mut Link, pulse: &Pulse) -> io::Error {
             _ = beats.tick() => {
                 if let Some(heartbeat) = pulse.due() {
                     metrics::counter!("kvkeep_master_repeated_heartbeats_total").increment(1);
-                    queue(&link.sender, &Frame::Message(heartbeat));
+                    queue(&link.sender, &Frame::Message(ToPeer::Consensus(heartbeat)));
                 }
             }
             // Nothing comes this way but the echoes that show the link to be alive.
@@ -174,24 +202,53 @@ async fn connect(endpoint: &Endpoint, to: &Address) -> Result<Link, Error> {
     }
 }
 
-pub async fn receive(
-    connection: ConnectionId,
-    from: Address,
-    accepted: Accepted,
-    events: Events,
-) -> io::Result<Infallible> {
-    let mut link = accepted.into_link()?;
-    let window = Arc::new(Semaphore::new(WINDOW));
-    let error = loop {
-        let room = window.clone().acquire_owned().await.expect("it is never closed");
-        match link.reader.next().await {
-            Ok(Frame::Padding(_)) => {}
-            Ok(Frame::Message(message)) => {
-                events.urgent(Event::Peer(connection, from.clone(), Box::new(message), room))
+/// Where the messages of other masters go.
+pub struct Receiver {
+    pub events: Events,
+    pub peers: Arc<Peers>,
+    pub lookups: Arc<LookupService>,
+    /// For work that may wait for the catalog's lock, as the thread of the links must not.
+    pub io_runtime: Handle,
+}
+
+impl Receiver {
+    /// Runs until the link ends.
+    pub async fn serve(
+        self: Arc<Self>,
+        connection: ConnectionId,
+        from: Address,
+        accepted: Accepted,
+    ) -> io::Result<Infallible> {
+        let mut link = accepted.into_link()?;
+        let window = Arc::new(Semaphore::new(WINDOW));
+        let error = loop {
+            let room = window.clone().acquire_owned().await.expect("it is never closed");
+            match link.reader.next().await {
+                Ok(frame) => self.pass_on(connection, &from, frame, room),
+                Err(error) => break error,
             }
-            Err(error) => break error,
+        };
+        self.events.urgent(Event::PeerClosed(connection, from));
+        Err(error)
+    }
+
+    fn pass_on(&self, connection: ConnectionId, from: &Address, frame: Frame, room: OwnedSemaphorePermit) {
+        match frame {
+            Frame::Message(ToPeer::Uses(uses)) => {
+                let lookups = self.lookups.state.clone();
+                self.io_runtime.spawn(async move {
+                    lookups.add_uses(uses);
+                    drop(room);
+                });
+            }
+            Frame::Message(message) => self.events.urgent(Event::Peer(connection, from.clone(), message.into(), room)),
+            Frame::Poll(round) => {
+                if let Some(reply) = self.lookups.state.polled(round) {
+                    self.peers.send_now(from, &Frame::PollReply(reply));
+                }
+            }
+            Frame::PollReply(reply) => self.lookups.poll_replied(from, reply),
+            Frame::Padding(_) => {}
         }
-    };
-    events.urgent(Event::PeerClosed(connection, from));
-    Err(error)
+    }
 }

@@ -140,6 +140,10 @@ impl FrameSender {
         true
     }
 
+    pub fn is_same_link(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.0.wire.lock().unwrap().queued.len()
     }

@@ -51,7 +51,9 @@ impl Stage {
         faketime: Option<&Path>,
         load_args: &[OsString],
     ) -> Result<Self> {
-        let master_args = ["--lease", &format!("{}s", LEASE.as_secs()), "--snapshot-after", "256KiB"];
+        // With an even seed clients use the standbys, as those of a large cluster do.
+        let direct = format!("--direct-connections={}", if seed.is_multiple_of(2) { 0 } else { u32::MAX });
+        let master_args = ["--lease", &format!("{}s", LEASE.as_secs()), "--snapshot-after", "256KiB", &direct];
         let (master_args, scratch) = (master_args.map(Into::into).into(), dir.map(Path::to_owned));
         let tenants = vec!["acme".into(), "globex".into()];
         let spec = Spec { masters, nodes: NODES, disk_size, master_args, scratch, tenants, ..Spec::default() };

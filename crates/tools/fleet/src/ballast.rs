@@ -20,7 +20,7 @@ use kvkeep_protocol::{
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT},
     mount::{self, Health, Mount, NodeMessage, NodeOrder},
-    objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, View, Wanted, Written},
+    objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use parking_lot::Mutex;
 
@@ -159,10 +159,8 @@ impl Host {
                 let answer = self.disks.iter_mut().find(|disk| disk.id == id).and_then(|disk| disk.obey(order));
                 answer.into_iter().for_each(|answer| self.send(links, ToMaster::Node(id, answer)));
             }
-            LinkEvent::Message(
-                _,
-                FromMaster::Reply(_, Reply::Found(found) | Reply::View(View { found: Some(found), .. })),
-            ) => {
+            LinkEvent::Message(_, FromMaster::Reply(_, Reply::Queued)) => {}
+            LinkEvent::Message(_, FromMaster::Reply(_, Reply::Found(found))) => {
                 self.hits += u64::from(matches!(found[..], [Found::Hit(_)]));
             }
             LinkEvent::Message(_, FromMaster::Reply(request, reply)) => self.answered(links, request, reply),
@@ -185,7 +183,8 @@ impl Host {
         (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1));
         for _ in 0..lookups {
             let Some(&key) = self.recent.get(rand::random_range(0..self.recent.len().max(1))) else { return };
-            let lookup = Lookup { keys: vec![key], prefix: false, probe: false, asked: 1 };
+            let lookup =
+                Lookup { keys: vec![key], prefix: false, probe: false, asked: 1, wait_ms: 1000, yields: false };
             self.send(links, ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
         }
     }

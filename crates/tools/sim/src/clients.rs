@@ -37,6 +37,7 @@ pub struct ClientHost {
 struct Pending {
     call: Call,
     began: Moment,
+    began_at: Duration,
     /// One for each answer.
     names: Vec<Name>,
     /// A put's sources.
@@ -181,6 +182,7 @@ impl World {
             Pending {
                 call,
                 began,
+                began_at: self.now,
                 names,
                 values,
                 bodies: Vec::new(),
@@ -262,6 +264,9 @@ impl World {
             }
         };
         assert_eq!(answers.len(), pending.names.len(), "one answer for each key");
+        if answers.iter().all(|answer| answer.status != Status::Unavailable) {
+            self.spells.answered(pending.began_at, self.now);
+        }
         if !self.stormy {
             client.audited.extend(pending.names.iter().zip(&answers).map(|(&name, answer)| (name, answer.status)));
         }

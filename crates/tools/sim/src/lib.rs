@@ -4,10 +4,12 @@
 //! A run injects faults under load, checks the promises at every step, then stops the faults and checks that service
 //! returns with every object that should have survived.
 
+mod bursts;
 mod clients;
 mod faults;
 mod links;
 mod local_cache;
+mod lookups;
 mod masters;
 mod nodes;
 mod operator;
@@ -28,6 +30,7 @@ use std::{
 
 use kvkeep_protocol::probe::{self, Guard};
 
+pub use bursts::{Goodput, Loss, Spell, run_spells};
 pub use faults::Fault;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;

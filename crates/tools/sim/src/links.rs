@@ -10,6 +10,7 @@ use kvkeep_protocol::{
     ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     mount::{MountRefusal, NodeOrder},
+    objects::Request,
     probe,
 };
 use rand::seq::IteratorRandom;
@@ -17,8 +18,6 @@ use rand::seq::IteratorRandom;
 use crate::world::{HostId, Process, World};
 
 const REDIAL: Duration = Duration::from_millis(100);
-/// Messages. A link that is cut or frozen for a few seconds reaches it.
-const MAX_QUEUED: usize = 200;
 
 #[derive(Debug)]
 enum Segment<M> {
@@ -77,8 +76,9 @@ impl World {
 
     /// How long the message takes to leave, unless the link is closed.
     fn queue(&mut self, id: ConnectionId, direction: usize, message: &impl borsh::BorshSerialize) -> Option<Duration> {
+        let limit = self.plan.link_queue;
         let (now, speed, link) = (self.now, self.plan.link_speed, self.link(id));
-        if !link.closed && [link.up.len(), link.down.len()][direction] >= MAX_QUEUED {
+        if !link.closed && [link.up.len(), link.down.len()][direction] >= limit {
             probe::reached("sim: a link's queue overflowed");
             self.close(id, Duration::ZERO);
             return None;
@@ -104,7 +104,12 @@ impl World {
                     {
                         world.oracle.heard(disk);
                     }
-                    world.drive_master(to.host, |master, now| master.receive(now, id, message));
+                    match message {
+                        ToMaster::Request(request, Request::Lookup(lookup)) => {
+                            world.look_up(to.host, (id, request), world.tenant_of(from), lookup);
+                        }
+                        message => world.drive_master(to.host, |master, now| master.receive(now, id, message)),
+                    }
                 }
                 Segment::End => world.drive_master(to.host, |master, _| master.closed(id)),
             }

@@ -7,23 +7,34 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_consensus::{LogStore, MemoryFolder, Opened, PeerMessage, SnapshotStore, StoreBatch, Timings, TransferJob};
-use kvkeep_master::{Config, Effect, Master};
+use kvkeep_consensus::{
+    LogStore, MemoryFolder, Opened, PollReply, Round, SnapshotStore, StoreBatch, Timings, TransferJob,
+};
+use kvkeep_master::{Config, Effect, LookupQueue, Master, ToPeer};
 use kvkeep_protocol::{
-    NamespaceId, Time,
+    MountGeneration, NamespaceId, Time,
     admin::{NamespaceState, Role},
     control::FromMaster,
     data::Grant,
     mount::NodeOrder,
-    objects::{Found, RaftStatus, Reply, Reserved, View},
+    objects::{Found, Reply, Reserved},
 };
 use rand::Rng;
 
 use crate::{
     Promise,
+    lookups::LookupThread,
     operator::OPERATOR,
     world::{HostId, World, address, host_at},
 };
+
+/// What travels between masters.
+#[derive(Clone)]
+pub enum Frame {
+    Message(ToPeer),
+    Poll(Round),
+    PollReply(PollReply),
+}
 
 #[derive(Default)]
 pub struct MasterHost {
@@ -36,6 +47,7 @@ pub struct MasterHost {
 
 pub struct Running {
     pub master: Master,
+    pub lookups: LookupThread,
     log: LogStore,
     snapshots: SnapshotStore,
     /// Written together when the disk next gets to them.
@@ -54,6 +66,7 @@ impl World {
         let config = Config {
             lease: self.plan.lease,
             least_policy_turn: self.plan.least_policy_turn,
+            direct_connections: if self.plan.crowded { 0 } else { usize::MAX },
             report_page: self.plan.report_page,
             hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
@@ -65,9 +78,10 @@ impl World {
             Err(error) => panic!("master {host} can't start: {error}"),
         };
         let master = Master::new(config, restored, self.rng.random(), self.clock(host), self.wall_clock(host));
+        let lookups = LookupThread::new(LookupQueue::new(master.lookups(), self.rng.random()));
         let (unstored, transfers, opened) = Default::default();
         self.masters.entry(host).or_default().running =
-            Some(Running { master, log, snapshots, unstored, transfers, opened });
+            Some(Running { master, lookups, log, snapshots, unstored, transfers, opened });
         self.tick_master(host);
     }
 
@@ -88,7 +102,7 @@ impl World {
         }
     }
 
-    fn running(&mut self, host: HostId) -> &mut Running {
+    pub fn running(&mut self, host: HostId) -> &mut Running {
         self.masters
             .get_mut(&host)
             .and_then(|master| master.running.as_mut())
@@ -130,6 +144,9 @@ impl World {
             self.oracle.find_history_again(master);
         }
         effects.into_iter().for_each(|effect| self.carry_out(host, effect));
+        if self.running(host).lookups.queue.awaits_log() {
+            self.wake_lookups(host, Duration::ZERO);
+        }
     }
 
     fn carry_out(&mut self, host: HostId, effect: Effect) {
@@ -141,7 +158,7 @@ impl World {
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
                 self.send_down(connection, message);
             }
-            Effect::SendToPeer { to, message } => self.post(host, host_at(&to), message),
+            Effect::SendToPeer { to, message } => self.post(host, host_at(&to), Frame::Message(message)),
             Effect::Store(batch) => {
                 self.running(host).unstored.push(batch);
                 if self.running(host).unstored.len() == 1 {
@@ -159,7 +176,13 @@ impl World {
             Effect::Run(job) => {
                 let delay = delay + self.stall();
                 self.step(host, delay, move |world| {
-                    world.drive_master(host, |master, now| master.finished(now, job.run()))
+                    let mut opened = Vec::new();
+                    world.drive_master(host, |master, now| {
+                        master.finished(now, job.run());
+                        let open = master.status().namespaces.into_iter().filter(|it| it.state == NamespaceState::Open);
+                        opened.extend(open.map(|namespace| mount_of(master, namespace.id)));
+                    });
+                    world.opened_mounts.extend(opened);
                 });
             }
             Effect::RunPolicy(turn) => {
@@ -198,7 +221,7 @@ impl World {
     }
 
     /// Messages between masters may be lost, repeated and reordered.
-    fn post(&mut self, from: HostId, to: HostId, message: PeerMessage) {
+    pub fn post(&mut self, from: HostId, to: HostId, message: Frame) {
         if self.cut.contains(&(from, to)) {
             return;
         }
@@ -212,16 +235,31 @@ impl World {
         self.deliver(from, to, Duration::ZERO, message);
     }
 
-    fn deliver(&mut self, from: HostId, to: HostId, extra: Duration, message: PeerMessage) {
+    fn deliver(&mut self, from: HostId, to: HostId, extra: Duration, message: Frame) {
         // A late message goes to whichever process is at that address by then.
         self.later(extra, move |world| {
-            world.send(from, world.process(to), Duration::ZERO, move |world| {
-                world.drive_master(to, |master, now| master.peer_message(now, &address(from), message));
-            });
+            world.send(from, world.process(to), Duration::ZERO, move |world| world.hear_peer(to, from, message));
         });
     }
 
-    fn check_quarantine(&mut self, host: HostId, message: &FromMaster) {
+    fn hear_peer(&mut self, host: HostId, from: HostId, frame: Frame) {
+        match frame {
+            Frame::Message(message) => {
+                self.drive_master(host, |master, now| master.peer_message(now, &address(from), message));
+            }
+            Frame::Poll(round) => {
+                if let Some(reply) = self.running(host).master.lookups().polled(round) {
+                    self.post(host, from, Frame::PollReply(reply));
+                }
+            }
+            Frame::PollReply(reply) => {
+                self.running(host).lookups.queue.poll_replied(&address(from), reply);
+                self.wake_lookups(host, Duration::ZERO);
+            }
+        }
+    }
+
+    pub fn check_quarantine(&mut self, host: HostId, message: &FromMaster) {
         let Running { master, opened, .. } = self.running(host);
         let mut used = Vec::new();
         match message {
@@ -230,10 +268,7 @@ impl World {
             FromMaster::Node(namespace, NodeOrder::Fence { .. }) if !is_open(master, *namespace) => {
                 _ = opened.remove(namespace)
             }
-            FromMaster::Reply(
-                _,
-                Reply::Found(found) | Reply::View(View { status: RaftStatus { leads: true, .. }, found: Some(found) }),
-            ) => {
+            FromMaster::Reply(_, Reply::Found(found)) => {
                 for found in found {
                     if let Found::Hit(stored) = found {
                         used.extend(stored.copies.iter().map(|copy| copy.namespace));
@@ -242,7 +277,12 @@ impl World {
             }
             _ => used.extend(grants(message).map(|grant| grant.namespace)),
         }
-        if let Some(namespace) = used.into_iter().find(|id| !opened.contains(id) && !is_open(master, *id)) {
+        let running = self.masters[&host].running.as_ref().expect("it was just seen");
+        let is_quarantined = |id: &NamespaceId| match running.master.announced().leads {
+            Some(_) => !running.opened.contains(id) && !is_open(&running.master, *id),
+            None => !self.opened_mounts.contains(&mount_of(&running.master, *id)),
+        };
+        if let Some(namespace) = used.into_iter().find(is_quarantined) {
             self.oracle
                 .violate(Promise::Quarantine, format!("master {host} used namespace {namespace} before it was open"));
         }
@@ -259,6 +299,13 @@ fn grants(message: &FromMaster) -> impl Iterator<Item = &Grant> {
         .iter()
         .flat_map(|reserved| if let Reserved::Granted(grants) = reserved { grants.as_slice() } else { &[] })
         .chain(copy)
+}
+
+/// The promotion and the mount that this master knows the namespace to be under.
+fn mount_of(master: &Master, id: NamespaceId) -> (u64, MountGeneration) {
+    let catalog = master.catalog();
+    let mount = catalog.namespace_number(id).map(|number| catalog.namespace(number).mounted.mount);
+    (catalog.mark().nonce, mount.unwrap_or(MountGeneration(0)))
 }
 
 pub fn is_open(master: &Master, id: NamespaceId) -> bool {

@@ -37,6 +37,12 @@ pub struct Plan {
     pub delay: Duration,
     /// Bytes a second on each link to a master, each way.
     pub link_speed: u64,
+    /// The messages that a link holds. One that is cut or frozen for a few seconds reaches that, and closes.
+    pub link_queue: usize,
+    /// What answering one lookup takes a master.
+    pub lookup_time: Duration,
+    /// Whether the primary sends its clients to the standbys.
+    pub crowded: bool,
     /// How far apart the masters' wall clocks start.
     pub wall_skew_s: i32,
     /// The only master whose wall clock may jump. With `None` any may, and objects may then expire early.
@@ -93,6 +99,9 @@ impl Plan {
             least_policy_turn: any(rng, &[0, 3, 64]),
             wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
             removes: rng.random_ratio(4, 5),
+            link_queue: 200,
+            lookup_time: us(any(rng, &[10, 10, 2000])),
+            crowded: rng.random_ratio(2, 3),
         };
         // The oracle sees less after this fault, so most runs do without it.
         let turns_back = rng.random_ratio(1, 3);

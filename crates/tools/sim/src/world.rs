@@ -9,12 +9,13 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, ObjectId, TenantId, Time};
+use kvkeep_protocol::{Address, MountGeneration, ObjectId, TenantId, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
 use crate::{
     Plan,
+    bursts::Spells,
     clients::ClientHost,
     links::Links,
     masters::MasterHost,
@@ -68,6 +69,9 @@ pub struct World {
     /// Every object that a client has begun to write.
     pub local_cache: BTreeMap<ObjectId, Body>,
     pub oracle: Oracle,
+    /// Each mount that a primary has opened, with the nonce of that primary's promotion.
+    pub opened_mounts: BTreeSet<(u64, MountGeneration)>,
+    pub spells: Spells,
     /// False once the faults have stopped.
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
@@ -106,6 +110,8 @@ impl World {
             transfers: Transfers::default(),
             local_cache: BTreeMap::new(),
             oracle: Oracle::new(),
+            opened_mounts: BTreeSet::new(),
+            spells: Spells::default(),
             stormy: true,
             bad_master: None,
             is_turning_back: false,

@@ -88,6 +88,8 @@ guards! {
     letting_an_old_writer_go_on_is_caught: StopOldWriters, under , breaks NoOverlap NoLoss;
     reusing_before_the_free_commits_is_caught: FreeAfterCommit, under CutOffPrimary, breaks NoOverlap NoLoss;
     answering_without_a_quorum_is_caught: ReadBarrier, under CutOffPrimary, breaks RightBytes NoLoss;
+    ignoring_unapplied_entries_is_caught: UnappliedEntries, under CutOffPrimary, breaks RightBytes NoLoss;
+    a_standby_that_serves_in_quarantine_is_caught: StandbyQuarantine, under Kill, breaks Quarantine;
     voting_while_recovering_is_caught: Recovering, under EmptyMaster OldMaster Isolate Kill, breaks OneHistory;
     skipping_the_log_sync_is_caught: LogSync, under Blackout, breaks OneHistory;
     skipping_the_data_sync_is_caught: DataSync, under PowerCut, breaks NoLoss;

@@ -16,7 +16,7 @@ pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};
 pub use load::Load;
 pub use relay::{DataRelay, NarrowPath, Switchboard};
-pub use rig::{LEASE, Rig, TENANT, as_shipped, spec};
+pub use rig::{LEASE, Rig, TENANT, as_shipped, crowded, spec};
 
 pub const KB: usize = 1000;
 pub const MB: usize = 1_000_000;

@@ -35,6 +35,12 @@ pub fn as_shipped(masters: usize, nodes: usize) -> Spec {
     Spec { masters, master_args: Vec::new(), ..spec(nodes) }
 }
 
+/// Has clients use the standbys, as those of a large cluster do.
+pub fn crowded(mut spec: Spec) -> Spec {
+    spec.master_args.push("--direct-connections=0".into());
+    spec
+}
+
 pub struct Rig {
     pub client: Client,
     cluster: Cluster,

@@ -1,92 +1,177 @@
-//! Linearizable lookups in one round trip.
+//! Gets each lookup answered by one master. Any master's answer is linearizable.
 //!
-//! Lookups leave in rounds. The primary gets the keys, and enough standbys for a majority get one empty lookup for the
-//! whole round, which only asks for their term. If that settles nothing soon, every master gets the keys. [`View`] says
-//! which replies settle a lookup.
-//!
-//! Invariant: a reply counts only for lookups that began before its request was sent.
+//! A client keeps to one master. One that is late with an answer, whether frozen or overloaded, is sent nothing more until
+//! it has caught up, and the next takes its place. If all are late, lookups wait here, where they cost the masters
+//! nothing. Asking a second master for the same lookup comes out of a budget, so trouble adds little to the load.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_protocol::{
     ConnectionId, RequestId, Time,
-    control::{PrimaryFinder, ToMaster},
-    objects::{Found, Lookup, RaftStatus, Reply, Request, View},
+    control::ToMaster,
+    limits::{LOOKUP_WINDOW, MAX_LOOKUP_WAIT},
+    objects::{Lookup, Reply, Request},
     probe,
 };
 
 use super::Answered;
-use crate::{CallId, Effect};
+use crate::{CallId, Effect, timing::millis_after};
 
-/// A round asks every master after this long, or after four of the primary's usual round trips if that is longer.
-/// Otherwise an overload would triple itself. The wait then doubles, four times at most.
+/// A master is late after this long, or after four usual round trips if that is longer.
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
-/// The most keys that a master may owe answers for. At 100 bytes a key, that is well under what a link may queue, so a
-/// call of any size is paced by the master.
-const MAX_SENT_KEYS: usize = 1 << 16;
-/// With this many rounds under way, new lookups gather for the next. So the slower the masters, the larger the batches.
-const MAX_ROUNDS: usize = 4;
+/// A lookup that has waited here for half of a load's 100 ms yields to those that can still be on time.
+const STALE_AFTER: Duration = Duration::from_millis(50);
+/// With this many batches under way, new lookups gather for the next. So the slower the master, the larger the batches.
+const MAX_BATCHES: usize = 4;
+const BATCH_WEIGHT: usize = LOOKUP_WINDOW / MAX_BATCHES;
+/// The batches that must be sent to earn the right to send one again.
+const RESEND_COST: u32 = 8;
+/// Enough to move every batch under way, twice.
+const MAX_BUDGET: u32 = 2 * (MAX_BATCHES as u32 + 1) * RESEND_COST;
+/// A master that has dropped a lookup is the last choice for this long. It may be starting, or cut off from the others.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Lookups {
-    waiting: BTreeMap<RequestId, Pending>,
-    /// By the id of the round's empty lookup, which follows that of its last lookup.
-    rounds: BTreeMap<RequestId, Round>,
-    /// The standbys that last made a majority with the primary.
-    witnesses: Vec<ConnectionId>,
-    /// The standbys had to answer for this primary, and it has said nothing since.
-    silent: Option<ConnectionId>,
+    pending: BTreeMap<RequestId, Pending>,
+    /// Those that no master has. The newest go first.
+    timely: BTreeSet<RequestId>,
+    yielding: BTreeSet<RequestId>,
+    /// In order of preference.
+    masters: Vec<Master>,
+    /// How much of [`MAX_BUDGET`] is used up.
+    spent: u32,
     round_trip: Duration,
-    /// The lookup that is being timed, with where and when it was sent. It may be answered after its round has ended.
-    timed: Option<(ConnectionId, RequestId, Time)>,
-}
-
-struct Round {
-    first: RequestId,
-    lookups: BTreeMap<RequestId, Pending>,
-    /// Where each master that has replied stood.
-    statuses: Vec<(ConnectionId, RaftStatus)>,
-    keys: usize,
-    ask_all_at: Time,
-    times_asked_all: u32,
+    wake_at: Option<Time>,
 }
 
 struct Pending {
     call: CallId,
     lookup: Lookup,
-    /// The masters that asking again would only burden: they have yet to reply, or replied as the primary.
-    asked: Vec<ConnectionId>,
-    answers: Vec<(RaftStatus, Vec<Found>)>,
+    began: Time,
+}
+
+struct Master {
+    connection: ConnectionId,
+    /// Oldest first. A master replies to every lookup, so each stays until it has, even if its call has ended.
+    batches: Vec<Batch>,
+    shunned_until: Time,
+    /// The weight that may be under way in timely lookups, and in those that yield. Each grows with every quick answer,
+    /// and falls to one lookup at a late one. So what the master has no time for stays here.
+    windows: [usize; 2],
+}
+
+/// Lookups that left together.
+struct Batch {
+    /// Those without a reply, and their weights.
+    owed: BTreeMap<RequestId, usize>,
+    weight: usize,
+    sent: Time,
+    yields: bool,
+    is_resent: bool,
+}
+
+impl Batch {
+    fn new(sent: Time, yields: bool) -> Self {
+        Self { owed: BTreeMap::new(), weight: 0, sent, yields, is_resent: false }
+    }
+
+    /// One that yields is expected to wait.
+    fn late_at(&self, patience: Duration) -> Time {
+        self.sent + if self.yields { 8 * patience } else { patience }
+    }
+
+    /// A master that is alive has replied by now.
+    fn lost_at(&self, patience: Duration) -> Time {
+        self.late_at(patience) + MAX_LOOKUP_WAIT
+    }
+
+    fn add(&mut self, id: RequestId, lookup: Lookup, to: ConnectionId, out: &mut Vec<Effect>) {
+        self.weight += lookup.weight();
+        self.owed.insert(id, lookup.weight());
+        out.push(Effect::Send(to, ToMaster::Request(id, Request::Lookup(lookup))));
+    }
+}
+
+impl Master {
+    fn new(connection: ConnectionId) -> Self {
+        Self { connection, batches: Vec::new(), shunned_until: Time::default(), windows: [LOOKUP_WINDOW, 1] }
+    }
+
+    fn is_late(&self, now: Time, patience: Duration) -> bool {
+        let is_late =
+            |batch: &Batch| if batch.yields { batch.lost_at(patience) } else { batch.late_at(patience) } <= now;
+        self.batches.iter().any(is_late)
+    }
+
+    fn owes(&self, id: RequestId) -> bool {
+        self.batches.iter().any(|batch| batch.owed.contains_key(&id))
+    }
+
+    fn free_window(&self) -> usize {
+        LOOKUP_WINDOW.saturating_sub(self.batches.iter().map(|batch| batch.weight).sum())
+    }
+
+    /// The weight that a new batch may reach. Those that yield go one at a time.
+    fn room(&self, yields: bool) -> usize {
+        let under_way = || self.batches.iter().filter(|batch| batch.yields == yields);
+        if under_way().count() >= if yields { 1 } else { MAX_BATCHES } {
+            return 0;
+        }
+        let open = self.windows[usize::from(yields)].saturating_sub(under_way().map(|batch| batch.weight).sum());
+        open.min(self.free_window()).min(BATCH_WEIGHT)
+    }
+}
+
+impl Pending {
+    fn to_send(&self, now: Time, yields: bool) -> Lookup {
+        Lookup { wait_ms: millis_after(self.lookup.wait_ms, now - self.began), yields, ..self.lookup.clone() }
+    }
 }
 
 impl Lookups {
-    /// `id` and the one after it must be new.
-    pub fn begin(&mut self, id: RequestId, call: CallId, lookup: Lookup) {
-        self.waiting.insert(id, Pending { call, lookup, asked: Vec::new(), answers: Vec::new() });
+    /// `id` must be above all earlier ones.
+    pub fn begin(&mut self, now: Time, id: RequestId, call: CallId, lookup: Lookup) {
+        if lookup.yields { &mut self.yielding } else { &mut self.timely }.insert(id);
+        self.pending.insert(id, Pending { call, lookup, began: now });
     }
 
     pub fn forget(&mut self, id: RequestId) -> Option<CallId> {
-        let Some((&name, round)) = self.rounds.range_mut(id..).next() else {
-            return self.waiting.remove(&id).map(|pending| pending.call);
-        };
-        let pending = round.lookups.remove(&id)?;
-        if round.lookups.is_empty() {
-            self.rounds.remove(&name);
-        }
-        Some(pending.call)
+        self.timely.remove(&id);
+        self.yielding.remove(&id);
+        self.pending.remove(&id).map(|pending| pending.call)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.rounds.values().map(|round| round.ask_all_at).min()
+        self.wake_at
     }
 
-    /// That master has appeared, gone or changed its role.
-    pub fn reconsider(&mut self, now: Time, master: ConnectionId) {
-        self.witnesses.clear();
-        self.timed = None;
-        for round in self.rounds.values_mut() {
-            round.ask_all_at = now;
-            round.lookups.values_mut().for_each(|pending| pending.asked.retain(|&asked| asked != master));
+    /// These are now the masters, in order of preference. One has appeared, gone or changed its role.
+    pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId) {
+        let mut earlier = std::mem::take(&mut self.masters);
+        for &connection in order {
+            let known = earlier.extract_if(.., |master| master.connection == connection).next();
+            let mut master = known.unwrap_or_else(|| Master::new(connection));
+            if connection == changed {
+                master.shunned_until = Time::default();
+            }
+            // Whoever has a lookup now may be no better placed than its first master, so it may move once more.
+            master.batches.iter_mut().for_each(|batch| batch.is_resent = false);
+            self.masters.push(master);
+        }
+        for batch in earlier.into_iter().flat_map(|gone| gone.batches) {
+            batch.owed.into_keys().for_each(|id| self.take_back(id));
+        }
+        self.spent = 0;
+    }
+
+    /// Queues a lookup again, unless it has ended or another master has it.
+    fn take_back(&mut self, id: RequestId) {
+        if let Some(pending) = self.pending.get(&id).filter(|_| !self.masters.iter().any(|master| master.owes(id))) {
+            if pending.lookup.yields { &mut self.yielding } else { &mut self.timely }.insert(id);
         }
     }
 
@@ -94,126 +179,102 @@ impl Lookups {
         LEAST_PATIENCE.max(4 * self.round_trip)
     }
 
-    pub fn flush(&mut self, now: Time, masters: &PrimaryFinder, out: &mut Vec<Effect>) {
+    /// The best master that is not late, and is not the one at `except`.
+    fn choose(&self, now: Time, except: Option<usize>) -> Option<usize> {
+        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now, self.patience());
+        (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
+    }
+
+    pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
+        self.resend_late_batches(now, out);
+        while let Some(&oldest) = self.timely.first().filter(|id| now - self.pending[id].began >= STALE_AFTER) {
+            self.timely.remove(&oldest);
+            self.yielding.insert(oldest);
+        }
+        if let Some(at) = self.choose(now, None) {
+            while self.send_batch(now, at, false, out) {}
+            self.send_batch(now, at, true, out);
+        }
         let patience = self.patience();
-        while let Some(&first) = self.waiting.keys().next()
-            && self.rounds.values().filter(|round| round.times_asked_all == 0).count() < MAX_ROUNDS
-            && self.rounds.values().map(|round| round.keys).sum::<usize>() < MAX_SENT_KEYS
+        let batches = self.masters.iter().flat_map(|master| &master.batches);
+        let times = batches.flat_map(|batch| [batch.late_at(patience), batch.lost_at(patience)]);
+        self.wake_at = times.filter(|&time| time > now && !self.pending.is_empty()).min();
+    }
+
+    /// Returns whether there was anything to send, and room for it.
+    fn send_batch(&mut self, now: Time, to: usize, yields: bool, out: &mut Vec<Effect>) -> bool {
+        let unsent = if yields { &mut self.yielding } else { &mut self.timely };
+        let master = &mut self.masters[to];
+        let room = master.room(yields);
+        let mut batch = Batch::new(now, yields);
+        while batch.weight < room
+            && let Some(id) = unsent.pop_last()
         {
-            let (mut lookups, mut keys) = (BTreeMap::new(), 0);
-            while keys < MAX_SENT_KEYS / MAX_ROUNDS
-                && let Some((id, pending)) = self.waiting.pop_first()
-            {
-                keys += pending.lookup.keys.len();
-                lookups.insert(id, pending);
-            }
-            let name = RequestId(lookups.keys().last().expect("one was waiting").0 + 1);
-            let mut round = Round { first, lookups, keys, statuses: Vec::new(), ask_all_at: now, times_asked_all: 0 };
-            if let Some((primary, _)) = masters.primary().filter(|&(primary, _)| self.silent != Some(primary)) {
-                round.ask(primary, out);
-                round.ask_all_at = now + patience;
-                self.timed.get_or_insert((primary, first, now));
-                for (standby, announce) in masters.masters().filter(|&(master, _)| master != primary) {
-                    if announce.masters.len() > 1 && (self.witnesses.is_empty() || self.witnesses.contains(&standby)) {
-                        let empty = Lookup { keys: Vec::new(), prefix: false, probe: true, asked: 0 };
-                        out.push(Effect::Send(standby, ToMaster::Request(name, Request::Lookup(empty))));
-                    }
+            batch.add(id, self.pending[&id].to_send(now, yields), master.connection, out);
+        }
+        if batch.owed.is_empty() {
+            return false;
+        }
+        master.batches.push(batch);
+        self.spent = self.spent.saturating_sub(1);
+        true
+    }
+
+    fn resend_late_batches(&mut self, now: Time, out: &mut Vec<Effect>) {
+        let patience = self.patience();
+        for from in 0..self.masters.len() {
+            for at in 0..self.masters[from].batches.len() {
+                let batch = &self.masters[from].batches[at];
+                let is_affordable = self.spent + RESEND_COST <= MAX_BUDGET || batch.lost_at(patience) <= now;
+                if !batch.is_resent && batch.late_at(patience) <= now && is_affordable {
+                    self.resend(now, from, at, out);
                 }
             }
-            self.rounds.insert(name, round);
-        }
-        for round in self.rounds.values_mut().filter(|round| round.ask_all_at <= now) {
-            masters.masters().for_each(|(master, _)| round.ask(master, out));
-            round.ask_all_at = now + patience * (1 << round.times_asked_all.min(4));
-            round.times_asked_all += 1;
         }
     }
 
-    /// Gives the lookups that this reply settles. `primary` is whom the client takes for the primary.
-    pub fn replied(
-        &mut self,
-        now: Time,
-        from: ConnectionId,
-        primary: Option<ConnectionId>,
-        id: RequestId,
-        reply: Reply,
-    ) -> Vec<Answered> {
-        self.silent.take_if(|silent| *silent == from);
-        if let Some((.., sent)) = self.timed.take_if(|&mut (to, timed, _)| (to, timed) == (from, id)) {
-            // One long stall says little about the next reply.
-            self.round_trip = (3 * self.round_trip + self.patience().min(now - sent)) / 4;
+    fn resend(&mut self, now: Time, from: usize, at: usize, out: &mut Vec<Effect>) {
+        let Some(to) = self.choose(now, Some(from)) else { return };
+        let (late, other) = (&self.masters[from].batches[at], &self.masters[to]);
+        if late.weight > other.free_window() {
+            return;
         }
-        let Some((_, round)) = self.rounds.range_mut(id..).next().filter(|(_, round)| round.first <= id) else {
-            return Vec::new();
-        };
-        let settled = match reply {
-            Reply::View(view) => round.add(from, id, view),
-            reply => vec![(id, reply, None)],
-        };
-        let mut answered = Vec::new();
-        for (id, reply, witnesses) in settled {
-            match witnesses {
-                Some(witnesses) if witnesses.is_empty() => self.silent = primary,
-                Some(witnesses) => self.witnesses = witnesses,
-                None => {}
-            }
-            answered.extend(self.forget(id).map(|call| Answered { call, id, reply, resent: false }));
-        }
-        answered
-    }
-}
-
-/// A lookup and its answer. If that took a majority, also those that bore out the primary: none if it had no part.
-type Settled = (RequestId, Reply, Option<Vec<ConnectionId>>);
-
-impl Round {
-    fn ask(&mut self, master: ConnectionId, out: &mut Vec<Effect>) {
-        for (&id, pending) in self.lookups.iter_mut().filter(|(_, pending)| !pending.asked.contains(&master)) {
-            pending.asked.push(master);
-            out.push(Effect::Send(master, ToMaster::Request(id, Request::Lookup(pending.lookup.clone()))));
-        }
-    }
-
-    fn add(&mut self, from: ConnectionId, id: RequestId, View { status, found }: View) -> Vec<Settled> {
-        if let Some(pending) = self.lookups.get_mut(&id) {
-            pending.asked.retain(|&asked| asked != from || status.leads);
-            if let Some(found) = found {
-                pending.answers.retain(|(earlier, _)| earlier.master != status.master);
-                pending.answers.push((status.clone(), found));
+        let mut batch = Batch::new(now, late.yields);
+        for (&id, pending) in late.owed.keys().filter_map(|id| self.pending.get_key_value(id)) {
+            if !other.owes(id) {
+                // The first master may yet answer, so this one counts toward no total and is no use of the keys.
+                let again = Lookup { probe: true, asked: 0, ..pending.to_send(now, late.yields) };
+                batch.add(id, again, other.connection, out);
             }
         }
-        // A new witness may bear out every answer that the primary has given.
-        let is_news =
-            !self.statuses.iter().any(|(_, known)| (known.master, known.term) == (status.master, status.term));
-        if is_news {
-            self.statuses.push((from, status));
+        self.masters[from].batches[at].is_resent = true;
+        if !batch.owed.is_empty() {
+            probe::reached("client: asked a second master");
+            metrics::counter!("kvkeep_client_resent_lookups_total").increment(batch.owed.len() as u64);
+            self.masters[to].batches.push(batch);
+            self.spent = MAX_BUDGET.min(self.spent + RESEND_COST);
         }
-        let affected = self.lookups.range_mut(if is_news { self.first..=RequestId(u64::MAX) } else { id..=id });
-        affected.filter_map(|(&id, pending)| pending.settle(id, &self.statuses)).collect()
     }
-}
 
-impl Pending {
-    fn settle(&mut self, id: RequestId, statuses: &[(ConnectionId, RaftStatus)]) -> Option<Settled> {
-        let in_term_of = |primary: &RaftStatus| {
-            let term = primary.term;
-            statuses.iter().filter(move |(_, status)| status.term == term)
-        };
-        let is_borne_out = |(primary, _): &(RaftStatus, _)| {
-            primary.leads && primary.is_majority(|voter| in_term_of(primary).any(|(_, status)| status.master == voter))
-        };
-        if let Some(at) = self.answers.iter().position(is_borne_out) {
-            let (primary, found) = self.answers.swap_remove(at);
-            return Some((id, Reply::Found(found), Some(in_term_of(&primary).map(|&(link, _)| link).collect())));
+    pub fn replied(&mut self, now: Time, from: ConnectionId, id: RequestId, reply: Reply) -> Option<Answered> {
+        let patience = self.patience();
+        let master = self.masters.iter_mut().find(|master| master.connection == from)?;
+        let at = master.batches.iter().position(|batch| batch.owed.contains_key(&id))?;
+        let batch = &mut master.batches[at];
+        let weight = batch.owed.remove(&id)?;
+        batch.weight -= weight;
+        let took = now - batch.sent;
+        let window = &mut master.windows[usize::from(batch.yields)];
+        *window = if took < patience { LOOKUP_WINDOW.min(*window + weight) } else { 1 };
+        if batch.owed.is_empty() && !master.batches.remove(at).yields {
+            // It rises slowly and falls at once, so that it tells of the network and not of a queue.
+            self.round_trip = took.min((3 * self.round_trip + took.min(patience)) / 4);
         }
-        let standbys = || self.answers.iter().enumerate().filter(|(_, (status, _))| !status.leads);
-        let (at, (newest, _)) = standbys().max_by_key(|(_, (status, _))| status.applied)?;
-        let has_answered =
-            |voter| standbys().any(|(_, (status, _))| (status.master, status.membership) == (voter, newest.membership));
-        newest.is_majority(has_answered).then(|| {
-            probe::reached("client: a majority answered a lookup");
-            metrics::counter!("kvkeep_client_majority_lookups_total").increment(1);
-            (id, Reply::Found(self.answers.swap_remove(at).1), Some(Vec::new()))
-        })
+        if reply == Reply::Overloaded {
+            master.shunned_until = now + SHUNNED_FOR;
+            self.take_back(id);
+            return None;
+        }
+        self.forget(id).map(|call| Answered { call, id, reply, resent: false })
     }
 }

@@ -1,4 +1,4 @@
-//! Only the primary or a true majority decides a lookup, and resending a request is safe.
+//! Lookups keep to one master until it is late, trouble adds little to the load, and resending a request is safe.
 
 use kvkeep_client_core::{
     Status::{Hit, Miss},
@@ -17,148 +17,144 @@ fn exists(stage: &mut Stage) -> CallId {
 }
 
 /// Three masters that know of each other. Master 0 leads.
-fn group() -> Stage {
+fn group(crowded: bool) -> Stage {
     let mut stage = Stage::new();
     let masters: Vec<Address> = (0..3).map(|master| format!("master{master}:1").as_str().into()).collect();
     for (master, sender) in (0..).zip(masters.clone()) {
         let leads = (master == 0).then_some(Epoch(1));
-        let announce = Announce { cluster: None, leads, sender, masters: masters.clone() };
+        let announce = Announce { cluster: None, leads, sender, masters: masters.clone(), crowded };
         stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announce));
     }
     stage
 }
 
-fn status(master: u64) -> RaftStatus {
-    RaftStatus { master, term: 1, leads: master == 0, applied: 9, membership: 1, voters: vec![vec![0, 1, 2]].into() }
+fn miss() -> Reply {
+    Reply::Found(vec![Found::Miss])
 }
 
-/// Answers the oldest request on this connection.
-fn answer(stage: &mut Stage, connection: u64, status: RaftStatus, found: Option<Found>) {
-    let sent = stage.sent.remove(stage.sent.iter().position(|sent| sent.master == connection).unwrap());
-    stage.reply(&sent, Reply::View(View { status, found: found.map(|found| vec![found]) }));
+/// The master that each request waits at.
+fn asked(stage: &Stage) -> Vec<u64> {
+    stage.sent.iter().map(|sent| sent.master).collect()
 }
 
-/// The connection and the number of keys of each request that waits.
-fn asked(stage: &Stage) -> Vec<(u64, usize)> {
-    stage.sent.iter().map(|sent| (sent.master, sent.request.batch_len())).collect()
-}
-
-#[test]
-fn the_primary_and_one_witness_answer_in_one_round_trip() {
-    let mut stage = group();
-    let call = exists(&mut stage);
-    assert_eq!(asked(&stage), [(0, 1), (1, 0), (2, 0)]);
-    answer(&mut stage, 0, status(0), Some(Found::Miss));
-    assert_eq!(stage.result(call), None);
-    answer(&mut stage, 2, status(2), None);
-    assert_eq!(stage.statuses(call), [Miss]);
-
-    let late = stage.next();
-    let call = exists(&mut stage);
-    assert_eq!(asked(&stage), [(0, 1), (2, 0)]);
-    answer(&mut stage, 0, status(0), Some(Found::Miss));
-    stage.reply(&late, Reply::View(View { status: status(1), found: None }));
-    assert_eq!(stage.result(call), None, "a witness vouches only for lookups that began before it was asked");
+fn lookup(sent: &Sent) -> &Lookup {
+    let Request::Lookup(lookup) = &sent.request else { panic!("{sent:?}") };
+    lookup
 }
 
 #[test]
-fn a_witness_that_is_in_another_term_or_is_no_voter_bears_nothing_out() {
-    let joint = RaftStatus { voters: vec![vec![0, 1, 2], vec![0, 2]].into(), ..status(0) };
-    let (later, recovering) = (RaftStatus { term: 2, ..status(1) }, RaftStatus { term: 0, ..status(1) });
-    for (primary, witness) in [(status(0), later), (status(0), recovering), (status(0), status(7)), (joint, status(1))]
-    {
-        let mut stage = group();
-        let call = exists(&mut stage);
-        answer(&mut stage, 0, primary, Some(Found::Miss));
-        answer(&mut stage, 1, witness, None);
-        assert_eq!(stage.result(call), None);
-    }
-}
-
-#[test]
-fn concurrent_lookups_share_a_witness() {
-    let mut stage = group();
-    let calls: Vec<_> = (0..10).map(|_| exists(&mut stage)).collect();
-    answer(&mut stage, 0, status(0), Some(Found::Miss));
-    answer(&mut stage, 1, status(1), None);
-    stage.sent.drain(..stage.sent.len() - 7);
-    assert_eq!(asked(&stage), [[(0, 1); 6].as_slice(), &[(1, 0)]].concat());
-    (0..6).for_each(|_| answer(&mut stage, 0, status(0), Some(Found::Miss)));
-    answer(&mut stage, 1, status(1), None);
-    calls[4..].iter().for_each(|&call| assert_eq!(stage.statuses(call), [Miss]));
-}
-
-#[test]
-fn the_newest_of_a_majority_answers_for_a_frozen_primary() {
-    for newer in [1, 2] {
-        let mut stage = group();
-        let call = stage.start(Call::Locate { key: 0.into() });
-        stage.sent.clear();
-        stage.wait_ms(20);
-        assert_eq!(asked(&stage), [(1, 1), (2, 1)]);
-        // One standby has yet to hear that the copy moved.
-        for master in [1, 2] {
-            assert_eq!(stage.result(call), None);
-            let (applied, node) = if master == newer { (12, 5) } else { (9, 4) };
-            answer(&mut stage, master, RaftStatus { applied, ..status(master) }, Some(hit(1, 10, &[node])));
+fn one_master_answers_and_it_is_a_standby_once_the_primary_is_crowded() {
+    for crowded in [false, true] {
+        let mut stage = group(crowded);
+        let mut masters = Vec::new();
+        for _ in 0..10 {
+            let call = exists(&mut stage);
+            masters.extend(asked(&stage));
+            stage.answer(miss());
+            assert_eq!(stage.statuses(call), [Miss]);
         }
-        assert!(matches!(stage.result(call), Some(Ok(Outcome::Located(at))) if at.copies[0].namespace == 5.into()));
-
-        let call = exists(&mut stage);
-        assert_eq!(asked(&stage), [(0, 1), (1, 1), (2, 1)], "the next lookup does not wait for the primary");
-        [1, 2].into_iter().for_each(|master| answer(&mut stage, master, status(master), Some(hit(1, 10, &[5]))));
-        assert_eq!(stage.statuses(call), [Hit]);
+        assert_eq!(masters, [masters[0]; 10]);
+        assert_eq!(masters[0] != 0, crowded);
     }
 }
 
 #[test]
-fn standbys_that_are_no_majority_decide_nothing() {
-    let miss = || Some(Found::Miss);
-    // Unsure of the key, in another membership, and the first again under another address.
-    for (second, found) in [(status(2), None), (RaftStatus { membership: 2, ..status(2) }, miss()), (status(1), miss())]
-    {
-        let mut stage = group();
-        stage.disconnect(0);
-        let call = exists(&mut stage);
-        answer(&mut stage, 1, status(1), miss());
-        answer(&mut stage, 2, second, found);
-        assert_eq!(stage.result(call), None);
-    }
+fn a_frozen_master_costs_one_short_wait_and_is_used_again_when_it_wakes() {
+    let mut stage = group(false);
+    let call = exists(&mut stage);
+    let frozen = stage.next();
+    stage.wait_ms(20);
+    assert_eq!(lookup(&stage.sent[0]).asked, 0, "it counts toward the hit rate only once");
+    stage.answer(Reply::Found(vec![hit(1, 10, &[5])]));
+    assert_eq!(stage.statuses(call), [Hit]);
+
+    exists(&mut stage);
+    assert!(matches!(asked(&stage)[..], [1 | 2]));
+    stage.answer(miss());
+    stage.reply(&frozen, miss());
+    exists(&mut stage);
+    assert_eq!(asked(&stage), [0]);
 }
 
 #[test]
-fn slow_masters_are_asked_once_each() {
-    let mut stage = group();
+fn slow_masters_are_asked_once_each_and_then_lookups_wait_in_the_client() {
+    let mut stage = group(false);
     exists(&mut stage);
     stage.wait_ms(2000);
-    assert_eq!(asked(&stage), [(0, 1), (1, 0), (2, 0), (1, 1), (2, 1)]);
+    let mut masters = asked(&stage);
+    masters.sort_unstable();
+    assert_eq!(masters, [0, 1, 2]);
+
+    let stale = exists(&mut stage);
+    stage.wait_ms(60);
+    let fresh = exists(&mut stage);
+    assert_eq!(stage.sent.len(), 3);
+    stage.answer(miss());
+    let sent = stage.sent.split_off(2);
+    let terms = Vec::from_iter(sent.iter().map(|sent| (lookup(sent).yields, lookup(sent).wait_ms)));
+    assert_eq!(terms, [(false, 5000), (true, 4940)]);
+    stage.reply(&sent[0], miss());
+    assert!(stage.result(fresh).is_some() && stage.result(stale).is_none());
+}
+
+#[test]
+fn asking_a_second_master_adds_at_most_a_fifth() {
+    let mut stage = group(false);
+    let mut sent = 0;
+    for _ in 0..200 {
+        // Each is late, but too seldom for that to become the usual round trip.
+        for wait_ms in [0, 0, 0, 100] {
+            exists(&mut stage);
+            stage.wait_ms(wait_ms);
+            while !stage.sent.is_empty() {
+                stage.answer(miss());
+                sent += 1;
+            }
+        }
+    }
+    assert!((850..=960).contains(&sent), "{sent}");
 }
 
 #[test]
 fn a_primary_that_is_always_slow_soon_draws_no_load_to_the_standbys() {
-    let mut stage = group();
-    let standbys_get_keys = |stage: &mut Stage| {
+    let mut stage = group(false);
+    let standbys_are_asked = |stage: &mut Stage| {
         exists(stage);
         stage.wait_ms(300);
-        let got_keys = asked(stage).contains(&(1, 1));
-        answer(stage, 0, status(0), Some(Found::Miss));
-        answer(stage, 1, status(1), None);
-        stage.sent.clear();
-        got_keys
+        let count = stage.sent.len();
+        (0..count).for_each(|_| _ = stage.answer(miss()));
+        count > 1
     };
-    let rounds: Vec<_> = (0..12).map(|_| standbys_get_keys(&mut stage)).collect();
+    let rounds: Vec<_> = (0..12).map(|_| standbys_are_asked(&mut stage)).collect();
     assert!(rounds[0] && rounds[7..] == [false; 5], "{rounds:?}");
 }
 
 #[test]
-fn a_new_primary_gets_the_lookup_at_once() {
-    let mut stage = group();
+fn a_lookup_moves_on_at_once_from_a_master_that_drops_it_or_closes() {
+    let mut stage = group(true);
     let call = exists(&mut stage);
-    stage.sent.clear();
-    stage.announce(2, 2, Some(2));
-    answer(&mut stage, 2, RaftStatus { term: 2, leads: true, ..status(2) }, Some(Found::Miss));
-    answer(&mut stage, 1, RaftStatus { term: 2, ..status(1) }, None);
+    let first = stage.sent[0].master;
+    stage.answer(Reply::Overloaded);
+    let second = stage.next().master;
+    assert_eq!(first + second, 3);
+    stage.disconnect(second);
+    assert_eq!(asked(&stage), [0]);
+    stage.answer(miss());
     assert_eq!(stage.statuses(call), [Miss]);
+}
+
+#[test]
+fn a_primary_with_a_queue_gets_one_put_at_a_time_with_what_is_left_of_its_deadline() {
+    let mut stage = Stage::new();
+    stage.put(&[1]);
+    let first = stage.next();
+    stage.reply(&first, Reply::Queued);
+    (2..=9).for_each(|size| _ = stage.put(&[size]));
+    stage.wait_ms(300);
+    assert!(stage.sent.is_empty());
+    stage.reply(&first, Reply::Reserved(vec![Reserved::Exists]));
+    let Request::Reserve(reserve) = stage.next().request else { panic!() };
+    assert_eq!((reserve.objects[0].identity.size, reserve.hold_ms), (9, 4700));
 }
 
 #[test]

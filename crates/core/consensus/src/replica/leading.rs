@@ -49,6 +49,8 @@ pub(super) struct Follower {
     pub transfer: Option<Outgoing>,
     rejoin: Option<LogIndex>,
     diverged: bool,
+    /// The last index that it was told of as committed when the log fell idle.
+    told_commit: LogIndex,
 }
 
 pub(super) struct HandOver {
@@ -241,6 +243,18 @@ impl Consensus {
                 will_count && self.clock - follower.heard < 2 * self.config.timings.election
             })
         })
+    }
+
+    /// Appends carry the commit index, so the last of a run would stay in doubt at the standbys until the next heartbeat.
+    /// Lookups of its keys wait for that.
+    pub(super) fn tell_commit_if_idle(&mut self) {
+        let Some(lead) = self.lead.as_ref().filter(|_| self.applied == self.log().last().index) else { return };
+        let commit = self.applied;
+        let untold = lead.followers.iter().filter(|(who, it)| it.told_commit < commit && self.matched(who) == commit);
+        for who in Vec::from_iter(untold.map(|(who, _)| who.clone())) {
+            self.follower_mut(&who).expect("it was just listed").told_commit = commit;
+            self.send(&who, Body::Heartbeat { commit });
+        }
     }
 
     pub(super) fn run_leading(&mut self) {

@@ -218,6 +218,7 @@ impl Consensus {
             self.run_election();
             self.run_leading();
             self.apply();
+            self.tell_commit_if_idle();
             self.confirm_reads();
             self.snapshot_if_due();
             self.read_back_if_needed();

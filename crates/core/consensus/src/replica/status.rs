@@ -1,20 +1,14 @@
 //! Questions that change nothing.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use kvkeep_protocol::{
     Address, ClusterId,
     admin::{MasterStatus, Problem, Role},
-    objects::RaftStatus,
 };
 
 use super::Consensus;
-use crate::{
-    Bytes, LogIndex, Status,
-    entry::Payload,
-    membership::{Membership, raft_id},
-    message::Standing,
-};
+use crate::{Bytes, LogEnd, LogIndex, Status, entry::Payload, membership::Membership, message::Standing};
 
 impl Consensus {
     /// Known once the cluster's creation has committed, and always before the first `Apply` or `Elected`.
@@ -77,17 +71,11 @@ impl Consensus {
         (settled && !self.me.recovering && membership.is_voter(&self.config.me)).then_some(proposals)
     }
 
-    /// What this master says of itself with each lookup.
-    pub fn raft_status(&self) -> RaftStatus {
-        let sets = [&self.members.voters, &self.members.outgoing].into_iter().filter(|voters| !voters.is_empty());
-        RaftStatus {
-            master: self.raft.id,
-            term: if self.me.recovering { 0 } else { self.raft.term },
-            leads: self.primary() == Some(&self.config.me),
-            applied: self.applied,
-            membership: self.membership_index(),
-            voters: Arc::new(sets.map(|voters| voters.iter().map(raft_id).collect()).collect()),
-        }
+    /// `None` while this master is recovering, since it may have forgotten entries that it acknowledged.
+    pub fn log_end(&self) -> Option<LogEnd> {
+        let (_, members) = self.log().membership().filter(|_| !self.me.recovering)?;
+        let me = self.config.me.clone();
+        Some(LogEnd { me, primary: self.primary().cloned(), last: self.log().last(), members: members.clone() })
     }
 
     pub fn status(&self) -> Status {

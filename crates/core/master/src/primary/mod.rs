@@ -60,6 +60,7 @@ use self::{
     witnesses::{Answer, Witnesses},
 };
 use crate::{
+    briefing::{Briefer, Briefing},
     context::{Caller, Context},
     effect::Effect,
     job::{Finished, Outcome},
@@ -87,6 +88,7 @@ pub(crate) struct Primary {
     handover: Handover,
     purges: Purges,
     admin: Admin,
+    briefer: Briefer,
     /// Reserves that found no room while the policy was away, each with whether it is confirmed. They are tried again
     /// when it is back, and told to ask again if that takes until the next round.
     awaiting_policy: Vec<(Reserving, bool)>,
@@ -119,6 +121,7 @@ impl Primary {
             handover: Handover::default(),
             purges: Purges::default(),
             admin: Admin::default(),
+            briefer: Briefer::default(),
             removals: Barriers::default(),
             awaiting_policy: Vec::new(),
             witnesses: Witnesses::default(),
@@ -139,7 +142,15 @@ impl Primary {
     }
 
     pub fn source(&mut self) -> Source {
-        Source::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.clone() }
+        Source::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.hints.clone() }
+    }
+
+    pub fn briefing(&mut self, now: Time, catalog: &Catalog, is_tick: bool) -> Option<Briefing> {
+        let directory = self.namespaces.directory();
+        if !is_tick && !self.briefer.has_news(&directory) {
+            return None;
+        }
+        self.briefer.next(now, catalog, directory, self.reservations.saving.take_changes())
     }
 
     /// Tells the eviction policy what lookups have hit.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     context::{Caller, Context},
-    saving::Saving,
+    saving::SavingLog,
 };
 
 pub(super) struct Reservation {
@@ -111,14 +111,14 @@ struct Commit {
 
 /// Whoever takes a reservation out must cancel or settle it.
 pub(super) struct Reservations {
-    pub saving: Saving,
+    pub saving: SavingLog,
     by_name: HashMap<Name, Box<Reservation>, FixedState>,
     commits: Barriers<Commit>,
 }
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        let saving = Saving::new(hash_seed);
+        let saving = SavingLog::new(hash_seed);
         Self { saving, by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)), commits: Barriers::default() }
     }
 

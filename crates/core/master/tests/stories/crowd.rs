@@ -84,7 +84,14 @@ impl Crowd {
 
     pub fn look_up(&mut self, chain: u64, length: usize) {
         let keys: Vec<_> = (0..length).map(|depth| key(chain, depth)).collect();
-        let lookup = Lookup { keys: keys.clone(), prefix: self.rng.random(), probe: false, asked: 0 };
+        let lookup = Lookup {
+            keys: keys.clone(),
+            prefix: self.rng.random(),
+            probe: false,
+            asked: 0,
+            wait_ms: 1000,
+            yields: false,
+        };
         self.ask(chain, Request::Lookup(lookup), Asked::Lookup(keys));
     }
 

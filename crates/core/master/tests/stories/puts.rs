@@ -149,7 +149,14 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
                 generation: copy.generation,
             }])),
             7 => request(Request::Remove { key, object: Some(copy.object) }),
-            8 => request(Request::Lookup(Lookup { keys: vec![key], prefix: true, probe: false, asked: 0 })),
+            8 => request(Request::Lookup(Lookup {
+                keys: vec![key],
+                prefix: true,
+                probe: false,
+                asked: 0,
+                wait_ms: 1000,
+                yields: false,
+            })),
             _ => node(NodeMessage::Heartbeat(Health::Good, Default::default())),
         };
         let mut bytes = borsh::to_vec(&message).unwrap();
@@ -224,7 +231,7 @@ fn an_abort_or_a_disconnect_that_overtakes_a_quorum_check_still_frees_the_key() 
 fn a_prefix_that_misses_learns_whether_a_put_is_under_way() {
     let mut stage = Stage::with_nodes(1);
     let look_up = |stage: &mut Stage, prefix, probe| {
-        let lookup = Lookup { keys: vec![0.into()], prefix, probe, asked: 0 };
+        let lookup = Lookup { keys: vec![0.into()], prefix, probe, asked: 0, wait_ms: 1000, yields: false };
         let Some(Reply::Found(found)) = stage.try_ask(CLIENT, Request::Lookup(lookup)) else { panic!() };
         found
     };

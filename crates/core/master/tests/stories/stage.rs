@@ -355,7 +355,8 @@ impl Stage {
     }
 
     pub fn find_as(&mut self, connection: ConnectionId, key: u128) -> Found {
-        let lookup = Lookup { keys: vec![key.into()], prefix: false, probe: false, asked: 0 };
+        let lookup =
+            Lookup { keys: vec![key.into()], prefix: false, probe: false, asked: 0, wait_ms: 1000, yields: false };
         let Some(Reply::Found(mut found)) = self.try_ask(connection, Request::Lookup(lookup)) else { panic!() };
         found.remove(0)
     }

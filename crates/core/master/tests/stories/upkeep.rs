@@ -107,8 +107,8 @@ fn a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile() {
     let mut stage = Stage::with_nodes(1);
     let brief = Reserve { ttl_s: 30, ..stage.wanted(0, SMALL) };
     stage.save(CLIENT, &brief);
-    let lookup = Lookup { keys: vec![0.into()], prefix: false, probe: false, asked: 1 };
-    let answer = |unix_s| stage.master.lookups().answer(tenant(), &lookup, unix_s, Default::default);
+    let lookup = Lookup { keys: vec![0.into()], prefix: false, probe: false, asked: 1, wait_ms: 1000, yields: false };
+    let answer = |unix_s| stage.master.lookups().answer(tenant(), &lookup, Default::default(), unix_s).unwrap();
     assert!(matches!(answer(20), Reply::Found(found) if matches!(found[..], [Found::Hit(_)])));
     assert_eq!(answer(60), Reply::Found(vec![Found::Later]));
 }

@@ -97,8 +97,13 @@ impl Rig {
     }
 
     pub fn announce_cluster(&mut self, cluster: ClusterId) {
-        let announce =
-            Announce { cluster: Some(cluster), leads: Some(self.epoch), sender: "m:1".into(), masters: vec![] };
+        let announce = Announce {
+            cluster: Some(cluster),
+            leads: Some(self.epoch),
+            sender: "m:1".into(),
+            masters: vec![],
+            crowded: false,
+        };
         self.node.on_master(self.now, self.connection(), FromMaster::Announce(announce));
     }
 

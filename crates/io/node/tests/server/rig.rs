@@ -102,7 +102,13 @@ impl Rig {
             });
         });
         let orders: FrameSender = sender.recv_timeout(PATIENCE).unwrap();
-        let announce = Announce { cluster: Some(1.into()), leads: Some(Epoch(1)), sender: address, masters: vec![] };
+        let announce = Announce {
+            cluster: Some(1.into()),
+            leads: Some(Epoch(1)),
+            sender: address,
+            masters: vec![],
+            crowded: false,
+        };
         orders.send(&FromMaster::Announce(announce));
 
         let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1 };

@@ -1,0 +1,144 @@
+//! The lookups that wait at a master, and the order in which they are answered.
+//!
+//! The newest go first. In an overload most are then still on time, where in order of arrival all would be late. The rest
+//! stay unanswered, which costs nothing and is what slows their clients: a client sends nothing more to a master that is
+//! late with an answer. They are answered as soon as there is time, so the clients are back when the overload ends.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kvkeep_consensus::{LogEnd, PollReply, Polls, Round};
+use kvkeep_protocol::{Address, TenantId, Time, limits::MAX_LOOKUP_WAIT, objects::Lookup};
+
+use super::{Lookups, Source};
+
+/// By [`Lookup::weight`]: a fraction of a millisecond of work, after which newer lookups get their chance.
+const TURN_WEIGHT: usize = 256;
+/// A master that has other lookups to get on with polls no more often than this.
+const BUSY_POLL_PERIOD: Duration = Duration::from_millis(1);
+/// How often a lookup that was put off is tried again.
+const PUT_OFF_FOR: Duration = Duration::from_millis(2);
+
+/// `T` is whatever the driver needs to reply.
+pub struct LookupQueue<T> {
+    lookups: Lookups,
+    polls: Polls,
+    /// Each of these is in order of arrival.
+    unconfirmed: VecDeque<Waiting<T>>,
+    timely: VecDeque<Waiting<T>>,
+    yielding: VecDeque<Waiting<T>>,
+    /// With when to try each again.
+    put_off: VecDeque<(Time, Waiting<T>)>,
+}
+
+pub struct Waiting<T> {
+    pub caller: T,
+    pub tenant: TenantId,
+    pub lookup: Lookup,
+    pub arrived: Time,
+    round: Round,
+}
+
+/// What to do now.
+pub struct Turn<T> {
+    /// Send each to that master, or drop it.
+    pub polls: Vec<(Address, Round)>,
+    /// Pass each to [`Lookups::answer`].
+    pub cleared: Vec<Waiting<T>>,
+    /// Tell each that the master is overloaded.
+    pub dropped: Vec<Waiting<T>>,
+}
+
+impl<T> Waiting<T> {
+    fn is_too_late(&self, now: Time) -> bool {
+        now - self.arrived >= MAX_LOOKUP_WAIT.min(Duration::from_millis(self.lookup.wait_ms.into()))
+    }
+}
+
+impl<T> LookupQueue<T> {
+    /// `random` must be new at each start.
+    pub fn new(lookups: Lookups, random: u64) -> Self {
+        Self {
+            lookups,
+            polls: Polls::new(random),
+            unconfirmed: VecDeque::new(),
+            timely: VecDeque::new(),
+            yielding: VecDeque::new(),
+            put_off: VecDeque::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unconfirmed.is_empty() && self.timely.is_empty() && self.yielding.is_empty() && self.put_off.is_empty()
+    }
+
+    /// Whether any lookup waits only for a turn.
+    pub fn has_cleared(&self) -> bool {
+        let can_answer = !matches!(self.lookups.published().source, Source::Abstaining);
+        can_answer && !(self.timely.is_empty() && self.yielding.is_empty())
+    }
+
+    /// Whether a turn might give more now than the last did, if this master's log has grown.
+    pub fn awaits_log(&self) -> bool {
+        self.polls.awaits_log()
+    }
+
+    pub fn push(&mut self, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
+        self.unconfirmed.push_back(Waiting { caller, tenant, lookup, arrived: now, round: self.polls.next_round() });
+    }
+
+    /// Takes back a lookup that could not be answered yet.
+    pub fn put_off(&mut self, now: Time, waiting: Waiting<T>) {
+        self.put_off.push_back((now + PUT_OFF_FOR, waiting));
+    }
+
+    pub fn poll_replied(&mut self, from: &Address, reply: PollReply) {
+        self.polls.replied(from, reply);
+    }
+
+    /// Call after each push or reply, after a turn that cleared any, and every few milliseconds while any wait.
+    pub fn take_turn(&mut self, now: Time) -> Turn<T> {
+        let mut turn = Turn { polls: Vec::new(), cleared: Vec::new(), dropped: Vec::new() };
+        for queue in [&mut self.unconfirmed, &mut self.timely, &mut self.yielding] {
+            turn.dropped.extend(std::iter::from_fn(|| queue.pop_front_if(|oldest| oldest.is_too_late(now))));
+        }
+        let published = self.lookups.published();
+        let can_answer = !matches!(published.source, Source::Abstaining);
+        if let Some(log) = published.log.as_ref().filter(|_| can_answer) {
+            self.admit_confirmed(log);
+            let is_due = |oldest: &Waiting<T>| !self.has_cleared() || now - oldest.arrived >= BUSY_POLL_PERIOD;
+            if self.unconfirmed.front().is_some_and(is_due) {
+                turn.polls = self.polls.begin(now, log);
+                // A sole voter's round is over as soon as it has begun.
+                self.admit_confirmed(log);
+            }
+        }
+
+        let mut weight = 0;
+        while weight < TURN_WEIGHT
+            && let Some(waiting) = self.take_next(now, can_answer)
+        {
+            if waiting.is_too_late(now) {
+                turn.dropped.push(waiting);
+            } else {
+                weight += waiting.lookup.weight();
+                turn.cleared.push(waiting);
+            }
+        }
+        turn
+    }
+
+    fn admit_confirmed(&mut self, log: &LogEnd) {
+        let confirmed = self.polls.confirmed(log);
+        while let Some(waiting) = self.unconfirmed.pop_front_if(|waiting| waiting.round <= confirmed) {
+            if waiting.lookup.yields { &mut self.yielding } else { &mut self.timely }.push_back(waiting);
+        }
+    }
+
+    fn take_next(&mut self, now: Time, can_answer: bool) -> Option<Waiting<T>> {
+        let due = self.put_off.pop_front_if(|(until, _)| *until <= now).map(|(_, waiting)| waiting);
+        if due.is_some() || !can_answer {
+            return due;
+        }
+        self.timely.pop_back().or_else(|| self.yielding.pop_back())
+    }
+}

@@ -1,0 +1,137 @@
+//! What a master answers lookups from, beside its catalog.
+
+use std::sync::{Arc, OnceLock};
+
+use kvkeep_catalog::{Catalog, Command, Name, Slot, Unapplied};
+use kvkeep_consensus::{Bytes, Consensus};
+use kvkeep_eviction::Used;
+use kvkeep_namespace::Directory;
+use kvkeep_protocol::{
+    KeyDigest, TenantId,
+    objects::{Found, Lookup},
+    probe::{self, Guard},
+};
+
+use crate::{briefing::Briefed, saving::Saving};
+
+/// A standby further behind than this answers nothing, rather than decode its backlog.
+const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub(crate) enum Source {
+    /// The primary applies each entry before anyone hears that it has committed, so its catalog is the newest.
+    Primary {
+        directory: Arc<Directory>,
+        saving: Saving,
+    },
+    Standby(Standby),
+    #[default]
+    Abstaining,
+}
+
+pub(crate) struct Standby {
+    briefed: Briefed,
+    /// The entries that may have committed without its knowing. It can't answer for a key that they bear on.
+    backlog: Vec<Arc<Entry>>,
+}
+
+struct Entry {
+    bytes: Bytes,
+    /// Decoded by the first lookup that needs it. `None` if it can't be.
+    decoded: OnceLock<Option<Unapplied>>,
+}
+
+impl Source {
+    /// A standby's source as it is now. It keeps whatever this one has decoded.
+    pub(super) fn next_of_standby(&self, consensus: &Consensus, catalog: &Catalog, briefed: Option<&Briefed>) -> Self {
+        // The next primary will forget every record, since a forced recovery may have lost its removal.
+        if catalog.times_forced() != Some(consensus.forced_recoveries()) {
+            return Self::Abstaining;
+        }
+        let (Some(unapplied), Some(briefed)) = (consensus.unapplied(), briefed) else { return Self::Abstaining };
+        let mut known = if let Self::Standby(earlier) = self { earlier.backlog.iter() } else { [].iter() };
+        let mut backlog = Vec::new();
+        let mut backlog_bytes = 0;
+        for bytes in unapplied {
+            backlog_bytes += bytes.len();
+            if backlog_bytes > MAX_UNAPPLIED_BYTES {
+                return Self::Abstaining;
+            }
+            let entry = known.find(|entry| std::ptr::eq(&*entry.bytes, &**bytes)).cloned();
+            backlog.push(entry.unwrap_or_else(|| Arc::new(Entry { bytes: bytes.clone(), decoded: OnceLock::new() })));
+        }
+        Self::Standby(Standby { briefed: briefed.clone(), backlog })
+    }
+
+    /// Adds the copies of each hit to `used`, unless the lookup is a probe. `None` if this master abstains.
+    pub(super) fn find_all(
+        &self,
+        catalog: &Catalog,
+        tenant: TenantId,
+        lookup: &Lookup,
+        unix_s: u32,
+        used: &mut Vec<Used>,
+    ) -> Option<Vec<Found>> {
+        let saving = match self {
+            Self::Primary { saving, .. } => saving,
+            Self::Standby(standby) => &standby.briefed.saving,
+            Self::Abstaining => return None,
+        };
+        let name = |key: &KeyDigest| Name { tenant, key: *key };
+        let held = catalog.find_all(lookup.keys.iter().map(name));
+        let mut answers = Vec::with_capacity(lookup.keys.len());
+        for (at, key) in lookup.keys.iter().enumerate() {
+            let copies = held.copies(at);
+            let found = self.find(catalog, name(key), copies, unix_s);
+            let is_hit = matches!(found, Found::Hit(_));
+            if is_hit && !lookup.probe {
+                used.extend(copies.iter().map(|&slot| Used::of(catalog, slot)));
+            }
+            let ends_prefix = lookup.prefix && !is_hit;
+            if ends_prefix && found == Found::Miss && !lookup.probe && saving.has(name(key)) {
+                answers.extend(Found::EXPECTED);
+            } else {
+                answers.push(found);
+            }
+            if ends_prefix {
+                break;
+            }
+        }
+        Some(answers)
+    }
+
+    fn find(&self, catalog: &Catalog, name: Name, copies: &[Slot], unix_s: u32) -> Found {
+        let found = match self {
+            Self::Primary { directory, .. } => directory.look_up(catalog, copies),
+            Self::Standby(standby) if !standby.may_be_stale(catalog, name, copies) => {
+                standby.briefed.directory.look_up(catalog, copies)
+            }
+            Self::Standby(_) | Self::Abstaining => Found::Later,
+        };
+        // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
+        let is_overdue = || catalog.record(copies[0]).terms().expired(unix_s);
+        match found {
+            Found::Hit(_) if is_overdue() && probe::broken(Guard::LoggedClock) => Found::Miss,
+            Found::Hit(_) if is_overdue() => Found::Later,
+            found => found,
+        }
+    }
+}
+
+impl Standby {
+    fn may_be_stale(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
+        let bears_on_key = |entry: &Arc<Entry>| entry.decoded().is_none_or(|it| it.may_change(catalog, name, copies));
+        self.backlog.iter().any(bears_on_key) && !probe::broken(Guard::UnappliedEntries)
+    }
+}
+
+impl Entry {
+    fn decoded(&self) -> Option<&Unapplied> {
+        let decode = || {
+            let mut unapplied = Unapplied::default();
+            Command::decode_entry(&self.bytes).ok()?.iter().for_each(|command| unapplied.add(command));
+            Some(unapplied)
+        };
+        self.decoded.get_or_init(decode).as_ref()
+    }
+}

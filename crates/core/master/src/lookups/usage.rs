@@ -1,0 +1,128 @@
+//! What lookups have found, for the totals and the eviction policy. Standbys pass theirs on to the primary.
+
+use std::{mem, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_catalog::{Catalog, Name};
+use kvkeep_eviction::Used;
+use kvkeep_protocol::{
+    KeyDigest, TenantId,
+    admin::Totals,
+    objects::{Found, Lookup},
+};
+
+/// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
+const MAX_UNNOTED_KEYS: usize = 1 << 13;
+
+#[derive(Default)]
+pub(super) struct Usage {
+    pub totals: Totals,
+    hits: Hits,
+}
+
+/// Chains that were read, head first. One that missed at its head is empty.
+#[derive(Default)]
+pub(crate) struct Hits {
+    /// With how many of the copies are theirs.
+    chains: Vec<(TenantId, usize)>,
+    copies: Vec<Used>,
+}
+
+/// A standby's usage. It names keys, since each master keeps a record in a slot of its own choosing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Uses {
+    totals: Box<Totals>,
+    chains: Vec<(TenantId, Vec<KeyDigest>)>,
+}
+
+impl Usage {
+    pub fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], used: &[Used], took: Duration) {
+        self.totals.lookup_took(took);
+        let asked = lookup.asked as usize;
+        if lookup.prefix {
+            // The block that ends a prefix is the cause of every miss behind it.
+            let leading = found.iter().take_while(|found| matches!(found, Found::Hit(_))).count();
+            let hits = leading.min(asked);
+            found.first().into_iter().for_each(|head| self.count_blocks(lookup, head, hits));
+            found.get(leading).into_iter().for_each(|cause| self.count_blocks(lookup, cause, asked - hits));
+        } else {
+            found.iter().take(asked).for_each(|found| self.count_blocks(lookup, found, 1));
+        }
+        match (lookup.probe, lookup.prefix) {
+            (true, _) => {}
+            (false, true) => self.hits.push(tenant, used),
+            (false, false) => by_key(used).for_each(|copies| self.hits.push(tenant, copies)),
+        }
+    }
+
+    fn count_blocks(&mut self, lookup: &Lookup, found: &Found, blocks: usize) {
+        let total = match found {
+            Found::Hit(_) if lookup.probe => return,
+            Found::Hit(_) => &mut self.totals.hits,
+            Found::Miss => &mut self.totals.misses,
+            Found::Later => &mut self.totals.quarantined,
+            Found::Hidden | Found::Unmounted(_) => &mut self.totals.hidden,
+        };
+        *total += blocks as u64;
+    }
+
+    pub fn add(&mut self, totals: &Totals, hits: &Hits) {
+        self.totals.add_lookups(totals);
+        hits.chains().for_each(|(tenant, chain)| self.hits.push(tenant, chain));
+    }
+
+    pub fn take_hits(&mut self) -> Hits {
+        mem::take(&mut self.hits)
+    }
+
+    pub fn take_uses(&mut self) -> Option<Uses> {
+        if self.totals == Totals::default() {
+            return None;
+        }
+        let Self { totals, hits } = mem::take(self);
+        let keys = |chain| by_key(chain).map(|copies| copies[0].key).collect();
+        let chains = hits.chains().map(|(tenant, chain)| (tenant, keys(chain))).collect();
+        Some(Uses { totals: Box::new(totals), chains })
+    }
+}
+
+fn by_key(copies: &[Used]) -> impl Iterator<Item = &[Used]> {
+    copies.chunk_by(|a, b| a.key == b.key)
+}
+
+impl Uses {
+    pub(super) fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    /// The same chains in this master's catalog, less any keys that have gone since.
+    pub(super) fn find(&self, catalog: &Catalog) -> Hits {
+        let names =
+            self.chains.iter().flat_map(|&(tenant, ref keys)| keys.iter().map(move |&key| Name { tenant, key }));
+        let held = catalog.find_all(names);
+        let mut hits = Hits::default();
+        let mut first = 0;
+        for (tenant, keys) in &self.chains {
+            let slots = (first..first + keys.len()).flat_map(|at| held.copies(at));
+            let before = hits.copies.len();
+            hits.copies.extend(slots.map(|&slot| Used::of(catalog, slot)));
+            hits.chains.push((*tenant, hits.copies.len() - before));
+            first += keys.len();
+        }
+        hits
+    }
+}
+
+impl Hits {
+    fn push(&mut self, tenant: TenantId, chain: &[Used]) {
+        if self.copies.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
+            self.chains.push((tenant, chain.len()));
+            self.copies.extend(chain);
+        }
+    }
+
+    pub fn chains(&self) -> impl Iterator<Item = (TenantId, &[Used])> {
+        let mut rest = &self.copies[..];
+        self.chains.iter().filter_map(move |&(tenant, length)| Some((tenant, rest.split_off(..length)?)))
+    }
+}

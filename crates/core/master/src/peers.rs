@@ -1,0 +1,48 @@
+//! What a master says to the others, apart from the polls that lookups make on their own threads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_consensus::PeerMessage;
+use kvkeep_protocol::{Address, Time};
+
+use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ToPeer {
+    Consensus(PeerMessage),
+    /// From the primary.
+    Briefing(Briefing),
+    /// To the primary. A driver may pass it straight to [`Lookups::add_uses`](crate::Lookups::add_uses).
+    Uses(Uses),
+}
+
+impl Master {
+    pub fn peer_message(&mut self, now: Time, from: &Address, message: ToPeer) {
+        match message {
+            ToPeer::Consensus(message) => self.consensus.receive(now, from, message),
+            ToPeer::Briefing(briefing) if self.consensus.primary() == Some(from) => briefing.add_to(&mut self.briefed),
+            ToPeer::Briefing(_) => {}
+            ToPeer::Uses(uses) => self.lookups.add_uses(uses),
+        }
+    }
+
+    pub fn peer_closed(&mut self, now: Time, peer: &Address) {
+        self.consensus.peer_closed(now, peer);
+    }
+
+    /// On the primary. Only a change in some disk's state can't wait for a tick.
+    pub(crate) fn brief_standbys(&mut self, now: Time, is_tick: bool) {
+        let Role::Primary(primary) = &mut self.role else { return };
+        let Some(briefing) = primary.briefing(now, &self.lookups.read(), is_tick) else { return };
+        for to in self.consensus.peers() {
+            self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Briefing(briefing.clone()) });
+        }
+    }
+
+    /// On a standby.
+    pub(crate) fn pass_on_uses(&mut self) {
+        let (Role::Standby, Some(primary)) = (&self.role, self.consensus.primary()) else { return };
+        if let Some(uses) = self.lookups.take_uses() {
+            self.out.effects.push(Effect::SendToPeer { to: primary.clone(), message: ToPeer::Uses(uses) });
+        }
+    }
+}

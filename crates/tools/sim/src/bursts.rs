@@ -1,0 +1,97 @@
+//! Hundreds of clients offer lookups in an open loop, at rates that the masters can take and at rates that they can't.
+
+use std::time::Duration;
+
+use kvkeep_client_core::Call;
+use kvkeep_protocol::probe;
+use rand::Rng;
+
+use crate::{Plan, Violation, world::World};
+
+const ON_TIME: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_secs(3);
+const START_UP: Duration = Duration::from_secs(2);
+const PREFIX: u128 = 32;
+
+/// A spell of load.
+#[derive(Clone, Copy, Debug)]
+pub struct Spell {
+    /// Lookups offered, over what all the masters together could answer if they did nothing else.
+    pub load: f64,
+    pub lasts: Duration,
+    /// What befalls the primary as the spell begins.
+    pub loss: Option<Loss>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Loss {
+    Killed,
+    Frozen,
+}
+
+/// Of the calls that began in one spell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Goodput {
+    pub offered: u64,
+    pub on_time: u64,
+    /// Lookups that the masters were sent during it.
+    pub sent: u64,
+}
+
+/// Each spell's figures, with when it began.
+#[derive(Default)]
+pub struct Spells(Vec<(Duration, Goodput)>);
+
+impl Spells {
+    fn at(&mut self, time: Duration) -> Option<&mut Goodput> {
+        self.0.iter_mut().rfind(|(began, _)| *began <= time).map(|(_, goodput)| goodput)
+    }
+
+    pub fn sent(&mut self, now: Duration) {
+        self.at(now).into_iter().for_each(|goodput| goodput.sent += 1);
+    }
+
+    pub fn answered(&mut self, began: Duration, now: Duration) {
+        self.at(began).into_iter().for_each(|goodput| goodput.on_time += u64::from(now - began <= ON_TIME));
+    }
+}
+
+/// Runs a plan with no faults but the spells' own.
+pub fn run_spells(plan: Plan, spells: &[Spell]) -> Result<Vec<Goodput>, Violation> {
+    let mut world = World::new(plan);
+    world.stormy = false;
+    world.start_all();
+    world.run_for(START_UP);
+    for spell in spells {
+        world.run_spell(spell);
+    }
+    world.spells.0.push((world.now, Goodput::default()));
+    world.run_for(ON_TIME);
+    probe::take_reached();
+    let figures = world.spells.0[..spells.len()].iter().map(|(_, goodput)| *goodput).collect();
+    world.oracle.violation.map_or(Ok(figures), Err)
+}
+
+impl World {
+    fn run_spell(&mut self, spell: &Spell) {
+        if let Some(loss) = spell.loss {
+            let (primary, _) = self.primary().expect("a spell without faults came first");
+            match loss {
+                Loss::Killed => self.kill(primary, false),
+                Loss::Frozen => self.hosts[primary].frozen = true,
+            }
+        }
+        let mean_gap = self.plan.lookup_time.div_f64(spell.load * self.plan.masters as f64);
+        let offered = spell.lasts.div_duration_f64(mean_gap) as u64;
+        self.spells.0.push((self.now, Goodput { offered, ..Goodput::default() }));
+        for _ in 0..offered {
+            let clients = self.client_hosts();
+            // A few clients make most of the calls.
+            let client = clients.start + (clients.len() as f64 * self.rng.random::<f64>().powi(2)) as usize;
+            let call = Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true };
+            let wait = self.up_to(spell.lasts) - Duration::from_micros(1);
+            self.later(wait, move |world| world.call(client, call, TIMEOUT));
+        }
+        self.run_for(spell.lasts);
+    }
+}

@@ -1,0 +1,59 @@
+//! Masters of a finite speed go on doing useful work in any overload, and are back on time when it ends.
+
+use std::time::Duration;
+
+use kvkeep_sim::{Goodput, Loss, Plan, Spell, run_spells};
+use rayon::prelude::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn crowd(seed: u64) -> Plan {
+    Plan {
+        masters: 3,
+        nodes: 1,
+        clients: 600,
+        lender: false,
+        local_cache: false,
+        crowded: true,
+        lookup_time: Duration::from_micros(250),
+        delay: Duration::from_micros(200),
+        disk_delay: Duration::from_millis(1),
+        link_speed: 1 << 30,
+        link_queue: 10_000,
+        faults: Vec::new(),
+        ..Plan::from_seed(seed)
+    }
+}
+
+fn spell(load: f64, lasts: Duration) -> Spell {
+    Spell { load, lasts, loss: None }
+}
+
+fn share(goodput: Goodput) -> f64 {
+    goodput.on_time as f64 / goodput.offered as f64
+}
+
+#[test]
+fn goodput_holds_in_a_burst_and_comes_back_after_it() {
+    // Reading a lookup takes a fifth as long again as answering it.
+    let best = 1.0 / 1.2;
+    [(0, 2.0), (1, 10.0)].into_par_iter().for_each(|(seed, burst)| {
+        let spells = [spell(0.4, SECOND), spell(burst, 2 * SECOND), spell(0.4, SECOND), spell(0.4, SECOND)];
+        let figures = run_spells(crowd(seed), &spells).unwrap();
+        let useful = share(figures[1]) * burst / best;
+        println!("at {burst} times: {useful:.3} of the best, {figures:?}");
+        assert!(share(figures[0]) > 0.999 && share(figures[3]) > 0.99, "{figures:?}");
+        assert!(useful > 0.6, "at {burst} times, {useful} of the best: {figures:?}");
+    });
+}
+
+#[test]
+fn lookups_stay_on_time_through_a_failover_and_it_adds_little_to_the_load() {
+    [Loss::Killed, Loss::Frozen].into_par_iter().for_each(|loss| {
+        let spells = [spell(0.4, SECOND), Spell { loss: Some(loss), ..spell(0.4, SECOND) }, spell(0.4, SECOND)];
+        for goodput in run_spells(crowd(2), &spells).unwrap() {
+            println!("{loss:?}: {goodput:?}");
+            assert!(share(goodput) > 0.99 && goodput.sent < goodput.offered * 6 / 5, "{loss:?}: {goodput:?}");
+        }
+    });
+}
