@@ -5,6 +5,7 @@
 //! What the primary has no time for waits here, where it costs the primary nothing and holds up no lookup.
 
 mod lookups;
+mod pace;
 
 use std::{
     cmp::Reverse,
@@ -20,7 +21,10 @@ use kvkeep_protocol::{
     probe,
 };
 
-use self::lookups::Lookups;
+use self::{
+    lookups::Lookups,
+    pace::{Class, Conditions, Pace},
+};
 use crate::{
     CallId, Effect,
     timing::{Backoff, earliest, millis_after},
@@ -28,6 +32,9 @@ use crate::{
 
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
+/// The two queues.
+const OTHERS: usize = 0;
+const NEW_PUTS: usize = 1;
 
 #[derive(Default)]
 pub(crate) struct Masters {
@@ -35,12 +42,15 @@ pub(crate) struct Masters {
     salt: u64,
     finder: PrimaryFinder,
     primary: Option<(ConnectionId, Epoch)>,
+    conditions: Conditions,
     lookups: Lookups,
+    /// Of reserves.
+    pace: Pace,
     /// By the id that the call knows, which is never sent.
     asks: BTreeMap<RequestId, Ask>,
     /// From the id of each sending that may still be answered to its ask.
     sendings: BTreeMap<RequestId, RequestId>,
-    /// New puts, and all else. The primary may turn the first away while it takes the second.
+    /// The primary may turn new puts away while it takes all else.
     queues: [Queue; 2],
     last_id: u64,
 }
@@ -60,6 +70,7 @@ struct Ask {
     call: CallId,
     request: Request,
     began: Time,
+    sent: Time,
     sending: Option<RequestId>,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
@@ -67,7 +78,7 @@ struct Ask {
 
 impl Ask {
     fn queue(&self) -> usize {
-        usize::from(matches!(self.request, Request::Reserve(_)))
+        if matches!(self.request, Request::Reserve(_)) { NEW_PUTS } else { OTHERS }
     }
 
     /// The request, less the part of its deadline that has passed here.
@@ -118,12 +129,14 @@ impl Masters {
         standbys.sort_by_key(|(_, announce)| &announce.sender);
         let first = (self.salt as usize).checked_rem(standbys.len()).unwrap_or(0);
         standbys.rotate_left(first);
-        let is_crowded = primary.iter().any(|(_, announce)| announce.crowded);
-        let order = if is_crowded { [standbys, primary] } else { [primary, standbys] };
+        let order = if self.conditions.is_crowded { [standbys, primary] } else { [primary, standbys] };
         order.into_iter().flatten().map(|(link, _)| link).collect()
     }
 
     fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
+        if self.finder.primary().is_some() {
+            self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.crowded);
+        }
         self.lookups.follow(&self.preference(), changed);
         if self.primary != self.finder.primary() {
             self.primary = self.finder.primary();
@@ -145,7 +158,7 @@ impl Masters {
         if let Request::Lookup(lookup) = request {
             self.lookups.begin(now, id, call, lookup);
         } else {
-            self.enqueue(id, Ask { call, request, began: now, sending: None, resent: false });
+            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, resent: false });
             self.send_due(now, out);
         }
         id
@@ -189,12 +202,17 @@ impl Masters {
             self.queues[self.asks[self.sendings.get(&sending)?].queue()].shut = REQUEST_WINDOW;
             return None;
         }
-        let Some(id) = self.sendings.remove(&sending) else { return self.lookups.replied(now, from, sending, reply) };
+        let Some(id) = self.sendings.remove(&sending) else {
+            return self.lookups.replied(now, from, sending, reply, &mut self.conditions);
+        };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             (queue.shut, queue.backoff) = (queue.shut.saturating_sub(keys), Backoff::default());
+            if ask.queue() == NEW_PUTS && self.pace.answered(now, ask.sent, Class::NewPut, &mut self.conditions) {
+                queue.shut = REQUEST_WINDOW;
+            }
             return Some(Answered { call: ask.call, id, reply, resent: ask.resent });
         }
         queue.shut = REQUEST_WINDOW;
@@ -213,8 +231,8 @@ impl Masters {
     /// A window that is shut still lets one request through at a time.
     fn send_due(&mut self, now: Time, out: &mut Vec<Effect>) {
         let Some((primary, _)) = self.primary else { return };
-        for queue in &mut self.queues {
-            queue.retry_at = queue.backoff.pending(now);
+        for (number, queue) in self.queues.iter_mut().enumerate() {
+            queue.retry_at = queue.backoff.pending(now).max(self.pace.resting(now).filter(|_| number == NEW_PUTS));
             while queue.retry_at.is_none()
                 && queue.sent_keys + queue.shut <= REQUEST_WINDOW
                 && let Some((_, id)) = queue.unsent.pop_first()
@@ -222,6 +240,7 @@ impl Masters {
                 let ask = self.asks.get_mut(&id).expect("a forgotten ask leaves its queue");
                 queue.sent_keys += ask.request.batch_len();
                 let sending = *ask.sending.insert(next_id(&mut self.last_id));
+                ask.sent = now;
                 self.sendings.insert(sending, id);
                 out.push(Effect::Send(primary, ToMaster::Request(sending, ask.to_send(now))));
             }

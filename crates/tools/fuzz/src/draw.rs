@@ -58,7 +58,7 @@ impl Draw {
 
     pub fn lookup(&mut self, keys: Vec<KeyDigest>) -> Lookup {
         let (prefix, probe) = self.0.random();
-        Lookup { keys, prefix, probe, asked: self.number() as u32 }
+        Lookup { keys, prefix, probe, asked: self.number() as u32, wait_ms: 1000, yields: false }
     }
 
     pub fn request(&mut self, disks: &[NamespaceId], address_of: impl Fn(NamespaceId) -> Address) -> Request {

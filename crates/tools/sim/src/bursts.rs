@@ -81,7 +81,8 @@ impl World {
                 Loss::Frozen => self.hosts[primary].frozen = true,
             }
         }
-        let mean_gap = self.plan.lookup_time.div_f64(spell.load * self.plan.masters as f64);
+        let mean_gap =
+            self.plan.lookup_time.max(self.plan.shared_link_time).div_f64(spell.load * self.plan.masters as f64);
         let offered = spell.lasts.div_duration_f64(mean_gap) as u64;
         self.spells.0.push((self.now, Goodput { offered, ..Goodput::default() }));
         for _ in 0..offered {

@@ -39,6 +39,8 @@ struct Link {
 #[derive(Default)]
 pub struct Links {
     all: BTreeMap<ConnectionId, Link>,
+    /// When the link into each master's machine will have carried all that it holds.
+    shared_busy_until: BTreeMap<HostId, Duration>,
 }
 
 impl World {
@@ -64,6 +66,10 @@ impl World {
 
     pub fn send_up(&mut self, id: ConnectionId, message: ToMaster) {
         if let Some(wait) = self.queue(id, 0, &message) {
+            let master = self.link(id).master.host;
+            let busy_until = self.links.shared_busy_until.entry(master).or_default();
+            *busy_until = self.now.max(*busy_until) + self.plan.shared_link_time;
+            let wait = wait.max(*busy_until - self.now);
             self.push_up(id, Segment::Message(message), wait);
         }
     }

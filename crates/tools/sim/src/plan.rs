@@ -39,6 +39,8 @@ pub struct Plan {
     pub link_speed: u64,
     /// The messages that a link holds. One that is cut or frozen for a few seconds reaches that, and closes.
     pub link_queue: usize,
+    /// What each message from a client takes on the link into a master's machine, which all its clients share.
+    pub shared_link_time: Duration,
     /// What answering one lookup takes a master.
     pub lookup_time: Duration,
     /// Whether the primary sends its clients to the standbys.
@@ -100,6 +102,7 @@ impl Plan {
             wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
             removes: rng.random_ratio(4, 5),
             link_queue: 200,
+            shared_link_time: Duration::ZERO,
             lookup_time: us(any(rng, &[10, 10, 2000])),
             crowded: rng.random_ratio(2, 3),
         };

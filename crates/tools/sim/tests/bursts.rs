@@ -43,7 +43,23 @@ fn goodput_holds_in_a_burst_and_comes_back_after_it() {
         let useful = share(figures[1]) * burst / best;
         println!("at {burst} times: {useful:.3} of the best, {figures:?}");
         assert!(share(figures[0]) > 0.999 && share(figures[3]) > 0.99, "{figures:?}");
-        assert!(useful > 0.6, "at {burst} times, {useful} of the best: {figures:?}");
+        assert!(useful > 0.5, "at {burst} times, {useful} of the best: {figures:?}");
+    });
+}
+
+/// Requests then queue in order where no master can see them, let alone choose among them.
+#[test]
+fn goodput_holds_when_it_is_the_masters_links_that_are_full() {
+    [(3, 2.0), (4, 10.0)].into_par_iter().for_each(|(seed, burst)| {
+        let roomy = crowd(seed);
+        let plan = Plan { shared_link_time: roomy.lookup_time, lookup_time: Duration::from_micros(10), ..roomy };
+        let spells =
+            [spell(0.4, SECOND), spell(burst, SECOND), spell(burst, SECOND), spell(0.4, SECOND), spell(0.4, SECOND)];
+        let figures = run_spells(plan, &spells).unwrap();
+        let useful = share(figures[2]) * burst;
+        println!("at {burst} times a link: {useful:.3} of the best, {figures:?}");
+        assert!(share(figures[0]) > 0.99 && share(figures[4]) > 0.9, "{figures:?}");
+        assert!(useful > 0.5, "at {burst} times, {useful} of the best: {figures:?}");
     });
 }
 

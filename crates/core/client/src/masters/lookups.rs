@@ -17,11 +17,12 @@ use kvkeep_protocol::{
     probe,
 };
 
-use super::Answered;
+use super::{
+    Answered,
+    pace::{Class, Conditions, Pace},
+};
 use crate::{CallId, Effect, timing::millis_after};
 
-/// A master is late after this long, or after four usual round trips if that is longer.
-const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 /// A lookup that has waited here for half of a load's 100 ms yields to those that can still be on time.
 const STALE_AFTER: Duration = Duration::from_millis(50);
 /// With this many batches under way, new lookups gather for the next. So the slower the master, the larger the batches.
@@ -44,7 +45,6 @@ pub(super) struct Lookups {
     masters: Vec<Master>,
     /// How much of [`MAX_BUDGET`] is used up.
     spent: u32,
-    round_trip: Duration,
     wake_at: Option<Time>,
 }
 
@@ -58,6 +58,8 @@ struct Master {
     connection: ConnectionId,
     /// Oldest first. A master replies to every lookup, so each stays until it has, even if its call has ended.
     batches: Vec<Batch>,
+    pace: Pace,
+    yielding_pace: Pace,
     shunned_until: Time,
     /// The weight that may be under way in timely lookups, and in those that yield. Each grows with every quick answer,
     /// and falls to one lookup at a late one. So what the master has no time for stays here.
@@ -98,13 +100,33 @@ impl Batch {
 
 impl Master {
     fn new(connection: ConnectionId) -> Self {
-        Self { connection, batches: Vec::new(), shunned_until: Time::default(), windows: [LOOKUP_WINDOW, 1] }
+        Self {
+            connection,
+            batches: Vec::new(),
+            pace: Pace::default(),
+            yielding_pace: Pace::default(),
+            shunned_until: Time::default(),
+            windows: [LOOKUP_WINDOW, 1],
+        }
     }
 
-    fn is_late(&self, now: Time, patience: Duration) -> bool {
+    fn is_late(&self, now: Time) -> bool {
+        let patience = self.pace.patience();
         let is_late =
             |batch: &Batch| if batch.yields { batch.lost_at(patience) } else { batch.late_at(patience) } <= now;
-        self.batches.iter().any(is_late)
+        self.batches.iter().any(is_late) || self.pace.resting(now).is_some()
+    }
+
+    /// The times at which it may become late, or be fit again.
+    fn alarms(&self, now: Time) -> impl Iterator<Item = Time> {
+        let patience = self.pace.patience();
+        let times = self.batches.iter().flat_map(move |batch| [batch.late_at(patience), batch.lost_at(patience)]);
+        times.filter(move |&time| time > now).chain(self.pace.resting(now)).chain(self.holds_back_until(now))
+    }
+
+    /// Lookups that yield stay away for longer after slow answers, so that they leave a full link to the others.
+    fn holds_back_until(&self, now: Time) -> Option<Time> {
+        self.pace.wary(now).max(self.yielding_pace.wary(now))
     }
 
     fn owes(&self, id: RequestId) -> bool {
@@ -175,13 +197,9 @@ impl Lookups {
         }
     }
 
-    fn patience(&self) -> Duration {
-        LEAST_PATIENCE.max(4 * self.round_trip)
-    }
-
     /// The best master that is not late, and is not the one at `except`.
     fn choose(&self, now: Time, except: Option<usize>) -> Option<usize> {
-        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now, self.patience());
+        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now);
         (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
     }
 
@@ -193,12 +211,12 @@ impl Lookups {
         }
         if let Some(at) = self.choose(now, None) {
             while self.send_batch(now, at, false, out) {}
-            self.send_batch(now, at, true, out);
+            if self.masters[at].holds_back_until(now).is_none() {
+                self.send_batch(now, at, true, out);
+            }
         }
-        let patience = self.patience();
-        let batches = self.masters.iter().flat_map(|master| &master.batches);
-        let times = batches.flat_map(|batch| [batch.late_at(patience), batch.lost_at(patience)]);
-        self.wake_at = times.filter(|&time| time > now && !self.pending.is_empty()).min();
+        self.wake_at =
+            self.masters.iter().flat_map(|master| master.alarms(now)).min().filter(|_| !self.pending.is_empty());
     }
 
     /// Returns whether there was anything to send, and room for it.
@@ -221,8 +239,8 @@ impl Lookups {
     }
 
     fn resend_late_batches(&mut self, now: Time, out: &mut Vec<Effect>) {
-        let patience = self.patience();
         for from in 0..self.masters.len() {
+            let patience = self.masters[from].pace.patience();
             for at in 0..self.masters[from].batches.len() {
                 let batch = &self.masters[from].batches[at];
                 let is_affordable = self.spent + RESEND_COST <= MAX_BUDGET || batch.lost_at(patience) <= now;
@@ -256,8 +274,14 @@ impl Lookups {
         }
     }
 
-    pub fn replied(&mut self, now: Time, from: ConnectionId, id: RequestId, reply: Reply) -> Option<Answered> {
-        let patience = self.patience();
+    pub fn replied(
+        &mut self,
+        now: Time,
+        from: ConnectionId,
+        id: RequestId,
+        reply: Reply,
+        conditions: &mut Conditions,
+    ) -> Option<Answered> {
         let master = self.masters.iter_mut().find(|master| master.connection == from)?;
         let at = master.batches.iter().position(|batch| batch.owed.contains_key(&id))?;
         let batch = &mut master.batches[at];
@@ -265,10 +289,14 @@ impl Lookups {
         batch.weight -= weight;
         let took = now - batch.sent;
         let window = &mut master.windows[usize::from(batch.yields)];
-        *window = if took < patience { LOOKUP_WINDOW.min(*window + weight) } else { 1 };
-        if batch.owed.is_empty() && !master.batches.remove(at).yields {
-            // It rises slowly and falls at once, so that it tells of the network and not of a queue.
-            self.round_trip = took.min((3 * self.round_trip + took.min(patience)) / 4);
+        *window = if took < master.pace.patience() { LOOKUP_WINDOW.min(*window + weight) } else { 1 };
+        if batch.owed.is_empty() {
+            let batch = master.batches.remove(at);
+            if batch.yields {
+                master.yielding_pace.answered(now, batch.sent, Class::Yielding, conditions);
+            } else {
+                master.pace.answered(now, batch.sent, Class::Timely, conditions);
+            }
         }
         if reply == Reply::Overloaded {
             master.shunned_until = now + SHUNNED_FOR;

@@ -121,6 +121,7 @@ fn a_primary_that_is_always_slow_soon_draws_no_load_to_the_standbys() {
     let standbys_are_asked = |stage: &mut Stage| {
         exists(stage);
         stage.wait_ms(300);
+        stage.sent.retain(|sent| matches!(sent.request, Request::Lookup(_)));
         let count = stage.sent.len();
         (0..count).for_each(|_| _ = stage.answer(miss()));
         count > 1
