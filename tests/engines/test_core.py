@@ -10,7 +10,7 @@ import torch
 from kvkeep.adapter.identity import Keyspace, Unsupported, require_version
 from kvkeep.adapter.settings import Settings
 from kvkeep.adapter.tensors import digest_tensors
-from kvkeep.adapter.weights import served_weights
+from kvkeep.adapter.weights import TouchedWeights, served_weights
 
 
 def test_importing_kvkeep_imports_no_engine():
@@ -79,12 +79,16 @@ def test_weights_on_the_hub_count_by_commit(tmp_path):
         assert identify("acme/chat", download_dir=str(tmp_path))[0] == f"acme/chat@{commit}"
 
 
-def test_unknown_weights_are_refused_unless_named(tmp_path):
-    with pytest.raises(Unsupported, match="no weight files"):
-        identify(tmp_path)
+@pytest.mark.parametrize("model_id", [None, "v7"])
+def test_no_name_stands_in_for_files_that_were_touched(tmp_path, model_id):
+    with pytest.raises(TouchedWeights, match="no weight files"):
+        identify(tmp_path, model_id=model_id)
     (tmp_path / "model.safetensors").write_bytes(b"weights")
-    with pytest.raises(Unsupported, match="changed after the engine started"):
-        identify(tmp_path, started=time.time() - 60)
+    with pytest.raises(TouchedWeights, match="changed after the engine started"):
+        identify(tmp_path, started=time.time() - 60, model_id=model_id)
+
+
+def test_unknown_weights_are_refused_unless_named(tmp_path):
     with pytest.raises(Unsupported, match="dummy"):
         identify(tmp_path, load_format="dummy")
     with pytest.raises(Unsupported, match="model_id"):

@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 import torch
 import vllm_models as models
-from harness import PATIENT, Cluster, Vllm, assert_same, end, free_port, launch, tokens, wait_for
+from harness import PATIENT, Cluster, Vllm, end, free_port, launch, together, tokens, wait_for
 from router import Router
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
@@ -97,18 +97,25 @@ def count(metrics, name):
 def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", model=None, **env):
     connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
     connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
-    flags = [*flags, "--dtype", "float32", "--no-enable-prefix-caching"]
+    flags = [*flags, "--dtype", "bfloat16", "--no-enable-prefix-caching"]
+    # Rounding depends on where a step starts. With one of LMCache's chunks in each, a hit moves no step's start.
+    flags += ["--max-num-batched-tokens", "256", "--max-num-seqs", "8"]
     flags += [] if model else ["--skip-tokenizer-init", "--enable-lora"]
     flags += ["--kv-transfer-config", json.dumps(connector)]
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
     return Vllm(folder / "vllm.log", {}, *flags, model=model or models.llama(folder / "model"), env=env)
 
 
-def miss_then_hit(cluster, server, prompt, **fields):
+def assert_same(answer, expected):
+    """To the last bit."""
+    assert (answer["token_ids"], answer["logprobs"]) == (expected["token_ids"], expected["logprobs"])
+
+
+def miss_then_hit(cluster, server, prompt, objects=2, **fields):
     before = len(cluster.objects())
     expected, cold = server.ask(prompt, **fields)
     assert cold == 0
-    cluster.wait_for_objects(before + 2)
+    cluster.wait_for_objects(before + objects)
     answer, warm = server.ask(prompt, **fields)
     assert warm == 512
     assert_same(answer, expected)
@@ -165,7 +172,25 @@ def test_our_connector_knows_images_and_embeddings_by_their_contents(cluster, lm
             expected, loaded = models.ask_about(server, seed)
             assert loaded == 0
             cluster.wait_for_objects(before + 1)
-            assert models.ask_about(server, seed) == (pytest.approx(expected, abs=1e-3), 256)
+            assert models.ask_about(server, seed) == (expected, 256)
+
+
+def test_our_connector_keeps_stages_and_shards_apart(cluster, lmcache_server, tmp_path):
+    """Each of two workers holds half of the state either way, so LMCache gives their chunks the same keys and size."""
+    model, prompt = models.llama(tmp_path / "model", num_hidden_layers=4), tokens(3, 600)
+
+    def serve(split, port):
+        (tmp_path / split).mkdir()
+        flags = ("--skip-tokenizer-init", "--worker-cls", "vllm_pipeline.Worker", split, "2")
+        return vllm(tmp_path / split, port, *flags, model=model)
+
+    # One LMCache server can't hold both, as it keeps one layout for each model and number of workers.
+    with (
+        serving(tmp_path, {"masters": cluster.masters, **PATIENT}) as (other_port, _),
+        together(serve("-tp", lmcache_server[0]), serve("-pp", other_port)) as servers,
+    ):
+        for server in servers:
+            miss_then_hit(cluster, server, prompt, objects=4)
 
 
 def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
@@ -332,3 +357,16 @@ def test_lookups_stop_waiting_once_the_masters_are_gone(tmp_path, caplog):
 def test_refuses_to_start_without_a_model_id(dead_options):
     with pytest.raises(Unsupported, match="model_id"):
         Connector(**dead_options)
+
+
+def test_an_engine_that_spans_several_servers_is_refused():
+    from lmcache.integration.vllm.vllm_multi_process_adapter import ParallelStrategy
+
+    from kvkeep.lmcache.vllm import require_one_server
+
+    ranks = [ParallelStrategy(False, 2, rank, tp_size=2, pp_size=1, n_servers=2) for rank in (0, 1)]
+    assert {(rank.kv_world_size, rank.kv_worker_id) for rank in ranks} == {(1, 0)}
+    require_one_server({"lmcache.mp.server_urls": "tcp://a:1,"})
+    for urls in "tcp://a:1,tcp://b:1", ["tcp://a:1", "tcp://b:1"]:
+        with pytest.raises(Unsupported, match="server_urls"):
+            require_one_server({"lmcache.mp.server_urls": urls})

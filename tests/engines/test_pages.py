@@ -1,4 +1,4 @@
-"""Pages to and from a real cluster: on the CPU, through lanes on modelled streams, and on a GPU if there is one.
+"""Pages to and from a real cluster: on the CPU, through lanes on modelled streams, and with --gpu on a GPU.
 
 Every test compares all the bytes of the pool, those that no transfer should touch included.
 """
@@ -23,7 +23,7 @@ from kvkeep.adapter.identity import Keyspace
 from kvkeep.adapter.pages import DISCARD, Pages, stack_layers
 from kvkeep.adapter.store import Settings, Store
 
-GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
+GPU = pytest.param("cuda", marks=pytest.mark.gpu)
 on_gpu = pytest.mark.parametrize("site", [GPU], indirect=True)
 in_lanes = pytest.mark.parametrize("site", ["modelled", GPU], indirect=True)
 
@@ -469,8 +469,7 @@ def test_a_pool_past_32_bit_offsets(site):
         return stack_layers(list(layers.unflatten(2, (2, 16, 64))), PAGES)
 
     size = 3 * PAGES * (128 << 20)
-    if torch.cuda.mem_get_info()[0] < 1.1 * size:
-        pytest.skip("needs 40 GiB on the GPU")
+    assert torch.cuda.mem_get_info()[0] > 1.1 * size, "this needs 40 GiB on the GPU"
     # Only the pages are ever read, so the rest needs no contents.
     far = Pool(site.device)
     far.raw, far.layout = torch.empty(size, dtype=torch.uint8, device="cuda"), spread

@@ -5,6 +5,9 @@ import sys
 
 import pytest
 import torch
+from settings_review import assert_reviewed, variables_left_out
+from sglang.srt.arg_groups.arg_utils import record_fields
+from sglang.srt.environ import EnvField, Envs
 from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorageConfig,
@@ -17,8 +20,10 @@ from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.server_args import ServerArgs
 
 from kvkeep.adapter.identity import Unsupported
+from kvkeep.sglang.identity import describe_arguments
 
 KEYS = [f"{page:064x}" for page in range(4)]
 
@@ -201,3 +206,14 @@ def test_the_messages_that_count_as_harmless_exist():
     from kvkeep.sglang.server import _HARMLESS
 
     assert set(vars(io_struct)) >= _HARMLESS
+
+
+def test_each_argument_and_variable_is_in_the_key_or_reviewed():
+    def key(**arguments):
+        return describe_arguments(arguments, has_draft=True).digest("test")
+
+    arguments = [field.name for field in record_fields(ServerArgs)]
+    variables = [name for name, field in vars(Envs).items() if isinstance(field, EnvField)]
+    assert min(len(arguments), len(variables)) > 500
+    left_out = [name for name in [*arguments, "added_by_a_new_release"] if key(**{name: 1}) == key(**{name: 2})]
+    assert_reviewed("sglang", [*left_out, *variables_left_out([*variables, "SGLANG_ADDED_BY_A_NEW_RELEASE"], key)])

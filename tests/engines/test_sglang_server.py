@@ -10,6 +10,8 @@ from harness import PATIENT, tiny_model, tokens, wait_for
 from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
+LORA = ["--enable-lora", "--max-lora-rank", "8", "--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
+
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
@@ -18,13 +20,15 @@ def folder(tmp_path_factory):
 
 @pytest.fixture(scope="class")
 def pair(cluster, folder):
-    """Two servers, each with its own copy of one model."""
+    """Two servers, each with its own copy of one model, and its own sizes."""
     options = {"masters": cluster.masters, **PATIENT}
-    flags = ["--enable-lora", "--max-lora-rank", "8"]
-    flags += ["--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
     for name in "ab":
         tiny_model().save_pretrained(folder / name)
-    with running(*(Sglang(folder / f"{name}.log", folder / name, options, *flags) for name in "ab")) as servers:
+    other = ["--max-total-tokens", "6400", "--max-running-requests", "5", "--context-length", "3000"]
+    other += ["--hicache-ratio", "3", "--schedule-policy", "lpm", "--log-requests", "--chunked-prefill-size", "2048"]
+    a = Sglang(folder / "a.log", folder / "a", options, *LORA)
+    b = Sglang(folder / "b.log", folder / "b", options, *LORA, *other, SGLANG_ROUTER_SERVICE_HOST="127.0.0.1")
+    with running(a, b) as servers:
         yield servers
 
 
@@ -37,6 +41,16 @@ class TestFullAttention:
         [ours], [theirs] = (re.findall(r"kvkeep: reached the masters .* key space (\w+)", s.log()) for s in pair)
         assert ours == theirs
         b.fill(prompt, cache_salt="another user")
+
+    def test_a_server_that_hooks_steer_shares_nothing(self, pair, cluster, folder):
+        (a, _), prompt, later = pair, tokens(9, LENGTH), tokens(10, LENGTH)
+        hooks = [{"target_modules": ["*.0.mlp"], "hook_factory": "steering:scale_output", "config": {"factor": 2}}]
+        options, flags = {"masters": cluster.masters, **PATIENT}, [*LORA, "--forward-hooks", json.dumps(hooks)]
+        with running(Sglang(folder / "steered.log", folder / "a", options, *flags)) as (steered,):
+            assert not torch.allclose(steered.fill(prompt), a.fill(prompt), atol=0.01)
+            a.fill(later)
+            steered.fill(later)
+            assert "as it has a hook or patch on model0.model.layers.0.mlp" in steered.log()
 
     def test_adapters_loaded_at_run_time_are_known_by_their_contents(self, pair, folder):
         from peft import LoraConfig, get_peft_model

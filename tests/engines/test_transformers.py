@@ -5,21 +5,24 @@ import functools
 import pickle
 import subprocess
 import sys
+import types
 from pathlib import Path
 from unittest import mock
 
+import numpy
 import pytest
 import torch
 import transformers
 from harness import byte_tokenizer, tiny_model, tokens, wait_for
 from transformers import DynamicCache, MistralConfig, MistralForCausalLM
 
-from kvkeep import Client, InvalidBufferError
+from kvkeep import Client, InvalidBufferError, Status
 from kvkeep.adapter.counters import counters
-from kvkeep.adapter.identity import Unsupported
+from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.transformers import PrefixCache, PrefixMismatch
+from kvkeep.transformers.model_state import ModelState
 
-GPU = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU"))
+GPU = pytest.param("cuda", marks=pytest.mark.gpu)
 PROMPT = tokens(0, 400)
 
 
@@ -109,6 +112,118 @@ def test_switching_adapters_misses(options):
         assert run(model, cache)[0] == 384
 
 
+def assert_only_equals_share(options, make, values):
+    """`make(value)` gives a model. Each value's misses the others' state, and hits that of a model made like it."""
+    answers = [run_once(make(value), options) for value in values]
+    assert [loaded for loaded, _ in answers] == [0] * len(values)
+    assert not torch.allclose(answers[0][1], answers[1][1], atol=1e-3)
+    assert run_once(make(values[0]), options)[0] == 384
+
+
+def test_packed_weights_count_by_their_values(options):
+    def quantised(change):
+        model = tiny_model()
+        model.model.layers[0].self_attn.v_proj.weight.data[:20] += change
+        return torch.ao.quantization.quantize_dynamic(model, {torch.nn.Linear})
+
+    assert_only_equals_share(options, quantised, [0, 0.05])
+
+
+def test_each_setting_of_an_adapter_counts(options):
+    from peft import FourierFTConfig, get_peft_model
+
+    def adapted(scaling):
+        config = FourierFTConfig(target_modules=["v_proj"], scaling=scaling, task_type="CAUSAL_LM")
+        return get_peft_model(tiny_model(), config).eval()
+
+    assert_only_equals_share(options, adapted, [150.0, 300.0])
+
+
+class Steered(torch.nn.Module):
+    """Keeps what decides its output in places that `state_dict` knows nothing of."""
+
+    def __init__(self, inner, holder):
+        super().__init__()
+        self.inner, self._holder = inner, holder
+
+    def forward(self, hidden):
+        return self.inner(hidden) * float(self._holder[1](self._holder[0]))
+
+
+HOLDERS = {
+    "a tensor": lambda factor: (torch.tensor(factor), float),
+    "an array": lambda factor: (numpy.array(factor), float),
+    "a string": lambda factor: (str(factor), float),
+    "an object": lambda factor: (types.SimpleNamespace(parts={"factor": [factor]}), lambda it: it.parts["factor"][0]),
+    "a closure": lambda factor: (None, lambda _: factor),
+    "code": lambda factor: (None, (lambda _: 1.0) if factor == 1 else (lambda _: 2.0)),
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_whatever_a_module_holds_counts(options, holder):
+    def steered(factor):
+        model = tiny_model()
+        model.model.layers[0].mlp = Steered(model.model.layers[0].mlp, HOLDERS[holder](factor))
+        return model.eval()
+
+    assert_only_equals_share(options, steered, [1.0, 2.0])
+
+
+def test_a_patch_on_a_class_counts(options):
+    run_once(tiny_model(), options)
+    with mock.patch.object(type(tiny_model().model.layers[0].mlp), "forward", lambda self, hidden: hidden):
+        assert run_once(tiny_model(), options)[0] == 0
+    assert run_once(tiny_model(), options)[0] == 384
+
+
+def test_one_checkpoint_is_shared_from_any_folder(options, tmp_path):
+    loaded = []
+    for name, temperature in ("here", 0.5), ("there", 0.9):
+        tiny_model().save_pretrained(tmp_path / name)
+        model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / name)
+        model.generation_config.temperature = temperature
+        loaded.append(run_once(model, options)[0])
+    assert loaded == [0, 384]
+
+
+def test_each_field_of_the_configuration_is_in_the_key_or_reviewed():
+    model = tiny_model()
+    state = ModelState(model, Keyspace())
+    before, left_out = state.keyspace(), set()
+    for name in [*vars(model.config), "added_by_a_new_release"]:
+        with mock.patch.dict(vars(model.config), {name: "changed"}):
+            if state.keyspace() == before:
+                left_out.add(name)
+    assert left_out <= {"_name_or_path", "_commit_hash", "transformers_version"}
+
+
+def test_attention_that_is_not_causal_is_refused(dead_options):
+    with pytest.raises(Unsupported, match="is_causal=False"):
+        PrefixCache(tiny_model(is_causal=False), **dead_options)
+    model = tiny_model()
+    with PrefixCache(model, **dead_options) as cache:
+        model.model.layers[2].self_attn.is_causal = False
+        with pytest.raises(Unsupported, match=r"layers\.2\.self_attn is not causal"):
+            cache.load(PROMPT)
+
+    def attend_to_all(module, query, key, value, attention_mask, **_):
+        output = torch.nn.functional.scaled_dot_product_attention(query, key, value, enable_gqa=True)
+        return output.transpose(1, 2), None
+
+    # Only trying the model out shows this one.
+    transformers.AttentionInterface.register("all", attend_to_all)
+    with pytest.raises(Unsupported, match="not causal: in layer 1"):
+        PrefixCache(tiny_model(attn_implementation="all"), **dead_options)
+
+
+def test_state_that_cannot_be_hashed_is_refused_by_name(dead_options):
+    model = tiny_model()
+    model.model.layers[1].mlp.noise = (number for number in range(3))
+    with pytest.raises(Unsupported, match=r"can't hash model\.model\.layers\.1\.mlp\.noise"):
+        PrefixCache(model, **dead_options)
+
+
 IDS = torch.tensor([PROMPT])
 GREEDY = {"max_new_tokens": 8, "do_sample": False, "output_logits": True, "return_dict_in_generate": True}
 
@@ -168,14 +283,14 @@ def test_every_way_to_generate_gives_its_uncached_output(options, name):
 
 @pytest.mark.parametrize("arguments", [{}, {"prompt_lookup_num_tokens": 3}, {"num_beams": 2}])
 def test_a_hit_is_not_computed_again(options, arguments):
-    model, fed = tiny_model(), []
+    model = tiny_model()
     with PrefixCache(model, **options) as cache:
         run(model, cache)
-        embed = model.model.embed_tokens
-        # A hook would turn caching off.
-        embed.__class__ = type("Embedding", (type(embed),), {"__call__": lambda m, x: fed.append(x) or m.forward(x)})
-        model.generate(IDS, past_key_values=cache.load(IDS), **GREEDY, **arguments)
-    assert 16 <= fed[0].shape[1] <= 16 + 3
+        past = cache.load(IDS)
+        # A hook would turn caching off, and another class would change the keys.
+        with mock.patch("torch.embedding", wraps=torch.embedding) as embed:
+            model.generate(IDS, past_key_values=past, **GREEDY, **arguments)
+    assert 16 <= embed.call_args_list[0].args[1].shape[1] <= 16 + 3
 
 
 @pytest.mark.parametrize("name", ["x", "__base__"])
@@ -326,6 +441,18 @@ def test_a_copy_of_a_guarded_model_runs_its_own_weights(dead_options):
     twin = copy.deepcopy(model)
     twin.load_state_dict(tiny_model(1).state_dict())
     assert_same_output(twin.generate(IDS, **GREEDY), tiny_model(1).generate(IDS, **GREEDY))
+
+
+def test_the_client_takes_torch_tensors(options):
+    layers = torch.randn(4, 2, 64, 128).to(torch.bfloat16)
+    loaded = torch.zeros_like(layers)
+    with Client(options["masters"], options["tenant"], 60) as client:
+        assert client.put("block", list(layers[:, 1])) is Status.SAVED
+        assert client.load_prefix(["block"], [list(loaded[:, 0])]) == 1
+        assert torch.equal(loaded[:, 0], layers[:, 1]) and not loaded[:, 1].any()
+        for tensor in layers[:, 1], torch.zeros(4, device="meta"), torch.eye(4).to_sparse():
+            with pytest.raises(InvalidBufferError):
+                client.put("refused", tensor)
 
 
 def test_the_client_refuses_a_tensor_whose_memory_is_not_its_values(options):

@@ -23,6 +23,7 @@ from kvkeep.vllm import KvkeepConnector, identity
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Load, Plan, Save, Transfer
+from kvkeep.vllm.weights import identify_weights
 
 BLOCKS = 16
 
@@ -53,8 +54,8 @@ def cache(layout="LBHNC", replicas=1, **changes):
     return KVCacheConfig(BLOCKS, [], groups, kv_cache_layout=layout, kv_tp_replicas=replicas)
 
 
-def model_key(config, model_id=None):
-    return identity.model_keyspace(config, identity.checkpoint(config, config.model_config, model_id), model_id)
+def model_key(config, model_id=None, executor=None):
+    return identity.model_keyspace(config, identify_weights(config, model_id, executor))
 
 
 def test_each_fact_of_the_model_makes_another_key(config):
@@ -72,6 +73,17 @@ def test_each_fact_of_the_model_makes_another_key(config):
         setattr(part, name, value)
         keys.append(model_key(config))
     assert len(set(keys)) == len(keys)
+
+
+@pytest.mark.parametrize("model_id", [None, "a name"])
+def test_files_that_were_touched_give_way_to_the_tensors(config, tmp_path, model_id):
+    def key(files, memory):
+        tiny_model(files).save_pretrained(tmp_path)
+        config.model_config.model = str(tmp_path)
+        worker = SimpleNamespace(get_model=lambda: tiny_model(memory), get_draft_model=lambda: None)
+        return model_key(config, model_id, SimpleNamespace(collective_rpc=lambda call: [call(worker)]))
+
+    assert key(files=0, memory=0) == key(files=1, memory=0) != key(files=1, memory=1)
 
 
 def test_a_draft_model_counts_by_its_weights(config, tmp_path):
@@ -111,6 +123,7 @@ def test_refuses_what_it_cannot_cache(config, dead_options):
     # In the reverse of the order in which they are checked, since each change stays.
     for part, name, value, reason in [
         (config.scheduler_config, "scheduler_cls", "PrefixLMScheduler", "plain prefix"),
+        (config.attention_config, "use_non_causal", True, "use_non_causal"),
         (config.cache_config, "prefix_caching_hash_algo", "xxhash", "collide"),
         (config.parallel_config, "decode_context_parallel_size", 2, "context parallelism"),
     ]:

@@ -37,7 +37,7 @@ def test_sliding_window(tmp_path, cluster, options):
 
         wait_for(load_fails, "a load that finds the damage")
     with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
-        assert capacity(plain) == capacity(second)
+        assert capacity(plain) == capacity(first)
         assert_same(answer, plain.complete(branch))
 
 
@@ -102,4 +102,4 @@ def test_mamba_hybrid(tmp_path, options):
         assert loaded == block
         assert_same(answer, first.complete(branches[1]))
     with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
-        assert capacity(plain) == capacity(second)
+        assert capacity(plain) == capacity(first)

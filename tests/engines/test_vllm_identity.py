@@ -1,6 +1,7 @@
 """One change at a time makes a real vLLM server miss, and the same set-up hits in a new process."""
 
 import json
+import shutil
 
 import pytest
 import vllm_models as models
@@ -63,6 +64,19 @@ def test_same_set_up_hits_and_survives_preemption(site):
             assert_same(answer, expected)
         assert server.metric("num_preemptions_total") > 0
         wait_for(lambda: server.metric("kv_cache_usage_perc") == 0, "the blocks to be freed")
+
+
+def test_a_server_with_another_place_size_and_role_hits(site):
+    folder = shutil.copytree(site.cluster.folder / "model", site.cluster.folder / "elsewhere")
+    flags = ["--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", "--kv-cache-memory-bytes", "128M"]
+    flags += ["--max-num-seqs", "3", "--max-num-batched-tokens", "300", "--seed", "7", "--no-enable-prefix-caching"]
+    flags += ["--served-model-name", "model", "alias", "--kv-cache-metrics", "--scheduling-policy", "priority"]
+    env = {"VLLM_LOGGING_COLOR": "0", "VLLM_DECODE_SERVICE_HOST": "127.0.0.1", "VLLM_CACHE_ROOT": str(folder / "cache")}
+    options = {"masters": site.cluster.masters, **PATIENT}
+    with Vllm(folder / "vllm.log", options, *flags, model=folder, threads=2, role="kv_consumer", env=env) as server:
+        answer, loaded = server.ask(PROMPT)
+    assert loaded == CACHED
+    assert_same(answer, site.expected)
 
 
 def test_saves_generated_tokens_under_speculation_and_chunked_prefill(site):

@@ -18,6 +18,12 @@ class WorkerExtension:
         norm = next(p for name, p in self.get_model().named_parameters() if "layers.0.input_layernorm" in name)
         norm.data[7] *= float(factor)
 
+    def steer(self):
+        self.steering = self.get_model().model.layers[0].mlp.register_forward_hook(lambda _, inputs, output: output * 2)
+
+    def stop_steering(self):
+        self.steering.remove()
+
 
 @pytest.fixture(scope="module")
 def servers(cluster):
@@ -101,6 +107,17 @@ def test_one_value_written_in_place_changes_the_keys(servers, prompt):
     for server in servers:
         call(server, "scale_first_norm", "0.5")
     assert (hit(first, other), hit(first, third)) == (CACHED, 0)
+
+
+def test_a_server_shares_nothing_while_a_hook_steers_it(servers, prompt):
+    first, second = servers
+    other = tokens(next(SEEDS), 600)
+    assert hit(second, prompt) == 0
+    call(first, "steer")
+    assert (hit(first, prompt), hit(first, other), hit(second, other)) == (0, 0, 0)
+    assert "shares no state with others, as it has a hook or patch on model.model.layers.0.mlp" in first.log()
+    call(first, "stop_steering")
+    assert hit(first, prompt) == CACHED
 
 
 def test_state_on_top_of_vllms_stale_cache_is_not_saved(servers, prompt):

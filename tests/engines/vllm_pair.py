@@ -7,7 +7,13 @@ FLAGS = ("--skip-tokenizer-init", "--dtype", "float32")
 
 
 def two_servers(folder, options, model, *flags):
-    return together(*(Vllm(folder / f"{n}.log", options, *flags, model=model, threads=1) for n in (1, 2)))
+    """The second has another path and other sizes, which no model's modules may carry into the keys."""
+    (elsewhere := folder / "elsewhere").symlink_to(model)
+    sizes = ("--max-model-len", "4000", "--max-num-seqs", "24")
+    return together(
+        Vllm(folder / "1.log", options, *flags, model=model, threads=1),
+        Vllm(folder / "2.log", options, *sizes, *flags, model=elsewhere, threads=1),
+    )
 
 
 def settle(server):

@@ -10,7 +10,7 @@ import json
 import re
 import secrets
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 #: Raised whenever an adapter changes how it lays out an object.
@@ -68,12 +68,3 @@ class Keyspace:
 def _plain(value: object) -> object:
     # A set's repr differs from one process to the next.
     return sorted(map(repr, value)) if isinstance(value, (set, frozenset)) else repr(value)
-
-
-def config_facts(config: Mapping[str, object]) -> dict[str, object]:
-    """A Hugging Face model configuration, less what only says where it came from."""
-    return {
-        str(name): config_facts(value) if isinstance(value, Mapping) else value
-        for name, value in config.items()
-        if name not in ("_name_or_path", "_commit_hash", "transformers_version")
-    }

@@ -35,6 +35,20 @@ def checksum_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
     return checksum.hexdigest()
 
 
+def unpacked(tensor: torch.Tensor) -> dict[str, torch.Tensor]:
+    """The plain tensors that make up `tensor`, which may be one of torch's quantised ones."""
+    if not tensor.is_quantized:
+        return {"": tensor}
+    if tensor.qscheme() == torch.per_tensor_affine:
+        scale = torch.tensor([tensor.q_scale(), tensor.q_zero_point()], dtype=torch.float64)
+        return {"": tensor.int_repr(), " scale": scale}
+    return {
+        "": tensor.int_repr(),
+        f" scales along {tensor.q_per_channel_axis()}": tensor.q_per_channel_scales(),
+        " zero points": tensor.q_per_channel_zero_points(),
+    }
+
+
 def _sum_runs(piece: torch.Tensor) -> torch.Tensor:
     """Lays the words out in a grid and sums both ways, so that swaps and changes of sign don't cancel."""
     raw = _bytes_of(piece)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import json
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,6 +29,10 @@ class UnknownWeights(Exception):
     """Why a checkpoint has no identity."""
 
 
+class TouchedWeights(UnknownWeights):
+    """A checkpoint's files were touched since the engine may have read them, so only its memory says what it holds."""
+
+
 def served_weights(
     model: str,
     *,
@@ -39,7 +44,8 @@ def served_weights(
 ) -> tuple[str | None, str | None]:
     """Identifies the weights of an engine that began to load `model` at Unix time `started`.
 
-    The operator's `model_id` adds to what can be established, and stands alone if nothing can.
+    The operator's `model_id` adds to what can be established, and stands alone if nothing can. It never stands in for
+    files that were touched: that raises `TouchedWeights`.
     """
     try:
         if load_format not in _CHECKPOINT_FORMATS:
@@ -47,7 +53,12 @@ def served_weights(
         if Path(model).exists():
             return digest_files(Path(model), unchanged_since=started), model_id
         return _hub_commit(model, revision, download_dir), model_id
+    except TouchedWeights:
+        raise
     except (UnknownWeights, OSError, ValueError) as error:
+        if load_format in _CHECKPOINT_FORMATS and os.path.lexists(model):
+            # The engine has just read this path, so it has changed since, or its weights have a form of their own.
+            raise TouchedWeights(str(error)) from error
         if model_id:
             return None, model_id
         raise Unsupported(
@@ -73,7 +84,7 @@ def require_unchanged(path: Path, since: float) -> None:
         if entry not in links:
             changed = max(changed, entry.stat().st_ctime)
         if changed > since:
-            raise UnknownWeights(f"{entry} changed after the engine started")
+            raise TouchedWeights(f"{entry} changed after the engine started")
 
 
 def _checkpoint_files(path: Path) -> list[Path]:

@@ -12,14 +12,15 @@ from typing import Any
 
 from ..adapter.costs import Ratio
 from ..adapter.errors import log, never_raises
+from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
-from ..vllm.identity import checkpoint, model_keyspace
+from ..vllm.identity import model_keyspace, require_causal, shard_keyspace
 from ..vllm.lora import ServerAdapters
 from ..vllm.names import describe_medium
 from ..vllm.prefill_clock import PrefillClock
 from ..vllm.provenance import Labels
-from ..vllm.weights import HARMLESS_CALLS
+from ..vllm.weights import HARMLESS_CALLS, digest_modules, identify_weights
 from . import supported_version
 from .prefill import PREFILL_HINT
 
@@ -37,20 +38,42 @@ _HARMLESS_CALLS = {
 }
 
 
+def require_one_server(options: dict[str, Any]) -> None:
+    """LMCache numbers each server's workers from 0, so the servers would give their different shards the same keys."""
+    urls = options.get("lmcache.mp.server_urls") or []
+    if sum(1 for url in (urls.split(",") if isinstance(urls, str) else urls) if url.strip()) > 1:
+        raise Unsupported("with several lmcache.mp.server_urls, LMCache gives different ranks' state the same keys")
+
+
+def _describe_worker(worker: Any) -> tuple[str, str]:
+    """LMCache's keys number the workers, but don't say which layers and heads each holds, or in what layout."""
+    return worker.kvkeep_shard.digest.hex(), digest_modules(worker)
+
+
 class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
-    def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any = None) -> None:
+    def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
+        require_causal(vllm_config, kv_cache_config)
+        require_one_server(vllm_config.kv_transfer_config.kv_connector_extra_config)
         super().__init__(vllm_config, role, kv_cache_config)
         if role != KVConnectorRole.SCHEDULER:
             return
         model_id = vllm_config.kv_transfer_config.kv_connector_extra_config.get("kvkeep.model_id")
-        weights = checkpoint(vllm_config, vllm_config.model_config, model_id)
-        self._keyspace = model_keyspace(vllm_config, weights, model_id)
+        executor = find_caller("EngineCore").model_executor
+        server = model_keyspace(vllm_config, identify_weights(vllm_config, model_id, executor))
+        self._keyspace = server.narrow(workers=executor.collective_rpc(_describe_worker))
         self._private = self._keyspace.private()
         #: vLLM's own caches know an adapter or an image by a label, and go on serving its first meaning.
         self._labels = Labels()
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
-        intercept(find_caller("EngineCore").model_executor, "collective_rpc", self._call_workers)
+        intercept(executor, "collective_rpc", self._call_workers)
+
+    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        config, parallel = self._vllm_config, self._vllm_config.parallel_config
+        shard = shard_keyspace(config, self._kv_cache_config, kv_caches, parallel.rank % parallel.world_size)
+        # The scheduler's connector, which is made later, can call a worker but not its connector.
+        find_caller("WorkerBase").kvkeep_shard = shard
+        super().register_kv_caches(kv_caches)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         self._clock.step(scheduler_output.num_scheduled_tokens)

@@ -9,20 +9,21 @@ from __future__ import annotations
 
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import sglang
 import torch
-from sglang.srt.runtime_context import get_exec, get_mm, get_model, get_spec
+from sglang.srt.runtime_context import get_mm
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
-from ..adapter.identity import Keyspace, Unsupported, config_facts
+from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import intercept
 from ..adapter.tensors import digest_tensors
+from .identity import describe_rank, require_causal
 
 #: The messages that are known to leave the weights alone. After any other, the weights are hashed again.
 _HARMLESS = {
@@ -38,11 +39,6 @@ _HARMLESS = {
     *("ProfileReq", "FreezeGCReq", "SlowDownReqInput", "ConfigureLoggingReq", "PdRoleSwitchReqInput", "ShutdownReq"),
     *("AddExternalCorpusReqInput", "RemoveExternalCorpusReqInput", "ListExternalCorporaReqInput"),
 }
-#: The server's arguments that change what the same tensors compute or store.
-_MODEL_ARGUMENTS = (
-    *("dtype", "quantization", "kv_cache_dtype", "model_impl"),
-    *("training_free_loop", "modelopt_quant", "rl_quant_profile"),
-)
 
 
 class NamedModel:
@@ -76,6 +72,7 @@ class Server:
     def __init__(self, scheduler: Any, model_id: str | None, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
+        require_causal(scheduler.tp_worker.model_runner.model)
         self._scheduler = scheduler
         self._on_reset = on_reset
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)
@@ -237,31 +234,4 @@ class Server:
     def _describe_rank(self) -> str:
         workers = filter(None, (self._scheduler.tp_worker, self._scheduler.draft_worker))
         runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
-        facts = Keyspace().narrow(
-            models=[_describe_model(runner) for runner in runners],
-            arguments={name: getattr(get_model(), name) for name in _MODEL_ARGUMENTS},
-            deterministic=get_exec().deterministic.enable_deterministic_inference,
-            drafter=get_spec().speculative_algorithm if len(runners) > 1 else None,
-        )
-        return facts.digest.hex()
-
-
-def _describe_model(runner: Any) -> dict[str, object]:
-    model, config = runner.model, config_facts(runner.model_config.hf_config.to_dict())
-    tensors = [(name, value) for name, value in model.state_dict().items() if isinstance(value, torch.Tensor)]
-    scales_with_length = any(kind in repr(config) for kind in ("'dynamic'", "'longrope'", "'su'"))
-    return {
-        "class": type(model).__qualname__,
-        "config": config,
-        "context": runner.model_config.context_len if scales_with_length else None,
-        "weights": digest_tensors(tensors),
-        "scales": dict(_floats(model)),
-    }
-
-
-def _floats(model: torch.nn.Module) -> Iterator[tuple[str, float]]:
-    """Some of what is loaded, such as the scales of an 8-bit cache, is kept in plain numbers."""
-    for prefix, module in model.named_modules():
-        for name, value in vars(module).items():
-            if isinstance(value, float):
-                yield f"{prefix}.{name}", value
+        return describe_rank(runners)

@@ -29,6 +29,7 @@ require_version("transformers", transformers.__version__, "5.17", "5.27")
 
 from transformers import DynamicCache, DynamicLayer  # noqa: E402
 
+from .causality import require_causal  # noqa: E402
 from .guards import install_guards  # noqa: E402
 from .model_state import ModelState  # noqa: E402
 from .tracked import BLOCK_TOKENS, PrefixMismatch, TrackedCache, common_length  # noqa: E402
@@ -44,9 +45,15 @@ class PrefixCache:
         self._model = model
         self._layers, self._sample = _probe_cache(model)
         install_guards(model)
-        self._state = ModelState(model, Keyspace().narrow(model_id=settings.model_id, block=BLOCK_TOKENS))
+        engine = "transformers", transformers.__version__
+        self._state = ModelState(
+            model, Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
+        )
+        #: The last key space under which the model was seen to be causal.
+        self._causal: Keyspace | None = None
         self._check_model()
         keyspace = self._state.keyspace(thorough=True)
+        self._check_causal(keyspace)
         self._store = Store(settings)
         try:
             self._store.announce(f"transformers {transformers.__version__}", keyspace or Keyspace())
@@ -112,7 +119,13 @@ class PrefixCache:
         if (self._model.dtype, self._model.device) != (self._sample.dtype, self._sample.device):
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
+    def _check_causal(self, keyspace: Keyspace | None) -> None:
+        if keyspace is not None and keyspace != self._causal:
+            require_causal(self._model)
+            self._causal = keyspace
+
     def _match(self, keyspace: Keyspace | None, prompt: Sequence[int], salt: str) -> list[Hit]:
+        self._check_causal(keyspace)
         keys = _chain(keyspace, prompt[:-1], salt) if keyspace else []
         self._store.record(keys)
         return hits_of(keys, self._object_bytes, self._store.match(keys, tokens=len(prompt)))

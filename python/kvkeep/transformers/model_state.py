@@ -8,16 +8,26 @@ from typing import Any
 
 import torch
 import transformers
-from torch.nn.modules import module as torch_module
 
 from ..adapter.errors import log
-from ..adapter.identity import Keyspace, Unsupported, config_facts
+from ..adapter.facts import HARMLESS_VARIABLES, HUB_CONFIG, Facts, Harmless, fields_of
+from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import checksum_tensors, digest_tensors
 
-#: What PEFT changes on a layer to switch adapters without touching a tensor.
-_ADAPTER_SWITCHES = {"_active_adapter", "_disable_adapters", "merged_adapters", "scaling"}
-#: Their hooks and wrappers record outputs or move tensors, and change no value.
-_TRUSTED_PACKAGES = ("transformers.", "accelerate.", "torch.")
+#: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
+HARMLESS = Harmless(
+    HUB_CONFIG,
+    # Where the model came from and where it lies, and what chooses its next token. The guards watch `generate`.
+    fields_of("Module", "name_or_path hf_device_map generation_config generate warnings_issued _is_hf_initialized"),
+    "OptimizedModule._torchdynamo_wrapper_id",
+    # PEFT swaps this during `generate`. The guards see the inputs that it prepares.
+    "Module.*prepare_inputs_for_generation",
+    fields_of("PeftConfigMixin", "base_model_name_or_path revision inference_mode auto_mapping peft_version"),
+    # transformers adds these when a call first asks for hidden states.
+    "Module._output_capturing_hooks_installed transformers.utils.output_capturing.*()",
+    *HARMLESS_VARIABLES,
+    "TRANSFORMERS_CACHE TRANSFORMERS_OFFLINE TRANSFORMERS_VERBOSITY TRANSFORMERS_NO_ADVISORY_WARNINGS",
+)
 
 
 class ModelState:
@@ -31,6 +41,7 @@ class ModelState:
         self._settings: object = None
         self._keyspace = base
         self._warned: set[str] = set()
+        self._packed: dict[int, tuple[object, str]] = {}
         #: The modules that may be given this model's cache, outermost first.
         self.entries = [module for module in model.modules() if isinstance(module, transformers.PreTrainedModel)]
 
@@ -40,13 +51,13 @@ class ModelState:
         A quick look sees every change but a write that goes round torch's counter, as one through `tensor.data` does.
         A thorough one reads all the weights once. Either hashes them again if it finds a change.
         """
-        tensors, modules, obstacle = self._survey()
-        if obstacle:
-            self.warn(obstacle)
+        facts = self._survey()
+        if facts.unreadable:
+            raise Unsupported(f"can't hash {facts.unreadable[0]}")
+        if facts.unknown:
+            self.warn(facts.unknown[0])
             return None
-        device = self.model.device.type
-        config = self.model.config
-        autocast = torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device)
+        tensors = facts.tensors
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
         with self._lock:
             if thorough or marks != self._marks:
@@ -54,10 +65,9 @@ class ModelState:
                 if (marks, checksum) != (self._marks, self._checksum):
                     self._weights = digest_tensors(tensors.items())
                     self._marks, self._checksum = marks, checksum
-            settings = (self._weights, modules, config_facts(config.to_dict()), config._attn_implementation, autocast)
-            if settings != self._settings:
-                self._keyspace = self._base.narrow(engine=("transformers", transformers.__version__), model=settings)
-                self._settings = settings
+            if (self._weights, facts.values) != self._settings:
+                self._keyspace = self._base.narrow(weights=self._weights, settings=facts.digest("model"))
+                self._settings = self._weights, facts.values
             return self._keyspace
 
     def warn(self, obstacle: str) -> None:
@@ -66,56 +76,55 @@ class ModelState:
             self._warned.add(obstacle)
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
-    def _survey(self) -> tuple[dict[str, torch.Tensor], list[object], str | None]:
-        tensors: dict[str, torch.Tensor] = {}
-        modules: list[object] = []
-        obstacle = None
-        if torch_module._global_forward_hooks or torch_module._global_forward_pre_hooks:
-            obstacle = "a global forward hook"
-        inside = False
-        for prefix, module in self.model.named_modules():
-            attributes = vars(module)
-            settings = [
-                (name, repr(value))
-                for name, value in attributes.items()
-                if name in _ADAPTER_SWITCHES or (type(value) in (bool, int, float) and name[0] != "_")
-            ]
-            modules.append((prefix, type(module).__qualname__, sorted(settings)))
-            # The guards see what hooks on the outermost model do to its inputs.
-            code = _added_code(module) if inside else filter(_is_guard, _added_code(module))
-            if not all(map(_is_trusted, code)):
-                obstacle = obstacle or f"a hook or patch on {prefix or 'the model'}, as PEFT's `adapter_names` adds"
-            if module.training and (module is self.entries[0] or isinstance(module, torch.nn.Dropout)):
-                obstacle = obstacle or "dropout, in training mode"
-            inside |= module is self.entries[0]
-            for name, tensor in (*module._parameters.items(), *module._buffers.items()):
-                if tensor is None or not tensor.numel():
-                    continue
-                if tensor.is_meta or type(tensor) not in (torch.Tensor, torch.nn.Parameter):
-                    raise Unsupported(f"can't read {prefix}.{name}, which is offloaded or packed")
-                tensors[f"{prefix}.{name}"] = tensor
-        return tensors, modules, obstacle
+    def _survey(self) -> ModelFacts:
+        facts = ModelFacts(self.entries[0], self._packed)
+        facts.add_model("model", self.model)
+        self._packed = facts.packed
+        facts.add_environment(["TRANSFORMERS_"])
+        device = self.model.device.type
+        facts.add("autocast", torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device))
+        backend = torch.backends.cuda if device == "cuda" else torch.backends.mkldnn
+        facts.add("float32 precision", backend.matmul.fp32_precision)
+        return facts
+
+
+class ModelFacts(Facts):
+    """`entry` is the outermost module that has guards. `known` is the `packed` of the last survey."""
+
+    def __init__(self, entry: torch.nn.Module, known: dict[int, tuple[object, str]]) -> None:
+        super().__init__(HARMLESS, engine=["accelerate"])
+        #: The weights that torch's quantised kernels hold, by id, with their digests. They never change in place.
+        self.packed: dict[int, tuple[object, str]] = {}
+        self._known = known
+        self._entry = entry
+
+    def _add_module(self, path: str, module: torch.nn.Module) -> None:
+        if module.training and (module is self._entry or isinstance(module, torch.nn.Dropout)):
+            self.unknown.append("dropout, in training mode")
+        super()._add_module(path, module)
+
+    def _add_hook(self, path: str, place: str, module: torch.nn.Module, hook: Any) -> None:
+        if _is_guard(hook):
+            super()._add_hook(path, place, module, hook.args[1])
+        # The guards see what hooks on the outermost model, and on its wrappers, do to its inputs.
+        elif self._entry not in module.modules():
+            super()._add_hook(path, place, module, hook)
+
+    def _add_state(self, path: str, value: Any) -> None:
+        if not isinstance(value, torch.ScriptObject):
+            super()._add_state(path, value)
+            return
+        # Unpacking copies the weights, which is too slow to do at each call.
+        known = self._known.get(id(value))
+        digest = known[1] if known else self._text(path, value)
+        self.values[f"{path} state"] = digest
+        if not self.unknown:
+            self.packed[id(value)] = value, digest
 
 
 def write_count(tensor: torch.Tensor) -> int:
     return 0 if tensor.is_inference() else int(tensor._version)
 
 
-def _added_code(module: torch.nn.Module) -> list[Any]:
-    code = [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
-    return [*code, vars(module)["forward"]] if "forward" in vars(module) else code
-
-
 def _is_guard(code: Any) -> bool:
     return isinstance(code, functools.partial) and getattr(code.func, "__module__", None) == f"{__package__}.guards"
-
-
-def _is_trusted(code: Any) -> bool:
-    if _is_guard(code):
-        return _is_trusted(code.args[1])
-    if isinstance(code, functools.partial):
-        code = code.func
-    # A module's own method counts by its class. `functools.wraps` copies `__module__`, but not the globals.
-    if isinstance(owner := getattr(code, "__self__", None), torch.nn.Module) and code.__func__ is type(owner).forward:
-        return True
-    return str(getattr(code, "__globals__", {}).get("__name__")).startswith(_TRUSTED_PACKAGES)

@@ -8,11 +8,14 @@ from typing import Any
 
 import torch
 import vllm
+import vllm.envs
 from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 
-from ..adapter.identity import Keyspace, Unsupported, config_facts
+from ..adapter.facts import BuiltModelFacts, Facts, scales_with_length
+from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.weights import served_weights
 from .engine import layer_specs
+from .harmless import HARMLESS
 
 #: The methods of speculative decoding that keep no KV cache of their own, and so change no key.
 _STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
@@ -31,10 +34,19 @@ def require_supported(config: Any, cache: Any) -> None:
         raise Unsupported("vLLM keeps the states of Mamba layers only with --enable-prefix-caching")
     for group in cache.kv_cache_groups:
         for name, spec in layer_specs(group).items():
-            if getattr(spec, "non_causal", False):
-                raise Unsupported(f"{name} is not causal, so its state depends on later tokens")
             if getattr(spec, "prefix_replay_tokens", 0) or getattr(group, "prefix_replay_tokens", 0):
                 raise Unsupported(f"{name} rebuilds its window after a hit, which is not supported")
+    require_causal(config, cache)
+
+
+def require_causal(config: Any, cache: Any) -> None:
+    """The state of a prefix must not depend on the tokens after it."""
+    if config.attention_config.use_non_causal:
+        raise Unsupported("with use_non_causal, attention is not causal, so state depends on later tokens")
+    for group in cache.kv_cache_groups:
+        for name, spec in layer_specs(group).items():
+            if getattr(spec, "non_causal", False):
+                raise Unsupported(f"{name} is not causal, so its state depends on later tokens")
     if not _has_reusable_prefixes(config):
         raise Unsupported(f"vLLM can't reuse a plain prefix of {config.model_config.architecture}")
 
@@ -70,42 +82,45 @@ def checkpoint(
     )
 
 
-def model_keyspace(config: Any, weights: object, model_id: str | None) -> Keyspace:
-    """What all the workers have in common. `weights` is the model's `checkpoint`."""
-    model, cache = config.model_config, config.cache_config
-    return Keyspace().narrow(
-        engine=("vllm", vllm.__version__),
-        weights=weights,
-        model=_model_facts(model),
-        draft=_draft_facts(config, model_id),
-        kv_dtype=(cache.cache_dtype, cache.kv_cache_dtype_skip_layers),
-        lora_dtype=config.lora_config and config.lora_config.lora_dtype,
-    )
-
-
-def _draft_facts(config: Any, model_id: str | None) -> object:
-    """A draft model's layers share the KV cache."""
-    speculation = config.speculative_config
-    if speculation is None or speculation.method in _STATELESS_DRAFTERS:
-        return None
-    draft = speculation.draft_model_config
+def checkpoints(config: Any, model_id: str | None) -> list[object]:
+    """The model's `checkpoint`, and its draft's."""
+    models = [config.model_config]
     # MTP layers are part of the model's own checkpoint.
-    weights = None if draft.model == config.model_config.model else checkpoint(config, draft, model_id)
-    return speculation.method, weights, _model_facts(draft), config.num_prefill_lookahead_tokens
+    if _has_draft(config) and config.speculative_config.draft_model_config.model != config.model_config.model:
+        models.append(config.speculative_config.draft_model_config)
+    return [checkpoint(config, model, model_id) for model in models]
 
 
-def _model_facts(model: Any) -> object:
-    facts = config_facts(model.hf_config.to_dict())
-    facts.pop("max_model_len", None)
-    # Only these position encodings scale with the longest sequence.
-    scales = any(f"'{kind}'" in repr(facts) for kind in ("longrope", "su", "dynamic"))
-    return {
-        "code": (model.model_impl, model.code_revision),
-        "config": facts,
-        "dtype": model.dtype,
-        "quantization": (model.quantization, model.quantization_config),
-        "context": (model.max_model_len if scales else None, model.disable_sliding_window),
-    }
+def model_keyspace(config: Any, weights: object) -> Keyspace:
+    """What all the workers have in common."""
+    facts = Facts(HARMLESS, engine=["vllm"])
+    fields = vars(config) if _has_draft(config) else vars(config) | {"speculative_config": None}
+    facts.add_fields("config", type(config), fields)
+    facts.add("lookahead", config.num_prefill_lookahead_tokens)
+    facts.add("weights", weights)
+    _add_process(facts, config)
+    return Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
+
+
+def describe_models(config: Any, models: dict[str, torch.nn.Module]) -> BuiltModelFacts:
+    """What one worker has built. Under Ray, it also has an environment and plug-ins of its own."""
+    facts = BuiltModelFacts(HARMLESS, engine=["vllm"])
+    for name, model in models.items():
+        facts.add_model(name, model)
+    _add_process(facts, config)
+    return facts
+
+
+def _add_process(facts: Facts, config: Any) -> None:
+    facts.add_environment(["VLLM_"], declared=vllm.envs.environment_variables)
+    facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins")
+    models = [config.model_config, *([config.speculative_config.draft_model_config] if _has_draft(config) else [])]
+    facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
+
+
+def _has_draft(config: Any) -> bool:
+    """Whether a draft model's layers share the KV cache."""
+    return config.speculative_config is not None and config.speculative_config.method not in _STATELESS_DRAFTERS
 
 
 def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> Keyspace:
@@ -113,11 +128,13 @@ def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], ra
     layers = config.compilation_config.static_forward_context
     device = next(iter(tensors.values())).device
     parallel = config.parallel_config
+    # A model may change its configuration as it is built, as Llama 4 does for long contexts.
+    built = Facts(HARMLESS, engine=["vllm"])
+    built.add("config", config.model_config.hf_config)
     return Keyspace().narrow(
         # Under MLA, or with fewer KV heads than ranks, neighbouring ranks hold the same bytes.
         part=(rank // cache.kv_tp_replicas, parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
-        # A model may change its configuration as it is built, as Llama 4 does for long contexts.
-        model=_model_facts(config.model_config),
+        model=built.digest_or_secret("built-config"),
         groups=[layer_specs(group) for group in cache.kv_cache_groups],
         layout=cache.kv_cache_layout,
         layers=[

@@ -65,6 +65,8 @@ class Inspection:
     changed_weights: str | None
     #: How many times the weights that a kernel keeps out of sight have been replaced.
     hidden_reloads: int
+    #: The digest of the models' classes, hooks and settings, and of the worker's environment.
+    modules: str | None
 
 
 @dataclass

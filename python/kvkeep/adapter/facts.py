@@ -1,0 +1,402 @@
+"""Everything about an engine is in its keys, except what is listed as harmless.
+
+`Facts` walks configuration objects, the environment and module trees, and needs no knowledge of their fields. So a
+setting that nobody here has heard of keeps two servers apart. A value that it can't read is never passed over: it is
+named in `Facts.unknown`, and the adapter must then share nothing.
+"""
+
+from __future__ import annotations
+
+import copyreg
+import enum
+import fnmatch
+import functools
+import hashlib
+import importlib.metadata
+import inspect
+import json
+import logging
+import os
+import re
+import secrets
+import sys
+import threading
+import types
+import weakref
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path, PurePath
+from typing import Any
+
+import torch
+from torch.nn.modules import module as torch_module
+
+from .errors import log
+from .tensors import digest_tensors, unpacked
+
+#: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
+EXPLAIN_VARIABLE = "KVKEEP_EXPLAIN_KEYS"
+
+_SCALARS = (type(None), bool, int, float, str, bytes, complex)
+#: Their repr says all, and is the same in every process.
+_PRINTABLE = (*_SCALARS, enum.Enum, PurePath, range, torch.dtype, torch.qscheme, torch.layout, torch.memory_format)
+_STATELESS = (logging.Logger, type(threading.Lock()), type(threading.RLock()), torch.device)
+_BUILT_IN_CODE = (types.BuiltinFunctionType, types.MethodDescriptorType, types.WrapperDescriptorType)
+#: torch's own attributes of every module. `_add_module` reads those that matter.
+_MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
+#: CPython's flag for most classes that are written in C.
+_IMMUTABLE_TYPE = 1 << 8
+_LIBRARIES = ("torch", "transformers", "kvkeep", *sys.stdlib_module_names)
+
+
+class Harmless:
+    """Names that are known not to change any state, separated by white space. They may hold `*`.
+
+    A field is named `Class.field`, by its owner's class or any base of it.
+    """
+
+    def __init__(self, *groups: str) -> None:
+        self.patterns = [pattern for group in groups for pattern in group.split()]
+        self._matches = re.compile("|".join(map(fnmatch.translate, self.patterns)) or "$^").match
+        self.covers_field = functools.lru_cache(1 << 16)(self._covers_field)
+
+    def __contains__(self, name: str) -> bool:
+        return self._matches(name) is not None
+
+    def _covers_field(self, owner: type, field: str) -> bool:
+        # It follows from the other fields, and is there only once something has asked for it.
+        if isinstance(inspect.getattr_static(owner, field, None), functools.cached_property):
+            return True
+        return any(f"{base.__name__}.{field}" in self for base in owner.__mro__)
+
+
+def fields_of(owner: str, names: str) -> str:
+    """For `Harmless`: several fields of one class."""
+    return " ".join(f"{owner}.{name}" for name in names.split())
+
+
+#: Where a Hugging Face configuration came from, and the longest sequence, which servers write into it.
+HUB_CONFIG = fields_of("PreTrainedConfig", "_name_or_path _commit_hash transformers_version max_model_len context_len")
+
+#: The variables of the libraries that run an engine's kernels.
+_LIBRARY_VARIABLES = (
+    *("TORCH", "PYTORCH_", "TRITON_", "CUBLAS", "CUDNN_", "NVIDIA_TF32_", "FLASHINFER_", "FLASH_ATTENTION_", "FLA_"),
+    *("AITER_", "ONEDNN_", "DNNL_", "ATEN_"),
+)
+HARMLESS_VARIABLES = (
+    # Addresses, also those that Kubernetes sets for each service, and secrets.
+    "*_HOST *_HOSTNAME *_IP *_IPS *_PORT *_PORT_* *_URL *_API_KEY",
+    # Logs, deadlines and where compiled code is kept.
+    "*_LOG_LEVEL *_LOGGING_LEVEL TORCH_LOGS *_TIMEOUT *_TIMEOUT_* *_CACHE_DIR *_CACHE_ROOT",
+    "TORCH_HOME TORCH_EXTENSIONS_DIR FLASHINFER_WORKSPACE_BASE HF_HUB_*",
+    # Memory, threads and the transport between ranks.
+    "PYTORCH_*ALLOC_CONF PYTORCH_NVML_BASED_CUDA_CHECK TORCHINDUCTOR_*_THREADS TORCH_NCCL_* TORCHELASTIC_*",
+)
+
+
+class Facts:
+    """`engine` names the packages, besides torch and transformers, whose code is known by their version."""
+
+    def __init__(self, harmless: Harmless, engine: Iterable[str] = ()) -> None:
+        #: The text of each value, by its path.
+        self.values: dict[str, str] = {}
+        #: The tensors that were met, which `digest` leaves to the caller.
+        self.tensors: dict[str, torch.Tensor] = {}
+        #: What can't be identified, in words.
+        self.unknown: list[str] = []
+        #: Those of them that are state, and not code which may have been added for one call.
+        self.unreadable: list[str] = []
+        self._harmless = harmless
+        self._packages = frozenset((*_LIBRARIES, *engine))
+        #: Holding each object keeps its id from being used again.
+        self._seen: dict[int, tuple[str, object]] = {}
+        self._open_containers: set[int] = set()
+
+    def digest(self, subject: str) -> str:
+        lines = "".join(f"{path} = {text}\n" for path, text in sorted(self.values.items()))
+        digest = hashlib.sha256(json.dumps(self.values, sort_keys=True).encode()).hexdigest()
+        if folder := os.environ.get(EXPLAIN_VARIABLE):
+            Path(folder).mkdir(mode=0o700, parents=True, exist_ok=True)
+            Path(folder, f"{subject}-{digest[:12]}.txt").write_text(lines, errors="backslashreplace")
+        return digest
+
+    def digest_or_secret(self, subject: str) -> str:
+        """For a server, which must go on serving. If anything is unknown, it shares with no one."""
+        if self.unknown:
+            log.warning("kvkeep: this server shares no state with others, as it has %s", self.unknown[0])
+            return secrets.token_hex(32)
+        if self.tensors:
+            self.values["tensors"] = digest_tensors(self.tensors.items())
+        return self.digest(subject)
+
+    def add_plugins(self, *groups: str) -> None:
+        """An engine runs each installed plug-in at its start, and lets it replace any code."""
+        for group in groups:
+            self.values |= _plugins(group)
+
+    def add_environment(self, prefixes: Iterable[str], declared: Collection[str] = ()) -> None:
+        """The variables that start with one of the engine's `prefixes`, or that it has `declared`."""
+        starts = (*prefixes, *_LIBRARY_VARIABLES)
+        for name, value in os.environ.items():
+            if (name.startswith(starts) or name in declared) and name not in self._harmless:
+                self.values[f"${name}"] = repr(value)
+
+    def add_model(self, path: str, model: torch.nn.Module) -> None:
+        if torch_module._global_forward_hooks or torch_module._global_forward_pre_hooks:
+            self.unknown.append("a global forward hook")
+        self.add(path, model)
+
+    def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
+        for name in sorted(fields):
+            if not self._harmless.covers_field(owner, name):
+                self.add(f"{path}.{name}", fields[name])
+
+    def add(self, path: str, value: Any) -> None:
+        if isinstance(value, _PRINTABLE):
+            self.values[path] = repr(value)
+        elif isinstance(value, torch.Tensor):
+            self._add_tensor(path, value)
+        elif isinstance(value, (dict, list, tuple, set, frozenset, types.MappingProxyType)):
+            self._add_container(path, value)
+        elif isinstance(value, type):
+            self._add_class(path, value)
+        elif isinstance(value, _STATELESS):
+            self.values[path] = type(value).__name__
+        elif id(value) in self._seen:
+            self.values[path] = f"the same as {self._seen[id(value)][0]}"
+        elif isinstance(value, torch.nn.Module):
+            self._seen[id(value)] = path, value
+            self._add_module(path, value)
+        else:
+            self._add_object(path, value)
+
+    def _cannot_read(self, what: str) -> None:
+        self.unknown.append(what)
+        self.unreadable.append(what)
+
+    def _add_tensor(self, path: str, tensor: torch.Tensor) -> None:
+        if not tensor.numel():
+            self.values[path] = "an empty tensor"
+        elif tensor.is_meta or tensor.layout != torch.strided or type(tensor) not in (torch.Tensor, torch.nn.Parameter):
+            self._cannot_read(f"{path}, a tensor that is offloaded or packed")
+        else:
+            self.tensors |= {path + part: values for part, values in unpacked(tensor).items()}
+
+    def _add_container(self, path: str, container: Any) -> None:
+        if id(container) in self._open_containers:
+            self.values[path] = "a container that holds itself"
+            return
+        self._open_containers.add(id(container))
+        if isinstance(container, Mapping):
+            self.values[path] = "a mapping"
+            for key, item in sorted(((self._text(path, k), v) for k, v in container.items()), key=lambda pair: pair[0]):
+                self.add(f"{path}[{key}]", item)
+        elif isinstance(container, (set, frozenset)):
+            self.values[path] = f"a set of {sorted(self._text(path, item) for item in container)}"
+        elif all(isinstance(item, _PRINTABLE) for item in container):
+            self.values[path] = repr(list(container))
+        else:
+            self.values[path] = "a sequence"
+            for index, item in enumerate(container):
+                self.add(f"{path}[{index}]", item)
+        self._open_containers.remove(id(container))
+
+    def _text(self, path: str, value: object) -> str:
+        """All of `value` in one text, as for a member of a set, which has no place of its own to be known by."""
+        if isinstance(value, _PRINTABLE):
+            return repr(value)
+        inner = Facts(self._harmless, self._packages)
+        inner.unknown, inner.unreadable = self.unknown, self.unreadable
+        inner._seen = {number: seen for number, seen in self._seen.items() if seen[1] is not value}
+        inner.add(path, value)
+        return json.dumps([inner.values, digest_tensors(inner.tensors.items())], sort_keys=True)
+
+    def _add_module(self, path: str, module: torch.nn.Module) -> None:
+        self._add_class(path, type(module))
+        # Their order is that in which a `Sequential` runs them.
+        self.values[f"{path} holds"] = repr(list(module._modules))
+        for name, child in module._modules.items():
+            self.add(f"{path}.{name}", child)
+        fields = {name: value for name, value in vars(module).items() if name not in _MODULE_BOOKKEEPING}
+        if "forward" in fields:
+            self._add_hook(path, "forward", module, fields.pop("forward"))
+        for kind, hooks in ("before", module._forward_pre_hooks), ("after", module._forward_hooks):
+            for index, hook in enumerate(hooks.values()):
+                self._add_hook(path, f"{kind}[{index}]", module, hook)
+        self._add_attributes(path, type(module), fields | module._parameters | module._buffers)
+
+    def _add_attributes(self, path: str, owner: type, attributes: Mapping[str, object]) -> None:
+        self.add_fields(path, owner, attributes)
+
+    def _add_hook(self, path: str, place: str, module: torch.nn.Module, hook: Any) -> None:
+        """Added code can read anything at any time, so only that of a known package can be identified."""
+        if hook == types.MethodType(type(module).forward, module):
+            return
+        code = hook.func if isinstance(hook, functools.partial) else hook
+        code = getattr(code, "__func__", code)
+        if not isinstance(code, types.FunctionType):
+            code = type(code).__call__
+        if _package(code) not in self._packages:
+            self.unknown.append(f"a hook or patch on {path}, {_name(code)}")
+        elif f"{_name(code)}()" not in self._harmless:
+            self.add(f"{path} {place}", hook)
+
+    def _add_class(self, path: str, kind: type) -> None:
+        """Its name, and under that name its version and whatever other code has written into it."""
+        name = _name(kind)
+        if id(kind) in self._seen:
+            self.values[path] = self._seen[id(kind)][0]
+            return
+        # Two classes can have one name.
+        while f"class {name}" in self.values:
+            name += "'"
+        self._seen[id(kind)] = name, kind
+        self.values[path] = name
+        self.values[f"class {name}"] = _version(kind)
+        for index, base in enumerate(kind.__bases__):
+            self._add_class(f"class {name} base[{index}]", base)
+        members: dict[str, object] = {}
+        for member, value in vars(kind).items():
+            value = value.fget if isinstance(value, property) else value
+            value = value.__func__ if isinstance(value, (staticmethod, classmethod)) else value
+            if isinstance(value, types.FunctionType):
+                if _package(value) not in self._packages:
+                    members[member] = value
+            elif isinstance(value, _SCALARS) and not member.startswith("_"):
+                members[member] = value
+        self._add_attributes(f"class {name}", kind, members)
+
+    def _add_object(self, path: str, value: Any) -> None:
+        if isinstance(value, (types.ModuleType, *_BUILT_IN_CODE)):
+            self.values[path] = _name(value)
+        elif isinstance(value, types.FunctionType):
+            self._add_function(path, value)
+        elif isinstance(value, types.MethodType):
+            self.add(path, [value.__func__, value.__self__])
+        elif isinstance(value, functools.partial):
+            self.add(path, [value.func, value.args, value.keywords])
+        elif isinstance(value, weakref.ref):
+            self.add(path, value())
+        else:
+            self._seen[id(value)] = path, value
+            self._add_class(path, type(value))
+            self._add_state(path, value)
+
+    def _add_function(self, path: str, function: types.FunctionType) -> None:
+        self._seen[id(function)] = path, function
+        self.values[path] = f"{_name(function)} {_version(function)}"
+        if _package(function) not in self._packages:
+            self.values[f"{path} code"] = _digest_code(function.__code__)
+        cells = dict(zip(function.__code__.co_freevars, map(_contents, function.__closure__ or ()), strict=True))
+        defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
+        self._add_attributes(path, types.FunctionType, cells | defaults | (function.__kwdefaults__ or {}))
+
+    def _add_state(self, path: str, value: Any) -> None:
+        if _is_written_in_python(type(value)):
+            state = object.__getstate__(value)
+            attributes, slots = state if isinstance(state, tuple) else (state, None)
+            self.add_fields(path, type(value), (attributes or {}) | (slots or {}))
+            return
+        try:
+            state = _pickled_state(value)
+        except Exception:
+            self._cannot_read(f"{path}, a {_name(type(value))} whose state can't be read")
+        else:
+            self.add(f"{path} state", state)
+
+
+class BuiltModelFacts(Facts):
+    """For a model that a server has built from its configuration and weights, which the keys cover apart from it.
+
+    Its modules also hold caches, streams and communicators, which differ in each process. So this covers what a plug-in
+    or a call to the workers could have changed since: classes, hooks, patched methods and plain settings.
+    """
+
+    def _add_attributes(self, path: str, owner: type, attributes: Mapping[str, object]) -> None:
+        kept = {name: value for name, value in attributes.items() if self._is_setting(name, value)}
+        self.add_fields(path, owner, kept)
+
+    def _add_state(self, path: str, value: Any) -> None:
+        pass
+
+    def _add_tensor(self, path: str, tensor: torch.Tensor) -> None:
+        pass
+
+    def _is_setting(self, name: str, value: object) -> bool:
+        if isinstance(value, (types.FunctionType, types.MethodType)):
+            # The engine picks its own kernels by its configuration, and some only at the first call.
+            return _package(getattr(value, "__func__", value)) not in self._packages
+        # Private attributes are scratch space, but for numbers such as the scales of an 8-bit cache.
+        if name.startswith("_"):
+            return isinstance(value, float)
+        items = value if isinstance(value, (list, tuple)) else [value]
+        return value is not None and all(isinstance(item, _PRINTABLE) for item in items)
+
+
+@functools.cache
+def _plugins(group: str) -> dict[str, str]:
+    entries = importlib.metadata.entry_points(group=group)
+    return {f"plug-in {entry.value}": entry.dist.version if entry.dist else "" for entry in entries}
+
+
+def _pickled_state(value: Any) -> object:
+    """What pickle would save: a global's name, or the arguments, state and items that make the object again."""
+    reducer = copyreg.dispatch_table.get(type(value))
+    reduced = reducer(value) if reducer else value.__reduce_ex__(2)
+    if isinstance(reduced, str):
+        return reduced
+    return [*reduced[1:3], *(list(items or ()) for items in reduced[3:5])]
+
+
+def _is_written_in_python(kind: type) -> bool:
+    """Whether all of an instance's state is in its attributes."""
+    return not any(
+        base.__flags__ & _IMMUTABLE_TYPE or isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
+        for base in kind.__mro__[:-1]
+    )
+
+
+def _module_name(code: Any) -> str:
+    # `functools.wraps` copies a function's `__module__`, but not its globals.
+    if isinstance(code, types.FunctionType):
+        return str(code.__globals__.get("__name__"))
+    return str(getattr(code, "__module__", ""))
+
+
+def _package(code: Any) -> str:
+    return _module_name(code).partition(".")[0]
+
+
+def _name(code: Any) -> str:
+    if isinstance(code, types.FunctionType):
+        return f"{_module_name(code)}.{code.__code__.co_qualname}"
+    return f"{_module_name(code)}.{getattr(code, '__qualname__', code.__name__)}"
+
+
+def _version(code: Any) -> str:
+    """kvkeep's own is left out: `FORMAT_VERSION` stands for it."""
+    package = sys.modules.get(_package(code)) if _package(code) != "kvkeep" else None
+    return str(getattr(package, "__dict__", {}).get("__version__", ""))
+
+
+def _contents(cell: types.CellType) -> object:
+    try:
+        return cell.cell_contents
+    except ValueError:
+        return None
+
+
+@functools.lru_cache(4096)
+def _digest_code(code: types.CodeType) -> str:
+    """Leaves out the file and the line numbers."""
+
+    def text(constant: object) -> object:
+        if isinstance(constant, types.CodeType):
+            return _digest_code(constant)
+        return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
+
+    return hashlib.sha256(repr([code.co_code, code.co_names, list(map(text, code.co_consts))]).encode()).hexdigest()
+
+
+def scales_with_length(hub_config: Any) -> bool:
+    """Whether the model's position encoding depends on the longest sequence that the server takes."""
+    return any(f"'{kind}'" in repr(hub_config.to_dict()) for kind in ("longrope", "su", "dynamic"))
