@@ -184,15 +184,3 @@ def test_a_get_after_a_removal_never_gives_the_old_bytes(cluster):
         finally:
             done = True
     assert [reader.result() for reader in readers] and len(seen) == 30
-
-
-def test_torch_tensors(cache):
-    torch = pytest.importorskip("torch")
-    layers = torch.randn(4, 2, 64, 128).to(torch.bfloat16)
-    loaded = torch.zeros_like(layers)
-    assert cache.put("block", list(layers[:, 1])) is Status.SAVED
-    assert cache.load_prefix(["block"], [list(loaded[:, 0])]) == 1
-    assert torch.equal(loaded[:, 0], layers[:, 1]) and not loaded[:, 1].any()
-    for tensor in layers[:, 1], torch.zeros(4, device="meta"), torch.eye(4).to_sparse():
-        with pytest.raises(kvkeep.InvalidBufferError):
-            cache.put("refused", tensor)

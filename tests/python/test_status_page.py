@@ -25,13 +25,13 @@ COUNT_ANNOUNCEMENTS = """
     }
 """
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on PATH")
 expect.set_options(timeout=PATIENCE * 1000)
 
 
 @pytest.fixture
 def page():
     with sync_playwright() as playwright:
+        assert CHROMIUM, "this needs chromium on PATH"
         browser = playwright.chromium.launch(executable_path=CHROMIUM, args=QUIET)
         page, errors = browser.new_page(viewport={"width": 1240, "height": 600}), []
         page.on("pageerror", lambda error: errors.append(error))

@@ -44,10 +44,8 @@ fn it_sustains_gets_at_each_rate_and_refuses_a_start_that_has_passed() -> Result
 }
 
 #[test]
-fn bodies_cross_a_shaped_link_and_no_faster() {
-    if let Err(error) = kvkeep_cluster::Network::new(Default::default(), 0, 0) {
-        return eprintln!("skipped: {error:#}");
-    }
+#[ignore = "needs root and iproute2"]
+fn as_root_bodies_cross_a_shaped_link_and_no_faster() {
     let deployed = ["bench", "io", "--json", "--link", "400Mbit", "--bodies", "random", "--disks-per-node", "2"];
     let report = kvkeep([&deployed[..], &SMALL].concat()).json();
     assert!(report["limits"]["tcp"].as_f64().unwrap() < 0.051, "{report}");
