@@ -22,6 +22,7 @@ mod master_disks;
 mod membership;
 mod node_disks;
 mod placement;
+mod purges;
 mod replay;
 mod replicas;
 mod stalled_disk;

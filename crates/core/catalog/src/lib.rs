@@ -227,6 +227,10 @@ impl Catalog {
         !self.is_dead(self.record(slot)) && !self.namespace(self.namespace_of(slot)).mounted.forgetting
     }
 
+    pub fn last_purge_of_any(&self) -> ExtentGeneration {
+        self.last_purge
+    }
+
     /// The latest purge of a tenant whose objects this namespace may hold.
     pub fn last_purge(&self, mounted: &Mounted) -> ExtentGeneration {
         let of_owner = |owner| self.tenant_number(owner).map(|it| self.tenant(it).purged_below).unwrap_or_default();

@@ -1,7 +1,7 @@
 //! What the machine asks of its driver, and how a transfer can end.
 
 use kvkeep_protocol::{
-    Address, ConnectionId, Identity,
+    Address, ConnectionId, ExtentGeneration, Identity,
     control::ToMaster,
     data::{Begin, Refusal, TransferId},
 };
@@ -23,6 +23,8 @@ pub enum Effect {
     TryLocalCache(CallId, Vec<(usize, Identity)>),
     /// From here on the local cache must not touch this buffer, and others must not wait for its object to be fetched.
     LeaveLocalCache(CallId, usize),
+    /// The tenant has been purged. Empty the local cache, if there is one and that has not been done for this purge.
+    PurgeLocalCache(ExtentGeneration),
     Start(Job),
     /// From here on the transfer must not touch its buffer. Its end need not be reported.
     Stop(TransferId),

@@ -158,6 +158,7 @@ impl Machine {
                     Err(error) => self.give_up(answered.call, None, Some(error)),
                 }
             }
+            FromMaster::Purged(purge) => self.cx.effects.push(Effect::PurgeLocalCache(purge)),
             FromMaster::Node(..) | FromMaster::Admin(..) => {}
         }
     }

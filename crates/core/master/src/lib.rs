@@ -17,6 +17,7 @@ mod log;
 mod lookups;
 mod peers;
 mod primary;
+mod purge_notices;
 mod ranking;
 mod reports;
 mod requests;
@@ -34,7 +35,7 @@ use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
 use kvkeep_protocol::{
-    ConnectionId, Principal, Time,
+    ConnectionId, ExtentGeneration, Principal, Time,
     control::{Announce, FromMaster},
 };
 
@@ -63,6 +64,8 @@ pub struct Master {
     announced: Announce,
     /// Whether what [`Announce`] says may have changed.
     news: bool,
+    /// On a primary, the latest purge that the connections have been told of.
+    notified_purge: Option<ExtentGeneration>,
     /// Room for applying an entry.
     commands: Vec<Command>,
     prefetch: Prefetch,
@@ -92,6 +95,7 @@ impl Master {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, crowded: false },
             forced_at_start: consensus.forced_recoveries(),
             news: true,
+            notified_purge: None,
             lookups: Lookups::new(catalog),
             ranking,
             config,
@@ -134,6 +138,7 @@ impl Master {
     pub fn connected(&mut self, connection: ConnectionId, principal: Principal) {
         self.connections.insert(connection, principal);
         self.out.send(connection, FromMaster::Announce(self.announced.clone()));
+        self.notify_of_purge(connection);
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
@@ -222,6 +227,7 @@ impl Master {
         self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
         if mem::take(&mut self.news) {
             self.announce();
+            self.notify_all_of_purges();
         }
         Ok(self.out.effects.drain(..))
     }

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, ClusterId, ConnectionId, Epoch, NamespaceId, RequestId,
+    Address, ClusterId, ConnectionId, Epoch, ExtentGeneration, NamespaceId, RequestId,
     admin::{AdminReply, AdminRequest},
     mount::{NodeMessage, NodeOrder},
     objects::{Reply, Request},
@@ -25,6 +25,9 @@ pub enum FromMaster {
     Reply(RequestId, Reply),
     Node(NamespaceId, NodeOrder),
     Admin(RequestId, AdminReply),
+    /// Names the latest purge of the receiver's tenant, whose local copies are to go. The primary sends it to each of that
+    /// tenant's connections, new ones too.
+    Purged(ExtentGeneration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -433,6 +433,7 @@ impl State {
                 let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
                 block.inspect(|block| block.leave());
             }
+            Effect::PurgeLocalCache(purge) => self.local.iter().for_each(|local| local.purge(purge)),
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
             Effect::Ping(node) => {

@@ -2,12 +2,13 @@
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use kvkeep_protocol::{ExtentGeneration, TenantId};
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
 
@@ -18,6 +19,7 @@ const LOG_PREFIX: &str = "log-v2.";
 /// Such a log is one of version 2 that begins with a snapshot.
 const OLD_LOG_PREFIX: &str = "log-v1.";
 const SNAPSHOT_PREFIX: &str = "snapshot-v2.";
+const PURGE_PREFIX: &str = "purged.";
 
 /// The file of pages.
 pub struct Data {
@@ -90,6 +92,20 @@ impl Folder {
         let name = format!("{SNAPSHOT_PREFIX}{number}");
         self.draft(&name, bytes)?.persist(self.0.join(name))?;
         Ok(())
+    }
+
+    /// The last purge of this tenant that the cache was erased for.
+    pub fn last_purge(&self, tenant: TenantId) -> io::Result<Option<ExtentGeneration>> {
+        let mut bytes = [0; 8];
+        let file = open_own(&self.0.join(format!("{PURGE_PREFIX}{tenant}")), OFlags::empty());
+        match file.and_then(|mut file| file.read_exact(&mut bytes)) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
+            read => read.map(|()| Some(ExtentGeneration(u64::from_le_bytes(bytes)))),
+        }
+    }
+
+    pub fn set_last_purge(&self, tenant: TenantId, purge: ExtentGeneration) -> io::Result<()> {
+        open_own(&self.0.join(format!("{PURGE_PREFIX}{tenant}")), OFlags::CREATE)?.write_all(&purge.0.to_le_bytes())
     }
 
     /// Removes the files of earlier generations, and this one's drafts.

@@ -30,10 +30,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_protocol::{Identity, TenantId};
+use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::rand::{GetRandomFlags, getrandom};
 
+use files::Folder;
 use full::Shrunk;
 use ledger::{Event, Name, Segment, Sharer, Ticket};
 use log::Log;
@@ -177,6 +178,19 @@ impl LocalCache {
         let room_left =
             objects.scan(room, |room, object| room.checked_sub(object::most_pages(object)).map(|left| *room = left));
         room_left.count()
+    }
+
+    /// Erases the cache, unless some sharer has done so for this purge of the tenant. Other tenants' copies go too:
+    /// nothing says whose bytes lie in a page.
+    pub fn purge(&self, purge: ExtentGeneration) {
+        self.shared.with(|state| {
+            let folder = Folder::new(state.log.folder())?;
+            if folder.last_purge(self.tenant)? != Some(purge) {
+                state.log.erase()?;
+                folder.set_last_purge(self.tenant, purge)?;
+            }
+            Ok(())
+        });
     }
 
     fn name(&self, identity: &Identity) -> Name {

@@ -93,6 +93,17 @@ impl Log {
         self.move_on(false)
     }
 
+    /// Drops every object, and the bytes of every page.
+    pub fn erase(&mut self) -> io::Result<()> {
+        self.catch_up()?;
+        let pages = self.ledger.pages();
+        self.data.file.set_len(0)?;
+        self.append(Event::Resize { pages: 0 })?;
+        self.append(Event::Resize { pages })?;
+        // A sharer may have been in the middle of a write.
+        self.data.file.set_len(0)
+    }
+
     /// On return the ledger holds the event's outcome.
     pub fn append(&mut self, event: Event) -> io::Result<()> {
         for _ in 0..ATTEMPTS {

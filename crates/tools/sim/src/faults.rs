@@ -212,13 +212,11 @@ impl World {
                 let image = if fault == Fault::OldDisk { backup? } else { Vec::new() };
                 self.bounce(host, false)?;
                 self.nodes.get_mut(&host)?.disk = FaultyDisk::with(image);
+                self.oracle.damaged(namespace);
                 // The copy may be of a namespace that this host had before it was emptied.
-                let known: Vec<_> = self.oracle.catalog.namespaces().map(|(_, logged)| &logged.mounted).collect();
-                let here = known
-                    .into_iter()
-                    .filter(|mounted| mounted.disk.address == crate::world::address(host))
-                    .map(|mounted| mounted.id);
-                here.chain([namespace]).collect::<Vec<_>>().into_iter().for_each(|id| self.oracle.damaged(id));
+                if let Ok(Some(copy)) = kvkeep_node::inspect(&*self.disk(host)) {
+                    self.oracle.damaged(copy.namespace);
+                }
             }
             Fault::AbsentDisk => {
                 let absence = self.plan.lease + self.up_to(Duration::from_secs(1));

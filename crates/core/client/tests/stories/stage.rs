@@ -86,6 +86,7 @@ impl Stage {
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Ping(node) => self.pinged.push(node),
+                Effect::PurgeLocalCache(_) => {}
                 Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),
                 Effect::Plan(call) => {

@@ -9,13 +9,13 @@ mod writer;
 
 use std::{
     io::{self, ErrorKind},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, Mutex, OnceLock, mpsc},
     time::Duration,
 };
 
 use kvkeep_local_cache::LocalCache;
 use kvkeep_net::Threads;
-use kvkeep_protocol::{Identity, TenantId};
+use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
 use rustix::io::Errno;
 use tokio::{runtime::Handle, sync::oneshot, time};
 
@@ -43,6 +43,8 @@ pub(crate) struct Local {
 struct Shared {
     /// Empty until the folder has opened.
     cache: OnceLock<LocalCache>,
+    /// The tenant's latest purge, for a folder that opens only after it.
+    purge: Mutex<Option<ExtentGeneration>>,
     waits: Waits,
     most_readers: usize,
 }
@@ -51,7 +53,8 @@ impl Local {
     /// Fails only for a mistake in the settings. A folder that is in trouble is opened once it has recovered.
     pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
         let most_readers = config.settings.streams;
-        let shared = Arc::new(Shared { cache: OnceLock::new(), waits: Waits::default(), most_readers });
+        let shared =
+            Arc::new(Shared { cache: OnceLock::new(), purge: Mutex::default(), waits: Waits::default(), most_readers });
         let local = Self {
             writer: Writer::start(shared.clone())?,
             readers: Threads::start("kvkeep-local", most_readers)?,
@@ -140,6 +143,14 @@ impl Local {
         });
     }
 
+    /// Empties the cache, behind the writes that are waiting, unless that has been done for this purge of the tenant.
+    pub fn purge(&self, purge: ExtentGeneration) {
+        *self.shared.purge.lock().unwrap() = Some(purge);
+        if self.shared.cache.get().is_some() {
+            self.writer.after_backlog(move |cache| cache.purge(purge));
+        }
+    }
+
     /// Lets the writer finish, since the process may be about to exit.
     pub fn close(&self) {
         if self.shared.is_ready(self.patience_to_close) {
@@ -186,6 +197,8 @@ async fn keep_opening(
         drop(report.send(opened.map(|cache| drop(shared.cache.set(cache)))));
         time::sleep(REOPEN_PERIOD).await;
     }
+    let purge = *shared.purge.lock().unwrap();
+    purge.into_iter().for_each(|purge| shared.cache().purge(purge));
 }
 
 /// Whether only other settings or permissions can help.

@@ -1,0 +1,101 @@
+//! A purge erases a tenant's bytes wherever they lie, whatever the masters know of it. No setting is changed.
+
+use std::{fs, path::Path, time::Duration};
+
+use kvkeep::{Client, Config, LocalCache};
+use kvkeep_cluster::{Cluster, Value};
+
+use crate::support::*;
+
+const SIZE: usize = 2 * MB;
+
+/// Noise, which is stored as it is.
+fn body(key: &str) -> Vec<u8> {
+    Value::new(key.as_bytes(), 0).to_vec(SIZE)
+}
+
+fn has_bytes_of(file: &Path, key: &str) -> Result<bool> {
+    let sample = &body(key)[1000..1032];
+    Ok(fs::read(file)?.windows(sample.len()).any(|window| window == sample))
+}
+
+fn small_site() -> Spec {
+    Spec { disk_size: 16 << 20, ..as_shipped(3, 1) }
+}
+
+#[test]
+fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
+    let mut cluster = Cluster::plan(small_site())?;
+    let relay = DataRelay::install(&mut cluster.nodes[0])?;
+    let rig = Rig::start(cluster)?;
+    let client = Client::new(Config::new(rig.addresses(), "acme"))?.with_timeout(Duration::from_secs(2));
+    relay.hold_after(SIZE / 2);
+    std::thread::scope(|scope| {
+        let put = scope.spawn(|| client.put("secret", body("secret")));
+        let landed = eventually("some bytes to land", || has_bytes_of(&rig.nodes[0].data, "secret"));
+        // Should the put start over, it gets no further.
+        while !put.is_finished() {
+            relay.hold_after(0);
+        }
+        assert_eq!(put.join().unwrap()?.status, Status::Unavailable);
+        landed
+    })?;
+    drop(client);
+    relay.release();
+    assert_eq!(rig.status()?.tenants, []);
+
+    rig.run(&["purge", "acme"]).succeeds();
+    assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);
+    rig.finish()
+}
+
+#[test]
+fn a_tenant_that_a_recovery_gave_up_is_erased() -> Result<()> {
+    let mut rig = Rig::with(small_site())?;
+    let [_, stale, _] = rig.roles()?;
+    rig.masters[stale].kill();
+    let client = Client::new(Config::new(rig.addresses(), "acme"))?.with_timeout(kvkeep_cluster::PATIENCE);
+    assert_eq!(client.put("secret", body("secret"))?.status, Status::Saved);
+    drop(client);
+    rig.kill_all();
+    rig.masters[stale].start()?;
+    rig.nodes[0].start()?;
+    eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
+    rig.run(&["recover", "--accept-loss"]).succeeds();
+    rig.disk_of(0)?;
+    assert_eq!(rig.status()?.tenants, []);
+    assert!(has_bytes_of(&rig.nodes[0].data, "secret")?);
+
+    rig.run(&["purge", "acme"]).succeeds();
+    assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);
+    rig.finish()
+}
+
+#[test]
+fn local_copies_go_at_once_or_when_a_client_next_starts_and_only_once() -> Result<()> {
+    let rig = Rig::with(small_site())?;
+    let start = |folder: &str| {
+        let local_cache = Some(LocalCache::new(rig.path(folder), 16 << 20));
+        Client::new(Config { local_cache, timeout: kvkeep_cluster::PATIENCE, ..Config::new(rig.addresses(), "acme") })
+    };
+    let holds = |folder: &str, key: &str| has_bytes_of(&rig.path(folder).join("data-v1"), key);
+    let (running, stopped) = (start("running")?, start("stopped")?);
+    assert_eq!(running.put("secret", body("secret"))?.status, Status::Saved);
+    assert!(stopped.get("secret")?.is_some());
+    eventually("both local copies", || Ok(holds("running", "secret")? && holds("stopped", "secret")?))?;
+    drop(stopped);
+
+    rig.run(&["purge", "acme"]).succeeds();
+    eventually("the running client's copy to go", || Ok(!holds("running", "secret")?))?;
+    let _restarted = start("stopped")?;
+    eventually("the other copy to go", || Ok(!holds("stopped", "secret")?))?;
+
+    assert_eq!(running.put("later", body("later"))?.status, Status::Saved);
+    rig.run(&["handover"]).succeeds();
+    rig.disk_of(0)?;
+    for client in [&running, &start("running")?] {
+        assert_eq!(client.exists_locally(&["later"])?, [true]);
+    }
+    assert!(holds("running", "later")?);
+    rig.finish()
+}
