@@ -22,6 +22,11 @@ fn no_wrong_value_is_read_under_random_faults_and_eviction() {
 }
 
 #[test]
+fn no_value_returns_when_most_masters_go_back_in_time() {
+    run(&["--seed", "3", "--turn-back"]);
+}
+
+#[test]
 fn stale_readers_get_no_foreign_byte_while_slots_are_reused() {
     let report = kvkeep(["chaos", "race", "--json", "--duration", "4s", "--writers", "2", "--readers", "2"]).json();
     assert!(report["wrong_buffers"] == 0 && report["stale_reads"].as_u64() > Some(0), "{report}");

@@ -130,7 +130,7 @@ impl Scene {
     }
 
     fn recover_and_finish(mut self) -> Result<()> {
-        self.rig.run(&["recover", "--accept-loss"]).succeeds();
+        self.rig.recover();
         self.rig.revive()?;
         assert!(!says_history_is_lost(&self.rig.status()?));
         self.all_miss()?;
@@ -201,9 +201,11 @@ fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_bac
     rig.nodes.iter_mut().try_for_each(|node| node.start())?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| status.waiting_for.len() == 1)))?;
     thread::scope(|scope| {
-        let reader = scope.spawn(|| none_hits_for(Duration::from_secs(2), &old, &client));
-        rig.run(&["recover", "--accept-loss"]).succeeds();
-        reader.join().expect("a removed value came back")
+        let recovery = scope.spawn(|| rig.recover());
+        while !recovery.is_finished() {
+            none_hits_for(BRIEFLY, &old, &client)?;
+        }
+        anyhow::Ok(())
     })?;
     rig.wait_ready()?;
     assert_eq!(count(&old.try_get(&client)?, Status::Miss), old.len());

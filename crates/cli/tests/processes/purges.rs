@@ -61,7 +61,7 @@ fn a_tenant_that_a_recovery_gave_up_is_erased() -> Result<()> {
     rig.masters[stale].start()?;
     rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
-    rig.run(&["recover", "--accept-loss"]).succeeds();
+    rig.recover();
     rig.disk_of(0)?;
     assert_eq!(rig.status()?.tenants, []);
     assert!(has_bytes_of(&rig.nodes[0].data, "secret")?);

@@ -1,8 +1,9 @@
 //! Rounds of overlapping faults.
 //!
-//! Invariant: a round spoils at most one master's disk, and the next begins only when every master has recovered. More
-//! than that may lose history, as the masters' documentation says.
+//! Invariant: a round of overlapping faults spoils at most one master's disk, which must cost nothing, and the next
+//! begins only when every master has recovered. The rounds that spoil more may cost any object, and may bring none back.
 
+mod lost_history;
 mod operator;
 
 use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
@@ -45,8 +46,15 @@ impl<'a> Faults<'a> {
             0..2 => self.retire_a_disk(&status),
             2 => self.purge(&status),
             3 => self.lose_history(&status),
+            4 => self.turn_back(&status),
             _ => self.overlap(&status),
         }
+    }
+
+    /// A round of the one kind.
+    pub fn round_of_turning_back(&mut self) -> Result<()> {
+        let status = self.stage.settle()?;
+        self.turn_back(&status)
     }
 
     fn overlap(&mut self, status: &ClusterStatus) -> Result<()> {

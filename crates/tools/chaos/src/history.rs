@@ -77,6 +77,12 @@ pub enum Event {
         namespace: NamespaceId,
         since: Micros,
     },
+    /// Between these times the masters went back in time and were recovered, so any object on these disks may be gone.
+    HistoryLost {
+        begin: Micros,
+        end: Micros,
+        namespaces: Vec<NamespaceId>,
+    },
     /// Up to this time, objects may have been moved off the disk.
     Drained {
         at: Micros,

@@ -40,6 +40,9 @@ pub struct Args {
     /// Use disks so small that eviction never stops. Otherwise nothing needs evicting, and a miss without cause is a loss.
     #[arg(long)]
     evicting: bool,
+    /// Make every round one in which most masters' disks go back in time. Otherwise one in sixteen is.
+    #[arg(long)]
+    turn_back: bool,
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=9))]
     masters: u8,
     /// Where the cluster's files go while it runs, up to 1.9 GB [default: under TMPDIR]
@@ -85,7 +88,7 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
         let watcher = scope.spawn(|| load::watch(admin, &recorder, || !over.load(Relaxed)));
         let (began, mut faults, mut outcome) = (Instant::now(), Faults::new(&mut stage, &recorder, seed), Ok(()));
         while outcome.is_ok() && began.elapsed() < args.duration && !interrupted() {
-            outcome = faults.round();
+            outcome = if args.turn_back { faults.round_of_turning_back() } else { faults.round() };
         }
         let outcome = outcome.and_then(|()| read_back(&mut stage, &load_args));
         over.store(true, Relaxed);

@@ -92,6 +92,11 @@ impl Rig {
         kvkeep([arguments, &["--masters", &self.masters_flag(), "--timeout", "60s"]].concat())
     }
 
+    /// Runs `kvkeep recover`, which spends part of its timeout waiting for absent masters.
+    pub fn recover(&self) {
+        kvkeep(["recover", "--accept-loss", "--masters", &self.masters_flag(), "--timeout", "20s"]).succeeds();
+    }
+
     /// Puts new objects.
     pub fn put(&self, name: &str, count: usize, sizes: &[usize]) -> Result<Objects> {
         let objects = Objects::new(name, count, sizes);

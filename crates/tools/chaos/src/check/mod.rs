@@ -81,6 +81,10 @@ impl Checker {
             Event::DiskLost { at, namespace, since } => {
                 self.losses.push(Loss { namespace, span: self.span(at, at), since: since.saturating_sub(self.margin) });
             }
+            Event::HistoryLost { begin, end, namespaces } => {
+                let span = self.span(begin, end);
+                self.losses.extend(namespaces.into_iter().map(|namespace| Loss { namespace, span, since: 0 }));
+            }
             Event::Drained { at, namespace } => self.drains.push((namespace, self.span(at, at).end)),
             Event::Purged { begin, end, tenant } => self.purges.push((format!("{tenant}/"), self.span(begin, end))),
             Event::Dump { at, extents } => {

@@ -1,9 +1,9 @@
-//! Rounds in which an operator drains a disk, purges a tenant, or goes on after most masters are lost.
+//! Rounds in which an operator drains a disk or purges a tenant.
 
-use std::{process::Command, thread};
+use std::thread;
 
-use anyhow::{Result, ensure};
-use kvkeep_cluster::{PATIENCE, program, spawn_tied};
+use anyhow::Result;
+use kvkeep_cluster::PATIENCE;
 use kvkeep_protocol::{
     TenantId,
     admin::{AdminRequest, ClusterStatus},
@@ -11,10 +11,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use super::Faults;
-use crate::{
-    history::{Event, now},
-    stage::credentials_flag,
-};
+use crate::history::{Event, now};
 
 /// The second of the load's default tenants.
 const PURGED: &str = "globex";
@@ -49,29 +46,5 @@ impl Faults<'_> {
         self.overlap(status)?;
         let end = purge.join().expect("a request does not panic")?;
         self.recorder.record(&Event::Purged { begin, end, tenant: PURGED.into() })
-    }
-
-    /// A standby and a node miss some changes, and then every other master loses its disk.
-    pub(super) fn lose_history(&mut self, status: &ClusterStatus) -> Result<()> {
-        let masters = self.stage.masters();
-        let survivor = (self.stage.cluster.primary()? + 1) % masters.end;
-        [survivor, masters.end].into_iter().try_for_each(|index| self.kill(index).map(drop))?;
-        self.pause(super::LEASE / 2);
-        for index in masters.clone().filter(|&index| index != survivor) {
-            self.kill(index)?;
-            self.stage.process(index).wipe()?;
-        }
-        for disk in &status.namespaces {
-            self.recorder.record(&Event::DiskLost { at: now(), namespace: disk.id, since: 0 })?;
-        }
-        // A master rolled back to before the recovery would be a second bad disk.
-        self.copied.retain(|index, _| !masters.contains(index));
-        [survivor, masters.end].into_iter().try_for_each(|index| self.stage.revive(index))?;
-        self.note("recover with", survivor)?;
-        let mut recover = Command::new(program());
-        recover.args(["recover", "--accept-loss", "--timeout", "20s", "--masters", &self.stage.cluster.masters_flag()]);
-        recover.args(credentials_flag(&self.stage.cluster)).stdout(std::process::Stdio::null());
-        ensure!(spawn_tied(recover)?.wait()?.success(), "kvkeep recover failed");
-        masters.into_iter().try_for_each(|index| self.stage.revive(index))
     }
 }
