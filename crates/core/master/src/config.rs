@@ -16,8 +16,6 @@ pub struct Config {
     pub lease: Duration,
     /// How long a namespace may be dormant before it is forgotten.
     pub retention: Duration,
-    /// An object gets one more copy when, for two seconds running, each copy is read faster than this.
-    pub hot_bytes_per_s: u64,
     /// The eviction policy leaves the master's thread only for a turn of this many notes or more.
     pub least_policy_turn: usize,
     /// A primary with more connections than this sends its clients to the standbys. That costs each put two more hops.
@@ -34,7 +32,6 @@ impl Config {
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,
             retention: limits::RETENTION,
-            hot_bytes_per_s: 256 << 20,
             // Some 20 µs of work, which is what waking another thread and hearing back costs.
             least_policy_turn: 64,
             direct_connections: 128,

@@ -26,6 +26,7 @@ mod health;
 mod index;
 mod meter;
 mod node;
+mod popularity;
 mod ranges;
 mod schedule;
 mod session;

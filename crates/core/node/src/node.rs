@@ -15,6 +15,7 @@ use crate::{
     copies::Copies,
     flush::{Flusher, erase::Eraser},
     health::Monitor,
+    popularity::Popularity,
     session::Session,
     store::Fence,
     superblock::Superblock,
@@ -75,6 +76,7 @@ pub struct Node {
     pub(crate) monitor: Monitor,
     /// What the next heartbeat says.
     pub(crate) load: Load,
+    pub(crate) popularity: Popularity,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
     last_serial: u64,
@@ -101,6 +103,7 @@ impl Node {
             eraser: Eraser::default(),
             monitor: Monitor::default(),
             load: Load::default(),
+            popularity: Popularity::default(),
             stopped: None,
             effects: Vec::new(),
             last_serial: 0,

@@ -78,6 +78,7 @@ impl Node {
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
+            self.report_unread();
         }
         self.session.next_heartbeat
     }
@@ -95,6 +96,9 @@ impl Node {
         self.session.copying -= 1;
         let Write { identity, grant } = &order.write;
         let copy = CopyId { generation: grant.generation, object: identity.object };
+        if durable {
+            self.popularity.copied_in(grant.generation);
+        }
         self.send(NodeMessage::Copied { tenant: order.tenant, key: identity.key, copy, durable });
     }
 
@@ -188,6 +192,7 @@ impl Node {
                     self.effects.push(Effect::Copy(order));
                 }
             }
+            NodeOrder::NameMostRead { percent, least_reads } => self.report_most_read(percent, least_reads),
             // A mount would make its copies count again, and put off their repair.
             NodeOrder::Remount if self.health(now).is_down() => {}
             NodeOrder::Remount => self.mount(now),

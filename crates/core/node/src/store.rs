@@ -164,6 +164,9 @@ impl Node {
         if !allowed || !same || held.stage != Stage::Durable {
             return Err(Refusal::Absent);
         }
+        if *principal != Principal::Node {
+            self.popularity.count_read(generation, identity.size);
+        }
         Ok(Reader::new(access_to(held, false), identity))
     }
 

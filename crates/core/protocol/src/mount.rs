@@ -52,6 +52,10 @@ pub enum NodeMessage {
         copy: CopyId,
         durable: bool,
     },
+    /// Answers a [`NodeOrder::NameMostRead`], with the most read first.
+    MostRead(Vec<(TenantId, KeyDigest, u16)>),
+    /// These came here by a [`NodeOrder::Copy`], and nobody has read them for [`UNREAD_AFTER`](crate::limits::UNREAD_AFTER).
+    Unread(Vec<(TenantId, KeyDigest)>),
     /// Answers a [`NodeOrder::Ping`], and so shows that every earlier order has been read.
     Pong(u64),
     /// The [`NodeOrder::Erase`] with this bound is durable.
@@ -96,6 +100,12 @@ pub enum NodeOrder {
         identity: Identity,
         sources: Vec<CopyAt>,
         grant: Grant,
+    },
+    /// Name the objects that were read most in the last few seconds, each with how often.
+    NameMostRead {
+        /// Stop once their sizes come to this part of what the disk serves between two heartbeats.
+        percent: u8,
+        least_reads: u16,
     },
     /// This connection holds no live mount: its lease expired, say. Send `Mount` again.
     Remount,

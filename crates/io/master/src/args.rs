@@ -47,9 +47,6 @@ pub struct Args {
     /// How long a disk may be dormant before its records are dropped. [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub retention: Option<Duration>,
-    /// An object gets another copy while each is read faster than this, a second. [default: 256MiB]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    pub hot_rate: Option<u64>,
     #[command(flatten)]
     pub security: SecurityArgs,
 }
@@ -61,10 +58,8 @@ impl Args {
         config.direct_connections = self.direct_connections.unwrap_or(config.direct_connections);
         config.lease = self.lease.unwrap_or(config.lease);
         config.retention = self.retention.unwrap_or(config.retention);
-        config.hot_bytes_per_s = self.hot_rate.unwrap_or(config.hot_bytes_per_s);
         ensure!(config.lease > SILENT_AFTER, "--lease must be over {SILENT_AFTER:?}");
         ensure!(config.retention >= Duration::from_secs(1), "--retention must be at least 1s");
-        ensure!(config.hot_bytes_per_s > 0, "--hot-rate must be over 0");
         Ok(config)
     }
 
@@ -136,7 +131,7 @@ mod tests {
     #[test]
     fn the_help_states_the_real_defaults() {
         let stated = "--max-records 200000000 --snapshot-after 64MiB --election-timeout 300ms --lease 10s \
-                      --direct-connections 128 --retention 7d --hot-rate 256MiB";
+                      --direct-connections 128 --retention 7d";
         assert_eq!(format!("{:?}", config(stated).unwrap()), format!("{:?}", config("").unwrap()));
     }
 }

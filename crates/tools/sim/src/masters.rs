@@ -68,7 +68,6 @@ impl World {
             least_policy_turn: self.plan.least_policy_turn,
             direct_connections: if self.plan.crowded { 0 } else { usize::MAX },
             report_page: self.plan.report_page,
-            hot_bytes_per_s: self.plan.max_object_bytes * 8,
             ..Config::new(consensus)
         };
         let folder = &self.masters.entry(host).or_default().folder;

@@ -17,7 +17,7 @@ pub(super) struct Loads {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DiskLoad {
-    /// The used part of the drive or of the link, whichever is busier, from 0 to 1.
+    /// The used part of the drive or of the link, whichever is busier. Above 1, it is asked for more than it can do.
     pub reading: f64,
     pub writing: f64,
     /// The last heartbeat's, for operators.
@@ -25,8 +25,9 @@ pub(super) struct DiskLoad {
 }
 
 impl DiskLoad {
+    /// From 0 to 1.
     pub fn busy(self) -> f64 {
-        self.reading.max(self.writing)
+        self.reading.max(self.writing).min(1.0)
     }
 }
 
@@ -61,5 +62,5 @@ fn demand(Gauge { rate, moved, queued }: Gauge) -> f64 {
 }
 
 fn smoothed(average: f64, sample: f64) -> f64 {
-    (average + (sample - average) * SMOOTHING).min(1.0)
+    average + (sample - average) * SMOOTHING
 }

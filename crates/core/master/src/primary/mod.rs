@@ -11,7 +11,6 @@ mod drives;
 mod eviction;
 mod grants;
 mod handover;
-mod heat;
 mod leases;
 mod loads;
 mod mounts;
@@ -19,6 +18,7 @@ mod opening;
 mod placement;
 mod purges;
 mod reads;
+mod relief;
 mod reservations;
 mod roll_call;
 mod sweeps;
@@ -34,6 +34,7 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Extent, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
+    limits::MAX_BATCH,
     mount::{Health, Load, NodeMessage},
     objects::{NoRoom, Removed, Reply, Request, Reserve, Reserved},
     probe::{self, Guard},
@@ -54,6 +55,7 @@ use self::{
     placement::Placement,
     purges::Purges,
     reads::{Read, Reads},
+    relief::Relief,
     reservations::{Reservation, Reservations},
     roll_call::RollCall,
     sweeps::Sweeps,
@@ -84,6 +86,7 @@ pub(crate) struct Primary {
     reservations: Reservations,
     evictions: Evictions,
     copies: Copies,
+    relief: Relief,
     sweeps: Sweeps,
     handover: Handover,
     purges: Purges,
@@ -117,6 +120,7 @@ impl Primary {
             reservations: Reservations::new(hash_seed),
             evictions: Evictions::new(hash_seed),
             copies: Copies::new(now),
+            relief: Relief::default(),
             sweeps: Sweeps::new(catalog),
             handover: Handover::default(),
             purges: Purges::default(),
@@ -190,7 +194,7 @@ impl Primary {
                 self.abort(tenant, &objects);
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
-            Request::Slow(copies) => self.copies.heat.were_late(cx, tenant, &copies),
+            Request::Slow(_) => {}
             Request::Unsaved(blocks) => grants::unsaved(cx, tenant, &blocks),
             Request::Unreachable(disks) => {
                 self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
@@ -325,6 +329,16 @@ impl Primary {
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
                 self.copies.copied(cx, (namespaces, &mut self.evictions), number, Name { tenant, key }, copy, durable);
             }
+            // As with any copy, none begins while a purge is in the log.
+            (NodeMessage::MostRead(objects), Some(number)) if !self.admin.is_purge_in_log() => {
+                let Self { relief, evictions, placement, copies, .. } = self;
+                relief.shed(cx, (namespaces, evictions), placement, copies, number, &objects);
+            }
+            (NodeMessage::Unread(objects), Some(number)) => {
+                for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
+                    relief::drop_unread(cx, namespaces, &self.placement, number, Name { tenant, key });
+                }
+            }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
                 self.mounts.ponged(cx, link, ping);
@@ -410,6 +424,7 @@ impl Primary {
             self.placement.review(cx.now);
             self.evictions.review(cx);
             self.copies.review(cx, &mut self.namespaces, &mut self.evictions);
+            self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
             self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
             self.purges.review(cx, &self.namespaces, &mut self.sweeps);
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);

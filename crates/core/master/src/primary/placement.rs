@@ -26,7 +26,10 @@ use self::{
     room::{Claim, make_room},
     search::Search,
 };
-use super::{eviction::Evictions, loads::Loads};
+use super::{
+    eviction::Evictions,
+    loads::{DiskLoad, Loads},
+};
 use crate::context::Context;
 
 pub(super) struct Placement {
@@ -167,10 +170,11 @@ impl Placement {
         namespaces: &Namespaces,
         evictions: &Evictions,
         need: &Need,
-        suits: impl Fn(NamespaceNumber) -> bool,
+        has_time: impl Fn(DiskLoad) -> bool,
     ) -> Option<NamespaceNumber> {
         self.refresh(cx, namespaces, evictions);
         let search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
+        let suits = |disk| has_time(self.loads.of(disk)) && !self.reachability.is_in_doubt(cx.now, disk);
         let home = self.pools.in_turn(need.name.tenant).find(|&disk| suits(disk) && search.has_room(disk))?;
         self.pools.take_turn(home, need, &mut cx.out.rng);
         Some(home)

@@ -28,8 +28,6 @@ use crate::Effect;
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
-/// An object that is read often enough to be hot is likely to be among the first so many.
-const MAX_COUNTED: usize = 65_536;
 /// The master's own thread takes in this many notes at most, in a few milliseconds, for a put that needs room at once.
 const MAX_CAUGHT_UP: usize = 1 << 13;
 /// With this many notes waiting, the policy does not hear of further reads. That is some 20 ms of its work.
@@ -53,8 +51,6 @@ pub(crate) struct Ranking {
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
-    /// The bytes read along with each popular object, since they were last taken.
-    demand: HashMap<Name, u64, FixedState>,
 }
 
 impl Ranking {
@@ -72,7 +68,6 @@ impl Ranking {
             early: HashMap::with_hasher(FixedState::with_seed(seed)),
             newest: None,
             news: Vec::new(),
-            demand: HashMap::with_hasher(FixedState::with_seed(seed)),
         }
     }
 
@@ -129,7 +124,6 @@ impl Ranking {
         }
         advice.catch_up(&self.notes);
         self.news.append(&mut ranker.read_log.unlogged);
-        ranker.demand.drain(..).for_each(|(name, bytes)| self.add_demand(name, bytes));
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
         self.ranker = Some(ranker);
@@ -249,19 +243,5 @@ impl Ranking {
     /// The uses that should go into the log, for the standbys.
     pub fn take_news(&mut self) -> Vec<Command> {
         mem::take(&mut self.news)
-    }
-
-    pub fn add_demand(&mut self, name: Name, bytes: u64) {
-        if self.demand.len() < MAX_COUNTED || self.demand.contains_key(&name) {
-            let demand = self.demand.entry(name).or_default();
-            *demand = demand.saturating_add(bytes);
-        }
-    }
-
-    /// Gives the demand so far, and starts again with room kept for the `watched` objects.
-    pub fn take_demand(&mut self, watched: impl Iterator<Item = Name>) -> HashMap<Name, u64, FixedState> {
-        let mut fresh = HashMap::with_hasher(self.demand.hasher().clone());
-        fresh.extend(watched.map(|name| (name, 0)));
-        mem::replace(&mut self.demand, fresh)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Name, Ranks, Slot};
+use kvkeep_catalog::{Catalog, Ranks, Slot};
 use kvkeep_eviction::{End, Policy, Queue, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
@@ -30,8 +30,6 @@ pub(crate) struct Ranker {
     growing: FxHashMap<End, Time>,
     next_review: Time,
     pub(super) read_log: ReadLog,
-    /// The bytes read along with popular objects.
-    pub(super) demand: Vec<(Name, u64)>,
 }
 
 impl Ranker {
@@ -42,7 +40,6 @@ impl Ranker {
             growing: FxHashMap::default(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
-            demand: Vec::new(),
         }
     }
 
@@ -155,13 +152,9 @@ impl Ranker {
         if pin {
             chain.iter().for_each(|copy| self.policy.pin(copy.slot));
         }
-        let Some(tenant) = news_of else { return };
-        self.read_log.consider(now, &self.policy, tenant, chain, pin);
-        let popular = &chain[..chain.iter().take_while(|copy| self.policy.is_popular(copy.slot)).count()];
-        let popular = popular.chunk_by(|a, b| a.key == b.key).map(|copies| (copies[0].key, u64::from(copies[0].size)));
-        // Neighbours in a chain lie on one disk, so each is as hot as the run that it is in.
-        let run = popular.clone().map(|(_, size)| size).sum::<u64>().min(64 << 20);
-        self.demand.extend(popular.map(|(key, size)| (Name { tenant, key }, run.max(size))));
+        if let Some(tenant) = news_of {
+            self.read_log.consider(now, &self.policy, tenant, chain, pin);
+        }
     }
 
     /// Gives enough victims for each order, if there are that many. The policy knows their sizes only roughly, so it

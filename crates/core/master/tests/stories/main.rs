@@ -5,6 +5,7 @@ mod eviction;
 mod mounts;
 mod placement;
 mod puts;
+mod relief;
 mod scale;
 mod stage;
 mod upkeep;

@@ -236,7 +236,14 @@ fn a_grown_disk_keeps_its_objects_and_offers_its_new_room() {
 /// Starts a node with an empty file, and the same host, path and address as disk 0.
 fn start_twin(stage: &mut Stage, id: u128) {
     let mount = Mount { replaces: None, ..stage.node(0).mount.clone() };
-    let twin = FakeNode { copies: Vec::new(), mount, link: ConnectionId(0), beating: true, ..*stage.node(0) };
+    let twin = FakeNode {
+        copies: Vec::new(),
+        most_read: Vec::new(),
+        mount,
+        link: ConnectionId(0),
+        beating: true,
+        ..*stage.node(0)
+    };
     stage.nodes.insert(id.into(), twin);
     stage.restart_node(id.into());
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_protocol::{admin::*, mount::Gauge, objects::*, *};
+use kvkeep_protocol::{admin::*, objects::*, *};
 
 use crate::stage::*;
 
@@ -82,11 +82,6 @@ fn a_long_conversation_takes_turns_among_its_nodes_and_their_disks() {
     (0..40).for_each(|turn| _ = save(&mut stage, 0, 0, turn * 3..turn * 3 + 3, 16 * MIB));
     let objects: Vec<_> = (0..18).map(|disk| stage.namespace(disk).objects).filter(|&count| count > 0).collect();
     assert_eq!(objects, [20; 6]);
-}
-
-/// A drive or link that can move 100 MB a second, and is asked for this many percent of that.
-fn used(percent: u64) -> Gauge {
-    Gauge { rate: 100_000_000, moved: percent.min(100) * 1_000_000, queued: percent.saturating_sub(100) * 1_000_000 }
 }
 
 /// Makes 100 puts for each heartbeat, to disks that can take so many in that time. Gives each disk's count at each beat.
@@ -274,19 +269,6 @@ fn a_client_that_lies_about_a_disk_does_not_close_it_to_others() {
         puts_to_disk_0(&mut stage, accomplice, false);
         assert!(puts_to_disk_0(&mut stage, other_tenant, true) >= 8 && puts_to_disk_0(&mut stage, CLIENT, true) >= 8);
         stage.pass_ms(3000);
-    }
-}
-
-#[test]
-fn late_reads_earn_a_copy_only_on_a_node_that_is_not_late_itself() {
-    for (late_nodes, records) in [(1, 3), (2, 2)] {
-        let mut stage = fleet(2, 1, 1 << 30, |_| {});
-        let objects: Vec<_> = (0..2).map(|key: u128| (key.into(), stage.put(key).namespace)).collect();
-        for _ in 0..50 {
-            stage.try_ask(CLIENT, Request::Slow(objects[..late_nodes].to_vec()));
-            stage.pass_ms(100);
-        }
-        assert_eq!(stage.master.catalog().records(), records);
     }
 }
 

@@ -20,12 +20,19 @@ pub fn tenant() -> TenantId {
     TenantId::of("acme")
 }
 
+/// A drive or link that can move 100 MB a second, and is asked for this many percent of that.
+pub fn used(percent: u64) -> Gauge {
+    Gauge { rate: 100_000_000, moved: percent.min(100) * 1_000_000, queued: percent.saturating_sub(100) * 1_000_000 }
+}
+
 pub struct FakeNode {
     pub link: ConnectionId,
     pub mount: Mount,
     pub copies: Vec<CopyId>,
     pub beating: bool,
     pub load: Load,
+    /// The keys that it would name as most read, each with its reads.
+    pub most_read: Vec<(u128, u16)>,
     pub reports: bool,
     pub witnesses: bool,
     pub refusal: Option<MountRefusal>,
@@ -145,6 +152,7 @@ impl Stage {
                 copies: Vec::new(),
                 beating: true,
                 load: Load::default(),
+                most_read: Vec::new(),
                 reports: true,
                 witnesses: true,
                 refusal: None,
@@ -265,6 +273,10 @@ impl Stage {
             NodeOrder::Witness(mark) if node.witnesses => {
                 node.mount.seen = Some(mark);
                 NodeMessage::Witnessed(mark)
+            }
+            NodeOrder::NameMostRead { least_reads, .. } => {
+                let often = node.most_read.iter().filter(|(_, reads)| *reads >= least_reads);
+                NodeMessage::MostRead(often.map(|&(key, reads)| (tenant(), key.into(), reads)).collect())
             }
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             NodeOrder::Erase { below, .. } => NodeMessage::Erased(below),

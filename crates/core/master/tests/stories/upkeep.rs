@@ -35,40 +35,6 @@ fn a_drained_disk_ends_empty_and_nothing_is_lost() {
 }
 
 #[test]
-fn a_hot_object_gains_copies_and_gives_them_back() {
-    let mut stage = Stage::new(4, |config| config.hot_bytes_per_s = 20 << 20);
-    let put = stage.wanted(0, 200_000);
-    stage.save(CLIENT, &put);
-    for _ in 0..600 {
-        (0..20).for_each(|_| _ = stage.find(0));
-        stage.pass_ms(10);
-    }
-    assert_eq!(copies(&mut stage, 0).len(), 4);
-    stage.pass_ms(20_000);
-    assert_eq!(copies(&mut stage, 0).len(), 1);
-}
-
-#[test]
-fn an_object_that_cools_keeps_its_copy_on_a_node_and_not_on_a_lent_disk() {
-    let (lent, node) = (0.into(), 1.into());
-    let mut stage = Stage::new(0, |config| config.hot_bytes_per_s = 20 << 20);
-    stage.lent.push(lent);
-    stage.add_node(lent);
-    // So that the lent disk's records come first in the catalog.
-    assert_eq!(stage.put(1).namespace, lent);
-    stage.add_node(node);
-    let put = stage.wanted(0, 200_000);
-    assert_eq!(stage.save(CLIENT, &put)[0].namespace, node);
-    for _ in 0..600 {
-        (0..20).for_each(|_| _ = stage.find(0));
-        stage.pass_ms(10);
-    }
-    assert_eq!(copies(&mut stage, 0).len(), 2);
-    stage.pass_ms(20_000);
-    assert_eq!(copies(&mut stage, 0), [node]);
-}
-
-#[test]
 fn a_flood_under_a_quota_evicts_only_its_own_and_a_purge_takes_the_rest() {
     let (mut stage, flooder, other) = (Stage::with_nodes(2), ConnectionId(5), TenantId::of("flood"));
     stage.master.connected(flooder, Principal::Tenant(other));

@@ -1,0 +1,107 @@
+//! Saturated disks shed their most-read objects, and spare copies go again.
+
+use kvkeep_protocol::{control::ToMaster, mount::NodeMessage, objects::*, *};
+
+use crate::stage::*;
+
+/// Key 0 is on disk 0, which would name it as read so often.
+fn one_object(nodes: u128, reads: u16) -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    (1..nodes).for_each(|node| stage.add_node(node.into()));
+    stage.node(0).most_read = vec![(0, reads)];
+    stage
+}
+
+/// Each node's link is asked for this many percent of what it can send.
+fn set_loads(stage: &mut Stage, percents: &[u64]) {
+    (0..).zip(percents).for_each(|(disk, &percent)| stage.node(disk).load.send = used(percent));
+}
+
+fn homes(stage: &mut Stage, key: u128) -> Vec<u128> {
+    let Found::Hit(stored) = stage.find(key) else { panic!("{key} is gone") };
+    let mut homes: Vec<_> = stored.copies.iter().map(|copy| u128::from_be_bytes(copy.namespace.0)).collect();
+    homes.sort_unstable();
+    homes
+}
+
+fn say_unread(stage: &mut Stage, disk: u128, key: u128) {
+    let message = ToMaster::Node(disk.into(), NodeMessage::Unread(vec![(tenant(), key.into())]));
+    let link = stage.node(disk).link;
+    stage.master.receive(Time(stage.now), link, message);
+    stage.settle();
+}
+
+#[test]
+fn a_hot_object_gains_copies_while_its_disk_is_saturated_and_gives_them_back() {
+    let mut stage = one_object(4, 100);
+    set_loads(&mut stage, &[60, 0, 0, 0]);
+    stage.pass_ms(5000);
+    assert_eq!(homes(&mut stage, 0), [0]);
+    set_loads(&mut stage, &[200, 0, 0, 0]);
+    stage.pass_ms(1200);
+    assert_eq!(homes(&mut stage, 0), [0, 1, 2, 3]);
+    set_loads(&mut stage, &[0; 4]);
+    stage.pass_ms(10_000);
+    (1..4).for_each(|disk| say_unread(&mut stage, disk, 0));
+    say_unread(&mut stage, 0, 0);
+    assert_eq!(homes(&mut stage, 0), [0]);
+}
+
+#[test]
+fn a_copy_goes_only_to_a_node_that_has_time_for_it() {
+    for (percents, expected) in [([200, 200, 200], &[0][..]), ([200, 120, 110], &[0]), ([200, 150, 20], &[0, 2])] {
+        let mut stage = one_object(3, 0);
+        stage.node(0).most_read.clear();
+        set_loads(&mut stage, &percents);
+        stage.pass_ms(3000);
+        stage.node(0).most_read = vec![(0, 100)];
+        stage.pass_ms(5000);
+        assert_eq!(homes(&mut stage, 0), expected);
+    }
+}
+
+#[test]
+fn what_is_seldom_read_moves_only_after_a_lasting_imbalance() {
+    let mut stage = one_object(2, 1);
+    set_loads(&mut stage, &[200, 0]);
+    stage.pass_ms(1500);
+    assert_eq!(homes(&mut stage, 0), [0]);
+    stage.pass_ms(2000);
+    assert_eq!(homes(&mut stage, 0), [0, 1]);
+    say_unread(&mut stage, 1, 0);
+    assert_eq!(homes(&mut stage, 0), [1]);
+}
+
+#[test]
+fn an_object_never_moves_to_a_lent_disk() {
+    let mut stage = one_object(1, 100);
+    stage.lent.push(1.into());
+    stage.add_node(1.into());
+    set_loads(&mut stage, &[200, 0]);
+    stage.pass_ms(3000);
+    assert_eq!(homes(&mut stage, 0), [0, 1]);
+    say_unread(&mut stage, 1, 0);
+    assert_eq!(homes(&mut stage, 0), [0]);
+}
+
+#[test]
+fn spares_take_only_free_room() {
+    let mut stage = Stage::with_nodes(4);
+    let keys = 0..4 * u128::from(BLOCKS) * 85 / 100;
+    let on_first: Vec<_> = keys.clone().filter(|&key| stage.put(key).namespace == 0.into()).collect();
+    stage.node(0).most_read = on_first.into_iter().map(|key| (key, 100)).collect();
+    set_loads(&mut stage, &[200, 0, 0, 0]);
+    stage.pass_ms(10_000);
+    assert_eq!([1, 2, 3].map(|disk| stage.namespace(disk).objects), [BLOCKS; 3]);
+    assert_eq!((stage.master.status().totals.evicted, stage.hits(keys.clone())), (0, keys.count()));
+}
+
+#[test]
+fn a_node_cannot_shed_what_it_does_not_hold() {
+    let mut stage = one_object(3, 100);
+    stage.node(1).most_read = vec![(0, 100), (77, 100)];
+    set_loads(&mut stage, &[0, 200, 0]);
+    stage.pass_ms(3000);
+    assert_eq!(homes(&mut stage, 0), [0]);
+}

@@ -1,0 +1,100 @@
+//! Which of a disk's objects are read most, and which of those that were copied here are not read at all.
+//!
+//! Only the node can tell. A lookup says neither which copy will be read, nor whether a local cache will serve it.
+
+use std::{collections::BTreeMap, mem};
+
+use kvkeep_protocol::{
+    ExtentGeneration,
+    limits::{HEARTBEAT, MAX_BATCH, UNREAD_AFTER},
+    mount::NodeMessage,
+};
+use rustc_hash::FxHashMap;
+
+use crate::Node;
+
+/// What is kept of a count at each heartbeat, so that it covers about five seconds.
+const KEPT: f32 = 0.96;
+/// One read fades to this in eight seconds.
+const FORGOTTEN: f32 = 0.2;
+/// With this many objects counted, the less read half is forgotten.
+const MAX_COUNTED: usize = 8192;
+const UNREAD_BEATS: u64 = (UNREAD_AFTER.as_millis() / HEARTBEAT.as_millis()) as u64;
+
+#[derive(Default)]
+pub(crate) struct Popularity {
+    reads: FxHashMap<ExtentGeneration, f32>,
+    /// Asked for since the last heartbeat, and between the two before.
+    bytes: u64,
+    bytes_last_beat: u64,
+    /// The copies that came from other nodes, with the heartbeat before each one's last read.
+    copied_in: BTreeMap<ExtentGeneration, u64>,
+    beat: u64,
+}
+
+impl Popularity {
+    pub fn count_read(&mut self, copy: ExtentGeneration, bytes: u64) {
+        if self.reads.len() >= MAX_COUNTED {
+            self.reads = self.most_read(0.0).into_iter().take(MAX_COUNTED / 2).collect();
+        }
+        *self.reads.entry(copy).or_default() += 1.0;
+        self.bytes += bytes;
+        if let Some(last_read) = self.copied_in.get_mut(&copy) {
+            *last_read = self.beat;
+        }
+    }
+
+    pub fn copied_in(&mut self, copy: ExtentGeneration) {
+        self.copied_in.insert(copy, self.beat);
+    }
+
+    /// Lets a heartbeat's time pass, and gives the copies that have now gone unread.
+    fn age(&mut self) -> Vec<ExtentGeneration> {
+        self.beat += 1;
+        self.bytes_last_beat = mem::take(&mut self.bytes);
+        self.reads.retain(|_, reads| {
+            *reads *= KEPT;
+            *reads > FORGOTTEN
+        });
+        let unread = self.copied_in.extract_if(.., |_, last_read| self.beat - *last_read > UNREAD_BEATS);
+        unread.map(|(copy, _)| copy).take(MAX_BATCH).collect()
+    }
+
+    fn most_read(&self, least_reads: f32) -> Vec<(ExtentGeneration, f32)> {
+        let counts = self.reads.iter().map(|(&copy, &reads)| (copy, reads));
+        let mut counts: Vec<_> = counts.filter(|&(_, reads)| reads >= least_reads).collect();
+        counts.sort_unstable_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
+        counts
+    }
+}
+
+impl Node {
+    /// Call it at each heartbeat.
+    pub(crate) fn report_unread(&mut self) {
+        let unread = self.popularity.age().into_iter().filter_map(|copy| self.copies.get(copy));
+        let names: Vec<_> = unread.map(|held| (held.entry.tenant, held.entry.identity.key)).collect();
+        if !names.is_empty() {
+            self.send(NodeMessage::Unread(names));
+        }
+    }
+
+    /// Names at least one object, if any has been read often enough.
+    pub(crate) fn report_most_read(&mut self, percent: u8, least_reads: u16) {
+        let most_bytes = self.popularity.bytes_last_beat / 100 * u64::from(percent);
+        let mut named = Vec::new();
+        let mut bytes = 0;
+        for (copy, reads) in self.popularity.most_read(least_reads.into()) {
+            let Some(held) = self.copies.get(copy) else { continue };
+            named.push((held.entry.tenant, held.entry.identity.key, reads as u16));
+            // Another copy will take half of its reads. If none can be made, this lets the next object come up.
+            self.popularity.reads.insert(copy, reads / 2.0);
+            bytes += held.entry.identity.size;
+            if bytes >= most_bytes || named.len() == MAX_BATCH {
+                break;
+            }
+        }
+        if !named.is_empty() {
+            self.send(NodeMessage::MostRead(named));
+        }
+    }
+}
