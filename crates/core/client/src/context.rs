@@ -2,7 +2,7 @@
 
 use kvkeep_protocol::{
     Address, NamespaceId, ObjectId, RequestId, Time,
-    data::{DataRequest, TransferId},
+    data::{Backlog, DataRequest, TransferId},
     objects::Reply,
 };
 
@@ -62,6 +62,8 @@ pub(crate) trait Task: Send {
     fn planned(&mut self, _footprints: &[u64]) {}
 
     fn tried_local_cache(&mut self, _: &mut Context, _buffer: usize, _loaded: bool) {}
+
+    fn queued(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Backlog) {}
 
     fn transferred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Result<(), Failure>) {}
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_protocol::{
     KeyDigest, RequestId, Time,
-    data::{DataRequest, Read, Refusal, TransferId},
+    data::{Backlog, DataRequest, Read, Refusal, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK},
     objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
     probe, time_for,
@@ -213,7 +213,7 @@ impl Load {
         self.reading.insert(index);
     }
 
-    /// The one rule for leaving a copy that has not failed.
+    /// Leaves copies that take much longer than they should.
     fn move_overdue_reads(&mut self, cx: &mut Context) {
         for index in self.reading.clone() {
             let slot = &self.slots[index];
@@ -341,6 +341,15 @@ impl Task for Load {
             metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(size);
             self.to_read.insert(index);
         }
+    }
+
+    fn queued(&mut self, cx: &mut Context, id: TransferId, index: usize, backlog: Backlog) {
+        let slot = &mut self.slots[index];
+        let Some(other) = slot.less_busy_copy(cx, self.terms.salt, backlog).cloned() else { return };
+        probe::reached("client: left a queue for a shorter one");
+        slot.moves += 1;
+        cx.stop(id);
+        self.read(cx, index, other);
     }
 
     fn transferred(&mut self, cx: &mut Context, id: TransferId, index: usize, result: Result<(), Failure>) {

@@ -8,7 +8,7 @@ use std::{
 use kvkeep_protocol::{
     Address, ConnectionId, NamespaceId, Time,
     control::FromMaster,
-    data::TransferId,
+    data::{Backlog, TransferId},
     objects::{Reply, Request},
 };
 
@@ -195,6 +195,14 @@ impl Machine {
         self.cx.now = now;
         self.cx.transfers.nodes.closed(node);
         self.cx.transfers.fail(now, node, Failure::Broken, !was_open, &mut self.cx.effects);
+    }
+
+    /// A node has said that a read must wait.
+    pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) {
+        self.cx.now = now;
+        let Some((call, buffer)) = self.cx.transfers.queued(now, id, backlog) else { return };
+        let Some(active) = self.calls.get_mut(&call) else { return };
+        active.task.queued(&mut self.cx, id, buffer, backlog);
     }
 
     /// A transfer has ended, and will not touch its buffer again.

@@ -13,6 +13,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, NamespaceId, Time,
+    data::Backlog,
     limits::{BULK_BYTES, MAX_BATCH, SILENT_AFTER, TRANSFER_TICK},
 };
 
@@ -75,6 +76,10 @@ struct Node {
     rate: Rate,
     /// When the rate last took account of time.
     counted_to: Time,
+    /// When it should be done with everybody's reads: by its own last word, and what this client has asked for since.
+    busy_until: Time,
+    /// What it last said that a byte takes. Zero if it has never had a queue.
+    micros_per_byte: f64,
     quiet_for: Duration,
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
@@ -129,13 +134,36 @@ impl Node {
 }
 
 impl Nodes {
-    /// How long a transfer that began now should take.
+    /// How long a transfer that began now should take, by this client's own experience.
     pub fn expected(&self, address: &Address, bytes: u64) -> Duration {
         let unknown = Node::default();
         let node = self.nodes.get(address).unwrap_or(&unknown);
-        let is_absent = node.is_silent || self.unreachable.contains_key(address);
-        let doubt = if is_absent { SILENT_AFTER } else { Duration::ZERO };
-        doubt + Duration::from_secs_f64((node.bytes + bytes) as f64 / node.rate.per_second())
+        self.doubt(address) + Duration::from_secs_f64((node.bytes + bytes) as f64 / node.rate.per_second())
+    }
+
+    /// How long a read that began now should wait, by the node's word. One that has said nothing lately is taken to be
+    /// free, since asking it costs only a round trip.
+    pub fn backlog(&self, now: Time, address: &Address) -> Duration {
+        self.doubt(address) + self.nodes.get(address).map_or(Duration::ZERO, |node| node.busy_until - now)
+    }
+
+    fn doubt(&self, address: &Address) -> Duration {
+        let is_silent = self.nodes.get(address).is_some_and(|node| node.is_silent);
+        if is_silent || self.unreachable.contains_key(address) { SILENT_AFTER } else { Duration::ZERO }
+    }
+
+    /// The node has queued a read of so many bytes.
+    pub fn set_backlog(&mut self, now: Time, address: &Address, bytes: u64, backlog: Backlog) {
+        let Some(node) = self.nodes.get_mut(address) else { return };
+        node.busy_until = now + Duration::from_micros(backlog.micros.into());
+        node.micros_per_byte = f64::from(backlog.own_micros) / bytes.max(1) as f64;
+    }
+
+    /// Call it after [`Self::begin`], for a read.
+    pub fn add_to_backlog(&mut self, now: Time, address: &Address, bytes: u64) {
+        let node = self.nodes.get_mut(address).expect("it began");
+        let takes = Duration::from_micros((node.micros_per_byte * bytes as f64) as u64).min(SILENT_AFTER);
+        node.busy_until = node.busy_until.max(now) + takes;
     }
 
     /// How many lanes should carry large objects.

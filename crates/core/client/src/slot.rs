@@ -1,8 +1,10 @@
 //! One key of a load: the object that it was found to hold, and the copies of it that have failed.
 
+use std::time::Duration;
+
 use kvkeep_protocol::{
     KeyDigest, Time,
-    data::{Refusal, TransferId},
+    data::{Backlog, Refusal, TransferId},
     objects::{CopyAt, Request},
 };
 
@@ -31,6 +33,8 @@ pub(crate) struct Slot {
     pub is_quarantined: bool,
     /// As of the last lookup.
     pub has_hidden_copies: bool,
+    /// How often its read has left a queue for a shorter one.
+    pub moves: usize,
     failed: Vec<(CopyAt, Failure)>,
     breaks: u32,
 }
@@ -43,17 +47,33 @@ impl Slot {
     /// Of the copies that have not failed and are not being read: the client's own disk, or else the one that should be
     /// quickest. Ties go differently for each `salt`, which spreads the readers of a hot object.
     pub fn best_copy(&self, cx: &Context, salt: u64) -> Option<&CopyAt> {
-        let Location { copies, size, .. } = self.location.as_ref()?;
-        let tried = || self.failed.iter().map(|(copy, _)| copy).chain(self.read.as_ref().map(|(_, copy)| copy));
-        copies.iter().filter(|copy| tried().all(|tried| tried != *copy)).min_by_key(|copy| {
-            let name = u128::from_le_bytes(copy.namespace.0);
-            let shuffled = ((name >> 64) as u64 ^ name as u64 ^ salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let wait = cx.transfers.nodes.expected(&copy.address, *size).as_millis() / TIE_MILLIS;
-            (Some(copy.namespace) != cx.own_disk, wait, shuffled)
+        let (nodes, size) = (&cx.transfers.nodes, self.location.as_ref()?.size);
+        self.untried_copies().min_by_key(|copy| {
+            let wait = nodes.expected(&copy.address, size).max(nodes.backlog(cx.now, &copy.address));
+            (Some(copy.namespace) != cx.own_disk, wait.as_millis() / TIE_MILLIS, shuffled(copy, salt))
         })
     }
 
-    /// Tells the primary that the copy being read can't keep up, which may earn the object another.
+    /// A copy whose node should be done with the read sooner than the one that has just queued it. The gain must exceed
+    /// the read's own time, or readers would chase each other between nodes that are about as busy.
+    pub fn less_busy_copy(&self, cx: &Context, salt: u64, backlog: Backlog) -> Option<&CopyAt> {
+        // Each move learns of one more node, so as many as there are copies find the best.
+        if self.moves >= self.location.as_ref()?.copies.len() {
+            return None;
+        }
+        let wait = |copy: &CopyAt| cx.transfers.nodes.backlog(cx.now, &copy.address);
+        let best = self.untried_copies().min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
+        let [here, own] = [backlog.micros, backlog.own_micros].map(|micros| Duration::from_micros(micros.into()));
+        (wait(best) + 2 * own < here).then_some(best)
+    }
+
+    fn untried_copies(&self) -> impl Iterator<Item = &CopyAt> {
+        let tried = || self.failed.iter().map(|(copy, _)| copy).chain(self.read.as_ref().map(|(_, copy)| copy));
+        let copies = self.location.iter().flat_map(|location| &location.copies);
+        copies.filter(move |copy| tried().all(|tried| tried != *copy))
+    }
+
+    /// Tells the primary that the copy being read can't keep up, for `status`.
     pub fn report_slow(&self, cx: &mut Context) {
         let copies = self.read.iter().map(|(_, copy)| (self.key, copy.namespace)).collect();
         cx.masters.tell(Request::Slow(copies), &mut cx.effects);
@@ -99,4 +119,10 @@ impl Slot {
             Some(_) => Cause::Slow.into(),
         }
     }
+}
+
+/// Orders copies differently for each `salt`.
+fn shuffled(copy: &CopyAt, salt: u64) -> u64 {
+    let name = u128::from_le_bytes(copy.namespace.0);
+    ((name >> 64) as u64 ^ name as u64 ^ salt).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
     Address, NamespaceId, Time,
-    data::{Begin, DataRequest, Refusal, TransferId},
+    data::{Backlog, Begin, DataRequest, Refusal, TransferId},
     limits::{BULK_BYTES, TRANSFER_TICK},
     probe,
 };
@@ -121,6 +121,9 @@ impl Transfers {
         if let Some(node) = &transfer.job.node {
             running.expected = self.nodes.expected(node, bytes);
             self.nodes.begin(now, node, bytes);
+            if let DataRequest::Read(_) = transfer.job.begin.request {
+                self.nodes.add_to_backlog(now, node, bytes);
+            }
         }
         (transfer.running, transfer.keeps_turn) = (Some(running), transfer.needs_turn());
         if transfer.keeps_turn {
@@ -156,6 +159,13 @@ impl Transfers {
     pub fn is_overdue(&self, now: Time, id: TransferId, other: &Address) -> bool {
         let Some(transfer @ Transfer { running: Some(running), .. }) = self.all.get(&id) else { return false };
         now - running.since >= TRANSFER_TICK + 2 * running.expected.max(self.nodes.expected(other, transfer.bytes()))
+    }
+
+    /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.
+    pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) -> Option<(CallId, usize)> {
+        let transfer = self.all.get(&id)?;
+        self.nodes.set_backlog(now, transfer.job.node.as_ref()?, transfer.bytes(), backlog);
+        Some((transfer.job.call, transfer.job.buffer))
     }
 
     /// Ends a transfer that its call no longer wants.

@@ -215,10 +215,18 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// The bytes that have not begun to move, but for those that only wait for their own peer's link.
     pub fn backlog(&self, now: Time) -> u64 {
+        self.queues_for_the_node(now).map(Queue::waiting_bytes).sum()
+    }
+
+    /// The same, with the bytes that are moving.
+    pub fn unfinished_bytes(&self, now: Time) -> u64 {
+        self.queues_for_the_node(now).map(|queue| queue.waiting_bytes() + queue.running_bytes()).sum()
+    }
+
+    fn queues_for_the_node(&self, now: Time) -> impl Iterator<Item = &Queue<P>> {
         let is_node_quick = self.last_quick.is_some_and(|at| now - at < QUICK_MEMORY);
         let counted = if is_node_quick { Pace::Unproven } else { Pace::Slow };
-        let queues = self.tenants.values().flat_map(|tenant| &tenant.queues[..=counted as usize]);
-        queues.map(Queue::waiting_bytes).sum()
+        self.tenants.values().flat_map(move |tenant| &tenant.queues[..=counted as usize])
     }
 
     fn queue(&mut self, tenant: Option<TenantId>, pace: Pace) -> &mut Queue<P> {

@@ -46,6 +46,8 @@ pub enum FromNode {
     Chunk(ChunkHeader),
     /// The client may now send this write's chunks.
     Credit(TransferId),
+    /// This large read has to wait, so its client may prefer another copy. Sent at once, if the node knows its own speed.
+    Queued(TransferId, Backlog),
     /// A write is durable, or any transfer is refused.
     Ended(TransferId, WriteReply),
     /// Sent at each [`TRANSFER_TICK`](crate::limits::TRANSFER_TICK) while the session has transfers, so that its client
@@ -56,6 +58,15 @@ pub enum FromNode {
     },
     /// [`PING_PADDING`] follows the frame.
     Pong,
+}
+
+/// The reads that a drive or its node's link has yet to serve, whichever will take longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Backlog {
+    /// Until the last of them is done.
+    pub micros: u32,
+    /// The part of that for the read that this answers.
+    pub own_micros: u32,
 }
 
 /// More than a jumbo frame holds. A path that drops large packets passes every other short message, and so looks well.

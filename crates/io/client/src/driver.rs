@@ -354,6 +354,9 @@ impl Driver {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {
                     Event::Ended(id, outcome) => self.transferred(id, outcome),
+                    Event::Queued(id, backlog) => {
+                        self.on_session(session, |state| state.machine.queued(self.now(), id, backlog))
+                    }
                     Event::Ponged => self.on_session(session, |state| state.machine.heard(node, Sign::Pong)),
                 };
                 let Err(error) = session.run(lane, number, &on_event).await;

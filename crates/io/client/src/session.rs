@@ -19,7 +19,7 @@ use kvkeep_client_core::{Failure, Sign};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address, chunk_count,
-    data::{Begin, FromNode, PING_PADDING, ToNode, TransferId},
+    data::{Backlog, Begin, FromNode, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
 use tokio::sync::Notify;
@@ -31,6 +31,7 @@ use crate::transfer::{Body, Transfer};
 pub(crate) enum Event {
     /// Not for a transfer that was stopped first.
     Ended(TransferId, Result<(), Failure>),
+    Queued(TransferId, Backlog),
     Ponged,
 }
 
@@ -171,6 +172,7 @@ impl Session {
                 }
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
                 FromNode::Credit(id) => self.credit(id),
+                FromNode::Queued(id, backlog) => on_event(Event::Queued(id, backlog)),
                 FromNode::Ended(id, reply) => {
                     let mut state = self.state();
                     // Only its chunks can make a read a hit.

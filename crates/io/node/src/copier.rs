@@ -74,7 +74,7 @@ async fn fetch(
                 let chunk = writing.receive(header, &mut lane.receiver).await?;
                 writing.store(chunk).await?;
             }
-            FromNode::Alive { .. } => {}
+            FromNode::Alive { .. } | FromNode::Queued(..) => {}
             other => return Err(format!("the source said {other:?}").into()),
         }
     }

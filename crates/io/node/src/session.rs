@@ -168,7 +168,19 @@ impl Session {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
         }
         self.turns.step(line, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
+        if bytes >= BULK_BYTES {
+            self.say_if_queued(begin.id, bytes);
+        }
         Ok(())
+    }
+
+    fn say_if_queued(&self, id: TransferId, bytes: u64) {
+        let state = self.state();
+        if let Some(&Transfer { line: (drive, _), stage: Stage::WaitingRead(_), .. }) = state.transfers.get(&id)
+            && let Some(backlog) = self.turns.backlog(drive, bytes)
+        {
+            self.say(state, FromNode::Queued(id, backlog));
+        }
     }
 
     /// Gives a request's transfer, and its bytes. A write is checked only at its turn.

@@ -3,12 +3,19 @@
 //! A session's lock and a scheduler's are never held together.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
 use kvkeep_node::{Decision, Direction, Scheduler};
-use kvkeep_protocol::{Time, data::Refusal, mount::Load};
+use kvkeep_protocol::{
+    Time,
+    data::{Backlog, Refusal},
+    mount::Load,
+};
 
 use crate::{session::Session, shared::Shared};
 
@@ -20,11 +27,23 @@ pub(crate) type Line = (usize, Direction);
 pub(crate) struct Turns {
     origin: Instant,
     by_drive: Vec<[Mutex<Scheduler<Arc<Session>>>; 2]>,
+    /// By drive, as of its scheduler's last step.
+    unread_bytes: Vec<AtomicU64>,
+    /// Bytes a second as last measured, or zero: each drive's reads, and the link's sends.
+    read_rates: Vec<AtomicU64>,
+    send_rate: AtomicU64,
 }
 
 impl Turns {
     pub fn new(drives: usize) -> Self {
-        Self { origin: Instant::now(), by_drive: (0..drives).map(|_| Default::default()).collect() }
+        let zeros = || (0..drives).map(|_| AtomicU64::new(0)).collect();
+        Self {
+            origin: Instant::now(),
+            by_drive: (0..drives).map(|_| Default::default()).collect(),
+            unread_bytes: zeros(),
+            read_rates: zeros(),
+            send_rate: AtomicU64::new(0),
+        }
     }
 
     fn now(&self) -> Time {
@@ -38,7 +57,11 @@ impl Turns {
     /// Runs one step of a scheduler, and carries out what it decides.
     pub fn step(&self, (drive, direction): Line, step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time)) {
         let mut scheduler = self.by_drive[drive][direction as usize].lock().unwrap();
-        step(&mut scheduler, self.now());
+        let now = self.now();
+        step(&mut scheduler, now);
+        if direction == Direction::Read {
+            self.unread_bytes[drive].store(scheduler.unfinished_bytes(now), Relaxed);
+        }
         let decisions = scheduler.take_decisions();
         drop(scheduler);
         for decision in decisions {
@@ -53,6 +76,17 @@ impl Turns {
         for drive in 0..self.by_drive.len() {
             DIRECTIONS.into_iter().for_each(|direction| self.step((drive, direction), &step));
         }
+    }
+
+    /// For a read of so many bytes that has just joined a drive's queue. `None` until the drive or link has shown its rate.
+    pub fn backlog(&self, drive: usize, bytes: u64) -> Option<Backlog> {
+        let on_drive = (self.unread_bytes[drive].load(Relaxed), self.read_rates[drive].load(Relaxed));
+        let on_link = (self.unread_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum(), self.send_rate.load(Relaxed));
+        let backlogs = [on_drive, on_link].into_iter().filter(|&(_, rate)| rate > 0).map(|(unread, rate)| {
+            let micros = |bytes: u64| (bytes as f64 / rate as f64 * 1e6) as u32;
+            Backlog { micros: micros(unread), own_micros: micros(bytes) }
+        });
+        backlogs.max_by_key(|backlog| backlog.micros)
     }
 
     /// Each drive's load since the last call. A backlog is its drive's if that was full, and otherwise the link's.
@@ -74,6 +108,8 @@ impl Turns {
         }
         let send = shared.sending.measure(now, link_backlogs[Direction::Read as usize]);
         let receive = shared.receiving.measure(now, link_backlogs[Direction::Write as usize]);
+        self.send_rate.store(send.rate, Relaxed);
+        self.read_rates.iter().zip(&drives).for_each(|(rate, [read, _])| rate.store(read.rate, Relaxed));
         drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect()
     }
 }

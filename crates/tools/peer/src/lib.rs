@@ -45,14 +45,14 @@ impl Peer {
         })
     }
 
-    /// The next message that is not [`FromNode::Alive`], with its bytes if it is a chunk.
+    /// The next message that is neither [`FromNode::Alive`] nor [`FromNode::Queued`], with its bytes if it is a chunk.
     pub fn hear(&mut self) -> io::Result<(FromNode, Vec<u8>)> {
         block_on(async {
             loop {
                 let message = self.lane.receiver.next().await?;
                 let mut body = vec![0; if let FromNode::Chunk(header) = message { header.length as usize } else { 0 }];
                 self.lane.receiver.body(&mut body).await?;
-                if !matches!(message, FromNode::Alive { .. }) {
+                if !matches!(message, FromNode::Alive { .. } | FromNode::Queued(..)) {
                     return Ok((message, body));
                 }
             }

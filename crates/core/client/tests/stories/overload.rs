@@ -2,7 +2,7 @@
 
 use kvkeep_client_core::{Status::*, *};
 use kvkeep_protocol::{
-    data::Refusal,
+    data::{Backlog, Refusal},
     objects::{Reply, Request, Reserved},
 };
 
@@ -112,6 +112,36 @@ fn loads_learn_to_avoid_a_slow_copy() {
         load(&mut stage, &[1, 2]);
         assert_eq!(stage.end(0, Ok(())).node, Some(node(2)));
     }
+}
+
+/// The node of the only read says that it would be done in so many milliseconds, 10 of them the read's own.
+fn queue(stage: &mut Stage, milliseconds: u32) -> kvkeep_protocol::Address {
+    let job = stage.running[0].clone();
+    stage.machine.queued(stage.now, job.begin.id, Backlog { micros: milliseconds * 1000, own_micros: 10_000 });
+    stage.collect();
+    assert_eq!(stage.running.len(), 1);
+    job.node.unwrap()
+}
+
+#[test]
+fn a_queued_read_finds_the_shortest_queue_and_later_reads_start_there() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, &[1, 2, 3]);
+    let asked = [300, 100, 200, 100].map(|milliseconds| queue(&mut stage, milliseconds));
+    assert!(asked[0] != asked[1] && asked[1] != asked[2] && asked[2] != asked[0]);
+    assert_eq!((&asked[3], &stage.end(0, Ok(())).node.unwrap()), (&asked[1], &asked[1]));
+    assert_eq!(stage.statuses(call), [Hit]);
+    load(&mut stage, &[1, 2, 3]);
+    assert_eq!(stage.end(0, Ok(())).node.unwrap(), asked[1]);
+}
+
+#[test]
+fn a_read_stays_in_a_short_queue_and_never_moves_for_ever() {
+    let mut stage = Stage::new();
+    load(&mut stage, &[1, 2]);
+    assert_eq!(queue(&mut stage, 20), queue(&mut stage, 20));
+    let asked = [100, 200, 400, 800, 1600].map(|milliseconds| queue(&mut stage, milliseconds));
+    assert!(asked[2] == asked[3] && asked[3] == asked[4]);
 }
 
 #[test]

@@ -93,6 +93,10 @@ impl<P: Ord + Clone> Queue<P> {
         self.turns_taken
     }
 
+    pub fn running_bytes(&self) -> u64 {
+        self.running_bytes
+    }
+
     pub fn waiting_bytes(&self) -> u64 {
         self.waiting_bytes.values().sum()
     }
