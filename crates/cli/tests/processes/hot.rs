@@ -1,8 +1,8 @@
-//! Objects that everyone reads gain copies, and give them back.
+//! Saturated nodes shed what they serve most, and spare copies go again.
 
 use std::{
     sync::atomic::{
-        AtomicBool, AtomicU64,
+        AtomicU64, AtomicUsize,
         Ordering::{Relaxed, SeqCst},
     },
     thread,
@@ -13,26 +13,98 @@ use kvkeep_cluster::{PATIENCE, Value};
 
 use crate::support::*;
 
-/// Reads the object from several clients until it has a second copy. Then that copy must serve alone, and must go.
-fn gains_a_copy_and_drops_it(spec: Spec, size: usize) -> Result<()> {
-    let mut rig = Rig::with(spec)?;
-    let (hot, cold) = (rig.put("hot", 1, &[size])?, rig.put("cold", 1, &[size])?);
+/// Nodes whose links are slow enough for a small machine to fill.
+fn capped(nodes: usize) -> Spec {
+    Spec { node_args: vec!["--bandwidth=20MB".into()], ..spec(nodes) }
+}
+
+/// The part of the bytes that each node moves, by this counter, while they together move so many.
+fn shares(rig: &Rig, counter: &str, bytes: usize) -> Result<Vec<f64>> {
+    let read = || rig.nodes.iter().map(|node| metric(&node.address, counter));
+    let (before, mut moved): (Vec<_>, _) = (read().collect(), Vec::new());
+    eventually("the bytes to move", || {
+        moved = read().zip(&before).map(|(now, then)| (now - then) as f64).collect();
+        Ok(moved.iter().sum::<f64>() >= bytes as f64)
+    })?;
+    Ok(moved.iter().map(|own| own / moved.iter().sum::<f64>()).collect())
+}
+
+fn clients(rig: &Rig, count: usize) -> Result<Vec<Client>> {
+    (0..count).map(|_| Ok(rig.new_client()?.with_timeout(PATIENCE))).collect()
+}
+
+#[test]
+fn a_hot_prefix_spreads_over_every_node() -> Result<()> {
+    const BLOCKS: usize = 48;
+    let rig = Rig::with(capped(6))?;
+    let keys = Objects::new("prefix", BLOCKS, &[MB / 4]).keys();
+    let bodies: Vec<_> = keys.iter().map(|key| Value::new(key.as_bytes(), 0).to_vec(MB / 4)).collect();
+    let clients = clients(&rig, 8)?;
+    assert_eq!(count(&clients[0].save_prefix(&keys, &bodies)?, Status::Saved), BLOCKS);
+    assert_eq!(rig.status()?.namespaces.iter().filter(|disk| disk.objects > 0).count(), 2);
+    let load = |reader: usize, _| {
+        let mut buffers = vec![vec![0; MB / 4]; BLOCKS];
+        assert_eq!(clients[reader].load_prefix(&keys, &mut buffers)?, BLOCKS);
+        assert!(buffers == bodies);
+        Ok(())
+    };
+    let is_spread = || Ok(shares(&rig, "kvkeep_node_read_bytes_total", 40 * MB)?.iter().all(|&share| share > 0.1));
+    beside(clients.len(), load, || eventually("every node to serve it", is_spread))?;
+    rig.finish()
+}
+
+#[test]
+fn nodes_that_join_saturated_ones_share_their_reads() -> Result<()> {
+    let mut rig = Rig::with(capped(2))?;
+    let (blocks, clients) = (Objects::new("block", 240, &[MB / 4]), clients(&rig, 8)?);
+    blocks.put(&clients[0])?;
+    for _ in 0..2 {
+        let node = rig.plan_node()?;
+        rig.nodes[node].start()?;
+    }
+    rig.wait_ready()?;
+    // No block is read more than another.
+    let read = |reader: usize, turn| {
+        let batch = blocks.numbered((0..30).map(|at| ((reader + turn) * 30 + at) % blocks.len()));
+        assert_eq!(batch.hits(&clients[reader])?.len(), batch.len());
+        Ok(())
+    };
+    let is_shared = || Ok(shares(&rig, "kvkeep_node_read_bytes_total", 40 * MB)?.iter().all(|&share| share > 0.15));
+    beside(clients.len(), read, || eventually("the new nodes to serve", is_shared))?;
+    rig.finish()
+}
+
+#[test]
+fn an_empty_node_among_full_ones_is_not_flooded_with_puts() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 32 << 20, ..capped(6) })?;
+    let (series, clients) = (Objects::new("block", 0, &[MB / 4]), clients(&rig, 8)?);
+    let next = AtomicUsize::new(0);
+    let put = |writer: usize, _| {
+        let first = next.fetch_add(16, Relaxed);
+        series.numbered(first..first + 16).try_put(&clients[writer]).map(drop)
+    };
+    beside(clients.len(), put, || rig.wait_for("full disks", |status| status.totals.evicted > 50))?;
+    rig.spec.disk_size = 128 << 20;
+    let new = rig.plan_node()?;
+    rig.nodes[new].start()?;
+    rig.wait_ready()?;
+    // It has room for every one of these.
+    let shares = beside(clients.len(), put, || shares(&rig, "kvkeep_node_written_bytes_total", 120 * MB))?;
+    assert!(shares[new] < 0.6, "{shares:?}");
+    rig.finish()
+}
+
+/// Several clients read the object until it has a second copy. Then that copy must serve alone, and must go.
+#[test]
+fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<()> {
+    let mut rig = Rig::with(capped(2))?;
+    let (hot, cold) = (rig.put("hot", 1, &[2 * MB])?, rig.put("cold", 1, &[2 * MB])?);
     let copies = |rig: &Rig, objects: &Objects| Ok::<_, anyhow::Error>(rig.locate(&objects.keys()[0])?.copies);
     let first = copies(&rig, &hot)?.remove(0);
 
-    let enough = AtomicBool::new(false);
-    thread::scope(|scope| {
-        let read = || {
-            while !enough.load(Relaxed) {
-                rig.all_hit(&hot)?;
-            }
-            anyhow::Ok(())
-        };
-        let readers: Vec<_> = (0..6).map(|_| scope.spawn(read)).collect();
-        let copied = rig.wait_for("a further copy", |status| status.totals.copied > 0);
-        enough.store(true, Relaxed);
-        readers.into_iter().try_for_each(|reader| reader.join().unwrap()).and(copied)
-    })?;
+    let clients = clients(&rig, 6)?;
+    let read = |reader: usize, _| hot.hits(&clients[reader]).map(|hits| assert_eq!(hits.len(), 1));
+    beside(clients.len(), read, || rig.wait_for("a further copy", |status| status.totals.copied > 0))?;
     assert_eq!(copies(&rig, &cold)?.len(), 1);
 
     let home = rig.nodes.iter().position(|node| node.address == first.address).unwrap();
@@ -40,7 +112,6 @@ fn gains_a_copy_and_drops_it(spec: Spec, size: usize) -> Result<()> {
     rig.all_hit(&hot)?;
     rig.revive()?;
 
-    // Asking where it is would keep it warm.
     rig.wait_for("the copy to go", |status| status.namespaces.iter().map(|disk| disk.objects).sum::<u64>() == 2)?;
     rig.all_hit(&hot)?;
     rig.all_hit(&cold)?;
@@ -48,19 +119,9 @@ fn gains_a_copy_and_drops_it(spec: Spec, size: usize) -> Result<()> {
 }
 
 #[test]
-fn an_object_read_faster_than_the_hot_rate_gains_a_copy() -> Result<()> {
-    gains_a_copy_and_drops_it(Spec { master_args: vec!["--hot-rate=1MB".into()], ..spec(2) }, MB)
-}
-
-#[test]
-fn so_does_one_whose_node_is_too_slow_to_reach_the_default_rate() -> Result<()> {
-    gains_a_copy_and_drops_it(Spec { node_args: vec!["--bandwidth=20MB".into()], ..spec(2) }, 2 * MB)
-}
-
-#[test]
 fn a_removed_value_is_served_from_no_ram_cache_further_copy_or_local_cache() -> Result<()> {
     const VERSIONS: u64 = 4;
-    let rig = Rig::with(Spec { master_args: vec!["--hot-rate=1MB".into()], ..spec(3) })?;
+    let rig = Rig::with(capped(3))?;
     let local_cache = Some(LocalCache::new(rig.path("local-cache"), 64 << 20));
     let near = Client::new(Config { local_cache, timeout: PATIENCE, ..Config::new(rig.addresses(), TENANT) })?;
     let (far, hot) = (rig.new_client()?, Objects::new("hot", 1, &[MB]));

@@ -1,7 +1,6 @@
 //! Nothing is evicted without need, and a lost node cuts few prefixes short.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -28,22 +27,6 @@ fn save(client: &Client, keys: &[String], count: usize, size: usize) -> Result<V
     Ok(client.with_timeout(PATIENCE).save_prefix(keys, vec![&body[..]; count])?)
 }
 
-/// Runs `work` while each of these many threads calls `repeat`, with its own number and a count, over and over.
-fn beside<T>(
-    threads: usize,
-    repeat: impl Fn(usize, usize) -> Result<()> + Sync,
-    work: impl FnOnce() -> Result<T>,
-) -> Result<T> {
-    let (done, repeat) = (&AtomicBool::new(false), &repeat);
-    thread::scope(|scope| {
-        let run = |number| move || (0..).take_while(|_| !done.load(Relaxed)).try_for_each(|turn| repeat(number, turn));
-        let threads: Vec<_> = (0..threads).map(|number| scope.spawn(run(number))).collect();
-        let result = work();
-        done.store(true, Relaxed);
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap()).and(result)
-    })
-}
-
 #[test]
 fn small_disks_evict_nothing_while_a_large_slow_one_has_room() -> Result<()> {
     let node_args = vec!["--bandwidth=40MB".into()];
@@ -61,20 +44,26 @@ fn small_disks_evict_nothing_while_a_large_slow_one_has_room() -> Result<()> {
 
 #[test]
 fn copies_of_hot_objects_take_only_free_room() -> Result<()> {
-    let rig = Rig::with(Spec { disk_size: 32 << 20, master_args: vec!["--hot-rate=100KB".into()], ..spec(4) })?;
-    let blocks = Objects::new("block", 104, &[MIB]);
-    blocks.put(&rig.client)?;
-    // One at a time, since a node whose reads are late is given no copy. These want 48 more, and there is room for 16.
-    let read = |_, turn| blocks.numbered([turn % 16]).hits(&rig.client).map(drop);
-    beside(1, read, || {
-        rig.wait_for("copies to fill the disks", |status| {
-            status.totals.evicted > 0 || status.namespaces.iter().all(|disk| disk.used + 2 * MIB as u64 > disk.capacity)
-        })?;
-        // Each second asks for more copies.
-        thread::sleep(Duration::from_secs(3));
-        Ok(())
-    })?;
-    rig.all_hit(&blocks)?;
+    let rig = Rig::with(Spec { disk_size: 32 << 20, node_args: vec!["--bandwidth=40MB".into()], ..spec(4) })?;
+    let (blocks, client) = (Objects::new("block", 104, &[MIB]), rig.client.with_timeout(PATIENCE));
+    blocks.put(&client)?;
+    // These want 78 more copies, and the other disks have room for 12.
+    let hot_disk = rig.disk_of(0)?.id;
+    let (hot, _) = rig.split(&blocks, hot_disk)?;
+    beside(
+        4,
+        |_, _| hot.hits(&client).map(drop),
+        || {
+            rig.wait_for("copies to fill the disks", |status| {
+                let mut others = status.namespaces.iter().filter(|disk| disk.id != hot_disk);
+                status.totals.evicted > 0 || others.all(|disk| disk.used + 2 * MIB as u64 > disk.capacity)
+            })?;
+            // Each heartbeat asks for more copies.
+            thread::sleep(Duration::from_secs(3));
+            Ok(())
+        },
+    )?;
+    assert_eq!(blocks.hits(&client)?.len(), blocks.len());
     rig.finish()
 }
 

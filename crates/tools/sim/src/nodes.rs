@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     control::ToMaster,
     data::TransferId,
     limits::{BLOCK_BYTES, HEARTBEAT},
+    mount::{Gauge, Load},
     mount::{Health, NodeMessage},
     probe,
 };
@@ -122,7 +123,21 @@ impl World {
 
     fn tick_node(&mut self, host: HostId) {
         self.step(host, HEARTBEAT / 2, move |world| world.tick_node(host));
+        // Any load must be safe, so nodes claim one at random, and keep to it for a second or two.
+        if !self.stormy || self.rng.random_ratio(1, 15) {
+            let load = if self.stormy { self.random_load() } else { Load::default() };
+            self.drive_node(host, |node, _| node.set_load(load));
+        }
         self.drive_node(host, |node, now| _ = node.tick(now));
+    }
+
+    fn random_load(&mut self) -> Load {
+        let mut gauge = || match self.rng.random_range(0..8) {
+            0 => Gauge { rate: 100, moved: 100, queued: self.rng.random_range(0..200) },
+            1 => Gauge { rate: 100, moved: self.rng.random_range(0..100), queued: 0 },
+            _ => Gauge::default(),
+        };
+        Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge() }
     }
 
     pub fn disk(&self, host: HostId) -> Rc<FaultyDisk> {

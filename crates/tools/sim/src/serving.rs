@@ -10,7 +10,7 @@ use std::{
 use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Reader, Scheduler, Writer};
 use kvkeep_protocol::{
     Principal, Time, chunk_count,
-    data::{Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
+    data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
     limits::TRANSFER_TICK,
     probe,
 };
@@ -88,9 +88,15 @@ impl World {
                 (1, bytes, Box::new(move |world| world.give_credit(id, (from, host), &principal, write, body)))
             }
         };
-        let bytes = self.scaled(bytes);
+        let (bytes, now) = (self.scaled(bytes), self.clock(host));
         self.server(host).served.insert(id, Served { from, direction, start: Some(start) });
         self.schedule_transfers(host, direction, |scheduler, now| scheduler.begin(now, tenant, &from, &begin, bytes));
+        let Server { served, schedulers, .. } = self.server(host);
+        if direction == 0 && served.get(&id).is_some_and(|served| served.start.is_some()) {
+            // As if it sent 1 GB a second.
+            let [micros, own_micros] = [schedulers[0].unfinished_bytes(now), bytes].map(|bytes| (bytes / 1000) as u32);
+            self.say_queued(id, host, Backlog { micros, own_micros });
+        }
         if !std::mem::replace(&mut self.server(host).is_ticking, true) {
             self.step(host, TRANSFER_TICK, move |world| world.tick_server(host));
         }

@@ -11,7 +11,7 @@ use kvkeep_client_core::{
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     Address, Principal,
-    data::{Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId},
+    data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId},
     limits::{CHUNK_BYTES, MAX_RESERVATION},
     probe,
 };
@@ -129,6 +129,14 @@ impl World {
     pub fn ping(&mut self, host: HostId, node: Address) {
         let node = host_at(&node);
         self.send(host, self.process(node), Duration::ZERO, move |world| world.give_sign(node, host, Sign::Pong));
+    }
+
+    pub fn say_queued(&mut self, id: TransferId, node: HostId, backlog: Backlog) {
+        let Some(Transfer { from, purpose: Purpose::Job(job), .. }) = self.transfers.wanted.get(&id) else { return };
+        let (client, id) = (*from, job.begin.id);
+        let hear =
+            move |world: &mut World| world.drive_client(client.host, |client, now| client.queued(now, id, backlog));
+        self.send(node, client, Duration::ZERO, hear);
     }
 
     pub fn say_alive(&mut self, node: HostId, peer: HostId) {

@@ -16,6 +16,9 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
     for path in ["answer: hit", "answer: saved", "answer: removed", "master: a put waited for an eviction"] {
         assert!(count(path) > 10_000, "{path}: {}", count(path));
     }
+    for path in ["master: a saturated disk shed an object", "client: left a queue for a shorter one"] {
+        assert!(count(path) > 100, "{path}: {}", count(path));
+    }
     let struck: std::collections::BTreeSet<_> = reports.iter().flat_map(|report| report.reached.keys()).collect();
     assert_eq!(struck.iter().filter(|path| path.starts_with("fault: ")).count(), Fault::ALL.len());
 }
