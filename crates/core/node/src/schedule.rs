@@ -214,19 +214,30 @@ impl<P: Ord + Clone> Scheduler<P> {
     }
 
     /// The bytes that have not begun to move, but for those that only wait for their own peer's link.
+    /// If nobody moves quickly, what runs slowly counts too: a few peers can fill a slow link with nothing left waiting.
     pub fn backlog(&self, now: Time) -> u64 {
-        self.queues_for_the_node(now).map(Queue::waiting_bytes).sum()
+        let mut bytes = 0;
+        for queue in self.queues_for_the_node(now) {
+            bytes += queue.waiting_bytes();
+            if queue.typical > TARGET && !self.is_node_quick(now) {
+                bytes += queue.running_bytes();
+            }
+        }
+        bytes
     }
 
-    /// The same, with the bytes that are moving.
+    /// All that the same peers have waiting or running.
     pub fn unfinished_bytes(&self, now: Time) -> u64 {
         self.queues_for_the_node(now).map(|queue| queue.waiting_bytes() + queue.running_bytes()).sum()
     }
 
     fn queues_for_the_node(&self, now: Time) -> impl Iterator<Item = &Queue<P>> {
-        let is_node_quick = self.last_quick.is_some_and(|at| now - at < QUICK_MEMORY);
-        let counted = if is_node_quick { Pace::Unproven } else { Pace::Slow };
+        let counted = if self.is_node_quick(now) { Pace::Unproven } else { Pace::Slow };
         self.tenants.values().flat_map(move |tenant| &tenant.queues[..=counted as usize])
+    }
+
+    fn is_node_quick(&self, now: Time) -> bool {
+        self.last_quick.is_some_and(|at| now - at < QUICK_MEMORY)
     }
 
     fn queue(&mut self, tenant: Option<TenantId>, pace: Pace) -> &mut Queue<P> {
