@@ -87,13 +87,9 @@ def hot(bench: Bench) -> None:
             times = [0, *(500 + 1000 * index // rate for index in range(14 * rate))]
             trace.write_text("".join(json.dumps({"timestamp": at, "hash_ids": [1, 2]}) + "\n" for at in times))
             flags = f"--trace {trace} --block-size 8MB --nodes 8 --disk-size 256MiB --warmup 9s --timeout 1s"
-            for name, hot_rate in [("no copies", "1000GB"), ("default", "256MiB")]:
-                report = bench.replay(
-                    f"{flags} --node-arg=--bandwidth={cap} --master-arg=--hot-rate={hot_rate}", directory
-                )
-                servers = report["servers"]
-                read = servers["device_read_bytes"] / 1e6
-                show(f"{cap} {name}", report, f"copies {servers['copies_made']} disk reads {read:.0f}MB")
+            report = bench.replay(f"{flags} --node-arg=--bandwidth={cap}", directory)
+            servers = report["servers"]
+            show(cap, report, f"copies {servers['copies_made']} disk reads {servers['device_read_bytes'] / 1e6:.0f}MB")
 
 
 SCENARIOS: list[Callable[[Bench], None]] = [takeover, nodes, hot]

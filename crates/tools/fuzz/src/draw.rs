@@ -3,7 +3,7 @@
 use kvkeep_protocol::{
     admin::Problem,
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_DISK_BYTES, MAX_OBJECT_BYTES},
-    mount::{CopyId, Disk, Health, Mark, Mount, NodeMessage},
+    mount::{CopyId, Disk, Gauge, Health, Load, Mark, Mount, NodeMessage},
     objects::{Link, Lookup, Request, Reserve, Wanted},
     *,
 };
@@ -110,6 +110,12 @@ impl Draw {
             5 => NodeMessage::Pong(self.number()),
             6 => NodeMessage::Erased(copy.generation),
             7 => NodeMessage::Heartbeat(self.of(&[Health::ReadOnly, Health::Stalled]), Default::default()),
+            8 => NodeMessage::MostRead(vec![(tenant, key, self.0.random())]),
+            9 => NodeMessage::Unread(vec![(tenant, key)]),
+            10 => {
+                let send = Gauge { rate: self.number(), moved: self.number(), queued: self.number() };
+                NodeMessage::Heartbeat(Health::Good, Load { send, write: send, ..Load::default() })
+            }
             _ => NodeMessage::Heartbeat(Health::Good, Default::default()),
         }
     }
