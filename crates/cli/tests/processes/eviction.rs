@@ -1,5 +1,11 @@
 //! What a full cluster keeps, and the controls over it.
 
+use std::{
+    fs::{self, File},
+    io::Write,
+};
+
+use flate2::{Compression, write::GzEncoder};
 use kvkeep::PutOptions;
 
 use crate::support::*;
@@ -113,7 +119,7 @@ fn bench_policy_reads_a_windows_trace_and_names_a_bad_line() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("trace.jsonl");
     let bench = |text: &str| {
-        std::fs::write(&path, text)?;
+        fs::write(&path, text)?;
         command(["bench", "policy", "--trace", path.to_str().unwrap(), "--capacity-blocks", "4", "--json"]).output()
     };
     let good = bench("\u{feff}{\"hash_ids\": [1, 2]}\r\n\r\n{\"hash_ids\": [1, 3]}\r\n")?;
@@ -121,6 +127,33 @@ fn bench_policy_reads_a_windows_trace_and_names_a_bad_line() -> Result<()> {
     assert_eq!((row["hit_rate"].as_f64(), row["lru_hit_rate"].as_f64()), (Some(0.25), Some(0.25)));
     let bad = bench("{\"hash_ids\": [1]}\n\noops\n")?;
     assert!(!bad.status.success() && String::from_utf8(bad.stderr)?.contains("line 3"));
+    Ok(())
+}
+
+#[test]
+fn bench_policy_plays_a_gzipped_traces_sessions_side_by_side() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let path = dir.path().join("trace.jsonl.gz");
+    // Ten turns of one block, for each of ten sessions in turn. The cache holds four blocks.
+    let lru_hit_rate = |seconds_between_sessions: u32| -> Result<_> {
+        let mut file = GzEncoder::new(File::create(&path)?, Compression::fast());
+        for session in 0..10 {
+            let start = session * seconds_between_sessions * 1000;
+            writeln!(file, r#"{{"session_id": "s{session}", "timestamp": {start}, "hash_ids": [{session}]}}"#)?;
+            for _ in 1..10 {
+                writeln!(file, r#"{{"session_id": "s{session}", "delay": 1000, "hash_ids": [{session}]}}"#)?;
+            }
+        }
+        file.finish()?;
+        let report = kvkeep(["bench", "policy", "--trace", path.to_str().unwrap(), "--capacity-blocks", "4", "--json"]);
+        Ok(report.json()["lru_hit_rate"].as_f64())
+    };
+    assert_eq!(lru_hit_rate(20)?, Some(0.9));
+    assert_eq!(lru_hit_rate(0)?, Some(0.0));
+
+    let whole = fs::read(&path)?;
+    fs::write(&path, &whole[..whole.len() - 4])?;
+    kvkeep(["bench", "policy", "--trace", path.to_str().unwrap()]).fails(1, "cannot read the trace");
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use std::{
 
 use clap::value_parser;
 use kvkeep_protocol::limits::MAX_EXTENTS;
-use kvkeep_traffic::{Generator, Kind, Shape, TimeUnit, read_trace};
+use kvkeep_traffic::{Generator, Kind, Shape, TimeUnit, read_trace, read_trace_order};
 use kvkeep_units::parse_size;
 use serde::Serialize;
 
@@ -91,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let requests = match &args.trace {
         // Only a write budget goes by the clock.
-        Some(path) if args.drive_writes_per_day.is_none() => read_trace(path, Some(TimeUnit::Nanoseconds))?,
+        Some(path) if args.drive_writes_per_day.is_none() => read_trace_order(path, args.time_unit)?,
         Some(path) => read_trace(path, args.time_unit)?,
         None => Generator::new(Shape::new(args.traffic, args.seed)).take(args.requests as usize).collect(),
     };

@@ -1,13 +1,14 @@
 //! Requests for benchmarks, read from a trace or generated.
 
 mod generate;
+mod schedule;
 mod sessions;
 mod trace;
 
 use std::time::Duration;
 
 pub use generate::{Generator, Kind, Shape};
-pub use trace::{TimeUnit, TraceError, parse_trace, read_trace};
+pub use trace::{TimeUnit, TraceError, parse_trace, read_trace, read_trace_order};
 
 /// One prompt: load its longest cached prefix, then save the rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

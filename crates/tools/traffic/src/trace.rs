@@ -1,4 +1,4 @@
-//! Traces in the Mooncake format: a JSON object a line, with `timestamp` and `hash_ids`.
+//! Traces in the Mooncake format: a JSON object a line, with `hash_ids` and a `timestamp`, or a `session_id` and a `delay`.
 //!
 //! Invariant: a trace is read whole or refused, with the number of its first bad line.
 
@@ -9,14 +9,19 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use flate2::bufread::MultiGzDecoder;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use twox_hash::XxHash3_64;
 
-use crate::Request;
+use crate::{
+    Request,
+    schedule::{Turn, schedule},
+};
 
 /// Room for a chain of 700,000 blocks. It stops a file that is not a trace from filling memory.
 const MAX_LINE_BYTES: u64 = 16 << 20;
+const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +69,11 @@ impl TimeUnit {
 }
 
 fn span(stamps: &[f64]) -> f64 {
-    stamps.iter().fold(0.0, |span, stamp| span.max(stamp - stamps[0]))
+    stamps.iter().copied().fold(0.0, f64::max) - earliest(stamps)
+}
+
+fn earliest(stamps: &[f64]) -> f64 {
+    stamps.iter().copied().reduce(f64::min).unwrap_or(0.0)
 }
 
 #[derive(Deserialize)]
@@ -74,21 +83,49 @@ struct Line<'a> {
     timestamp: Option<&'a RawValue>,
     #[serde(borrow)]
     hash_ids: Vec<&'a RawValue>,
+    #[serde(borrow)]
+    session_id: Option<&'a RawValue>,
+    #[serde(borrow, alias = "delay_ms")]
+    delay: Option<&'a RawValue>,
 }
 
-/// Without a `unit`, the timestamps must show theirs.
+struct Parsed {
+    line: usize,
+    stamp: Option<f64>,
+    session: Option<u64>,
+    delay: Duration,
+    blocks: Vec<u64>,
+}
+
+/// Without a `unit`, the timestamps must show theirs. The file may be gzipped.
 pub fn read_trace(path: &Path, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
     let name = path.display().to_string();
-    match File::open(path) {
-        Ok(file) => parse_trace(&name, BufReader::new(file), unit),
-        Err(cause) => Err(TraceError::Unreadable { name, cause }),
-    }
+    parse_trace(&name, open(path)?, unit)
 }
 
-/// Requests keep the order of the file. One stamped earlier than the one before it, or not at all, is due with that one.
-pub fn parse_trace(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
-    let (mut lines, mut bytes) = (Vec::new(), Vec::new());
-    let bad_line = |line, problem| TraceError::BadLine { name: name.into(), line, problem };
+/// For a caller that needs only the order of the requests. The unit then matters only if there are delays to add.
+pub fn read_trace_order(path: &Path, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+    let name = path.display().to_string();
+    let lines = parse_lines(&name, open(path)?, unit)?;
+    let has_delays = lines.iter().any(|line| !line.delay.is_zero());
+    into_requests(&name, lines, if has_delays { unit } else { Some(TimeUnit::Nanoseconds) })
+}
+
+fn open(path: &Path) -> Result<Box<dyn BufRead>, TraceError> {
+    let unreadable = |cause| TraceError::Unreadable { name: path.display().to_string(), cause };
+    let mut file = BufReader::new(File::open(path).map_err(unreadable)?);
+    let is_gzipped = file.fill_buf().map_err(unreadable)?.starts_with(GZIP_MAGIC);
+    Ok(if is_gzipped { Box::new(BufReader::new(MultiGzDecoder::new(file))) } else { Box::new(file) })
+}
+
+/// The requests in the order in which they are due.
+pub fn parse_trace(name: &str, input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+    into_requests(name, parse_lines(name, input, unit)?, unit)
+}
+
+fn parse_lines(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Parsed>, TraceError> {
+    let mut lines = Vec::new();
+    let mut bytes = Vec::new();
     for line in 1.. {
         bytes.clear();
         match input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut bytes) {
@@ -96,34 +133,36 @@ pub fn parse_trace(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) 
             Ok(_) => {}
             Err(cause) => return Err(TraceError::Unreadable { name: name.into(), cause }),
         }
-        let parsed = parse_line(&bytes, unit).map_err(|problem| bad_line(line, problem))?;
-        lines.extend(parsed.map(|(stamp, blocks)| (line, stamp, blocks)));
+        let bad_line = |problem| TraceError::BadLine { name: name.into(), line, problem };
+        lines.extend(parse_line(line, &bytes, unit).map_err(bad_line)?);
     }
     if lines.is_empty() {
         return Err(TraceError::Empty { name: name.into() });
     }
-    let stamps: Vec<_> = lines.iter().filter_map(|line| line.1).collect();
+    Ok(lines)
+}
+
+fn into_requests(name: &str, lines: Vec<Parsed>, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+    let stamps: Vec<_> = lines.iter().filter_map(|line| line.stamp).collect();
     let unit = unit.or_else(|| if stamps.is_empty() { Some(TimeUnit::Milliseconds) } else { TimeUnit::infer(&stamps) });
     let unit = unit.ok_or_else(|| {
         let span = Duration::try_from_secs_f64(span(&stamps) / 1000.0).unwrap_or(Duration::MAX);
         TraceError::UnitInDoubt { name: name.into(), requests: lines.len(), span }
     })?;
-    let mut at = Duration::ZERO;
-    let request = |(line, stamp, blocks): (usize, Option<f64>, Vec<u64>)| {
-        let since_start = stamp.map_or(0.0, |stamp| (stamp - stamps[0]).max(0.0)) / unit.per_second();
-        let too_late = |_| bad_line(line, "the timestamp is too large".into());
-        at = at.max(Duration::try_from_secs_f64(since_start).map_err(too_late)?);
-        // A trace names no sessions. The first block is a system prompt, and the second mostly one user's own.
-        let session = blocks.iter().take(2).next_back().copied().unwrap_or(0);
-        Ok(Request { at, blocks, tenant: 0, session })
+    // A file that lists one session after another need not begin with the earliest.
+    let has_sessions = lines.iter().any(|line| line.session.is_some());
+    let start = if has_sessions { earliest(&stamps) } else { stamps.first().copied().unwrap_or(0.0) };
+    let turn = |Parsed { line, stamp, session, delay, blocks }| {
+        let since_start = |stamp: f64| Duration::try_from_secs_f64((stamp - start).max(0.0) / unit.per_second());
+        let too_late =
+            |_| TraceError::BadLine { name: name.into(), line, problem: "the timestamp is too large".into() };
+        Ok(Turn { stamp: stamp.map(since_start).transpose().map_err(too_late)?, session, delay, blocks })
     };
-    lines.into_iter().map(request).collect()
+    lines.into_iter().map(turn).collect::<Result<_, _>>().map(schedule)
 }
 
-type Parsed = (Option<f64>, Vec<u64>);
-
 /// `None` for a blank line.
-fn parse_line(bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, String> {
+fn parse_line(number: usize, bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, String> {
     if bytes.len() as u64 > MAX_LINE_BYTES {
         return Err(format!("longer than {} MiB", MAX_LINE_BYTES >> 20));
     }
@@ -139,8 +178,20 @@ fn parse_line(bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, St
         // The parser saw one line, so its own line number would mislead.
         error.to_string().replace(" at line 1 column ", " at column ")
     })?;
-    let stamp = line.timestamp.map(|stamp| parse_stamp(stamp, unit)).transpose()?;
-    Ok(Some((stamp, line.hash_ids.into_iter().map(parse_id).collect::<Result<_, _>>()?)))
+    Ok(Some(Parsed {
+        line: number,
+        stamp: line.timestamp.map(|stamp| parse_stamp(stamp, unit)).transpose()?,
+        session: line.session_id.map(|id| parse_id("session", id)).transpose()?,
+        delay: line.delay.map(parse_delay).transpose()?.unwrap_or_default(),
+        blocks: line.hash_ids.into_iter().map(|id| parse_id("block", id)).collect::<Result<_, _>>()?,
+    }))
+}
+
+fn parse_delay(value: &RawValue) -> Result<Duration, String> {
+    let milliseconds = scalar(value).and_then(|text| text.parse::<f64>().ok());
+    milliseconds
+        .and_then(|milliseconds| Duration::try_from_secs_f64(milliseconds / 1000.0).ok())
+        .ok_or_else(|| format!("the delay {:.40} is not a number of milliseconds from 0 up", value.get()))
 }
 
 /// A number as it was written, or a string's contents.
@@ -168,10 +219,10 @@ fn parse_stamp(value: &RawValue, unit: Option<TimeUnit>) -> Result<f64, String> 
     })
 }
 
-/// `7`, `7.0` and `"7"` are one block. Any other text, or a number beyond 64 bits, stands for its hash.
-fn parse_id(value: &RawValue) -> Result<u64, String> {
+/// `7`, `7.0` and `"7"` are one id. Any other text, or a number beyond 64 bits, stands for its hash.
+fn parse_id(kind: &str, value: &RawValue) -> Result<u64, String> {
     const EXACT_IN_A_FLOAT: f64 = (1u64 << 53) as f64;
-    let refuse = |why| format!("the block id {:.40} {why}", value.get());
+    let refuse = |why| format!("the {kind} id {:.40} {why}", value.get());
     let mut text =
         scalar(value).filter(|text| !text.is_empty()).ok_or_else(|| refuse("is neither a number nor text"))?;
     // Hexadecimal text such as "12e4" is no float.
@@ -252,6 +303,9 @@ mod tests {
             r#"{"hash_ids": [1.5]}"#,
             r#"{"hash_ids": [1e19]}"#,
             r#"{"timestamp": -1, "hash_ids": []}"#,
+            r#"{"delay": -1, "hash_ids": []}"#,
+            r#"{"delay": "soon", "hash_ids": []}"#,
+            r#"{"session_id": [], "hash_ids": []}"#,
         ] {
             let error = parse(&format!("{FIRST}\n\n{bad}\n{SECOND}")).unwrap_err();
             assert!(error.starts_with("t, line 3: ") && !error.contains("line 1"), "{error}");
@@ -263,6 +317,32 @@ mod tests {
         assert_eq!(parse("\r\n").unwrap_err(), "the trace t has no requests");
         let endless = parse_trace("t", BufReader::new(io::repeat(b'x')), None).unwrap_err();
         assert_eq!(endless.to_string(), "t, line 1: longer than 16 MiB");
+    }
+
+    /// Each request's time in milliseconds, and its only block.
+    fn played(lines: &[&str]) -> Vec<(u128, u64)> {
+        let requests = parse(&lines.join("\n")).unwrap();
+        requests.iter().map(|request| (request.at.as_millis(), request.blocks[0])).collect()
+    }
+
+    #[test]
+    fn a_turn_follows_the_last_of_its_own_session() {
+        let lines = [
+            r#"{"session_id": "a", "timestamp": 1500, "hash_ids": [1]}"#,
+            r#"{"session_id": "a", "delay": 2000.0, "hash_ids": [2]}"#,
+            r#"{"session_id": 7, "timestamp": 1000, "delay": null, "hash_ids": [3]}"#,
+            r#"{"session_id": "7", "delay_ms": 1000, "hash_ids": [4]}"#,
+            r#"{"session_id": "a", "delay": 250, "hash_ids": [5]}"#,
+            r#"{"timestamp": 3000, "hash_ids": [6]}"#,
+        ];
+        assert_eq!(played(&lines), [(0, 3), (500, 1), (1000, 4), (2000, 6), (2500, 2), (2750, 5)]);
+    }
+
+    #[test]
+    fn sessions_without_times_take_turns() {
+        let lines = [("a", 1), ("a", 2), ("a", 3), ("b", 4), ("b", 5)]
+            .map(|(session, block)| format!(r#"{{"session_id": "{session}", "hash_ids": [{block}]}}"#));
+        assert_eq!(played(&lines.each_ref().map(String::as_str)), [(0, 1), (0, 4), (0, 2), (0, 5), (0, 3)]);
     }
 
     #[test]
