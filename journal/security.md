@@ -50,3 +50,16 @@ HTTP could have had a port of its own. That is one more thing to configure and t
 know where the other masters' pages are. Sharing the port gives HTTP the same rule as everything else, and lets the page
 ask every master by the address that it already has, which is how it outlives the one that served it. A browser has no
 credential, so for a secured cluster `kvkeep watch` serves the page locally.
+
+## What the Kubernetes guide got wrong
+
+The tests' stand-ins were kinder than the real things, so each fault passed them. The stand-ins now have those habits.
+
+| Fault | The stand-in | Chosen | Not chosen |
+|---|---|---|---|
+| The Prometheus Operator dropped both PodMonitors | `curl` reads every block of a PEM file, and the Operator parses only the first of `ca` | The certificate comes before the key. Readers take either order | A separate file of authorities: a second thing to copy at each rotation |
+| A rotation cut pods off | Secrets arrived at once | `deploy/update-secrets` compares a fingerprint in each pod | A fixed wait proves nothing. Cross-signing spares only the first step, as the last is the revocation itself |
+| All masters were replaced in 2 s | Only 1.34's controller ran, which honours `minReadySeconds` under `Parallel` | The readiness probe's initial delay, which every release and every drain obeys | `OrderedReady` never starts the second master, as the first is not ready alone |
+| Raw devices were refused | The device's file was bind-mounted from a file system that allows them | The path is under `/dev` | |
+
+No release before 1.34 was run. The chart no longer sets the field whose meaning differs, and the test checks that.

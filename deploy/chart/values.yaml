@@ -5,8 +5,14 @@ image:
   repository: ""
   # By default, the chart's version.
   tag: ""
+  # Such as sha256:…, to pin the image whatever its tag comes to name.
+  digest: ""
   pullPolicy: IfNotPresent
   pullSecrets: []
+
+# On every object and pod.
+labels: {}
+annotations: {}
 
 # It is part of each master's name, so it can't change after the first install.
 clusterDomain: cluster.local
@@ -24,12 +30,18 @@ master:
   storage: 100Gi
   # Never put two masters on one machine.
   spread: true
-  # A restarted master has a new IP address. The next restart waits this long, for DNS caches to forget the old one.
+  # A restarted master has a new IP address. It is not ready for this long, for DNS caches to forget the old one.
   minReadySeconds: 30
   # More flags of `kvkeep master`, such as `election-timeout: 500ms`.
   settings: {}
   nodeSelector: {}
   tolerations: []
+  # As in a pod's spec, here and below. The rule of `spread` is added to it.
+  affinity: {}
+  # As in a pod's spec. One without a labelSelector spreads this role's own pods.
+  topologySpreadConstraints: []
+  podLabels: {}
+  podAnnotations: {}
   priorityClassName: ""
 
 node:
@@ -59,11 +71,19 @@ node:
   settings: {}
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  podLabels: {}
+  podAnnotations: {}
   priorityClassName: ""
 
 # A pod with the operator's credential, for commands and the status page.
 console:
   enabled: true
+  affinity: {}
+  topologySpreadConstraints: []
+  podLabels: {}
+  podAnnotations: {}
 
 # A PodMonitor for each role and the alert rules, for the Prometheus Operator, and the dashboard, for Grafana's sidecar.
 monitoring:
@@ -90,3 +110,7 @@ vllm:
   args: []
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  podLabels: {}
+  podAnnotations: {}

@@ -53,7 +53,7 @@ class ControlPlane:
     def _add_machine(self, name):
         room = {"cpu": "64", "memory": "512Gi", "pods": "110", "nvidia.com/gpu": "8"}
         status = {"capacity": room, "allocatable": room, "conditions": [{"type": "Ready", "status": "True"}]}
-        metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
+        metadata = {"name": name, "labels": {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": name}}
         self.call("/api/v1/nodes", "POST", {"metadata": metadata, "status": status})
 
     def add_volumes(self, name, paths, mode="Filesystem", default=False):

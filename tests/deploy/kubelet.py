@@ -14,6 +14,7 @@ import shlex
 import subprocess
 import tarfile
 import threading
+import time
 import traceback
 import urllib.error
 import urllib.request
@@ -22,6 +23,8 @@ from pathlib import Path
 from lab import new_host, publish_names, run
 
 IMAGE = "registry.example/kvkeep:"
+#: Seconds until a changed secret reaches a machine's pods. A real kubelet takes a minute or two.
+SECRET_DELAYS = {"machine1": 0, "machine2": 2, "machine3": 8}
 
 
 def unpack_image(archive, root):
@@ -34,9 +37,17 @@ def unpack_image(archive, root):
         return json.load(image.extractfile(manifest["Config"]))["config"]
 
 
+def read_secret(api, namespace, secret):
+    return api.call(f"/api/v1/namespaces/{namespace}/secrets/{secret['secretName']}")["data"]
+
+
 def write_secret(api, namespace, secret, folder, group):
+    write_files(read_secret(api, namespace, secret), secret, folder, group)
+
+
+def write_files(data, secret, folder, group):
     folder.mkdir(exist_ok=True)
-    for name, text in api.call(f"/api/v1/namespaces/{namespace}/secrets/{secret['secretName']}")["data"].items():
+    for name, text in data.items():
         file, new = folder / name, folder / ".new"
         if not file.exists() or file.read_bytes() != base64.b64decode(text):
             new.write_bytes(base64.b64decode(text))
@@ -53,9 +64,14 @@ class Pod:
         (self.container,) = self.spec["containers"]
         self.user = self.spec["securityContext"]
         self.address, self.root = new_host(), Path(metadata["uid"]).absolute()
-        self.mounts, self.secrets, self.process, self.ready, self.exits, self.stopping = [], [], None, None, 0, False
+        self.secrets, self.process, self.ready, self.exits, self.stopping = [], None, None, 0, False
+
+        self.began, self.secret_seen_at = time.monotonic(), {}
 
         run("cp", "--archive", "--link", "image", self.root)
+        # As on a hardened machine, only /dev allows device files.
+        run("mount", "--bind", "--options", "nodev", self.root, self.root)
+        run("mount", "--mkdir", "--types", "tmpfs", "none", self.root / "dev")
         self._mount("/etc/hosts", "/etc/hosts")
         for use in self.container.get("volumeMounts", []) + self.container.get("volumeDevices", []):
             self._attach(use, next(volume for volume in self.spec["volumes"] if volume["name"] == use["name"]))
@@ -73,13 +89,13 @@ class Pod:
         self.enter += [f"{name}={value}" for name, value in env.items()]
         self.enter += ["/usr/sbin/chroot", "--userspec={runAsUser}:{runAsGroup}".format(**self.user)]
         self.enter += [f"--groups={groups}", str(self.root)]
-        Path("exec-" + self.labels["app.kubernetes.io/component"]).write_text(shlex.join(self.enter) + ' "$@"')
+        for name in self.name, self.labels["app.kubernetes.io/component"]:
+            Path(f"exec-{name}").write_text(shlex.join(self.enter) + ' "$@"')
 
     def _mount(self, source, target):
         inside = Path(f"{self.root}{target}")
         inside.mkdir(parents=True) if Path(source).is_dir() else inside.touch()
         run("mount", "--bind", source, inside)
-        self.mounts.append(inside)
 
     def _attach(self, use, volume):
         if "secret" in volume:
@@ -94,12 +110,11 @@ class Pod:
             source = self.api.call(f"/api/v1/persistentvolumes/{claim['spec']['volumeName']}")["spec"]["local"]["path"]
             if "devicePath" in use:
                 # As a runtime does, it makes a file of its own for the device, which root and the group `disk` may use.
-                own = Path(f"/run/{self.root.name}-{use['name']}")
+                own = Path(f"{self.root}{use['devicePath']}")
+                own.parent.mkdir(exist_ok=True)
                 os.mknod(own, 0o060000, os.stat(source).st_rdev)
                 os.chown(own, 0, 6)
                 own.chmod(0o660)
-                Path(f"{self.root}{use['devicePath']}").parent.mkdir(exist_ok=True)
-                self._mount(own, use["devicePath"])
             else:
                 os.chown(source, -1, self.user["fsGroup"])
                 os.chmod(source, 0o2775)
@@ -108,6 +123,8 @@ class Pod:
     def _passes(self, probe):
         if probe not in self.container:
             return self.process.poll() is None
+        if time.monotonic() < self.began + self.container[probe].get("initialDelaySeconds", 0):
+            return False
         wanted = self.container[probe]["httpGet"]
         port = next(port["containerPort"] for port in self.container["ports"] if port["name"] == wanted["port"])
         try:
@@ -118,7 +135,10 @@ class Pod:
 
     def keep_running(self):
         for secret, folder in self.secrets:
-            write_secret(self.api, self.namespace, secret, folder, self.user["fsGroup"])
+            data = read_secret(self.api, self.namespace, secret)
+            seen_at = self.secret_seen_at.setdefault(json.dumps(data), time.monotonic())
+            if self.process is None or time.monotonic() >= seen_at + SECRET_DELAYS[self.spec["nodeName"]]:
+                write_files(data, secret, folder, self.user["fsGroup"])
         if self.process is None or self.process.poll() is not None:
             self.exits += self.process is not None
             with open(f"{self.name}.log", "a") as log:
@@ -141,7 +161,7 @@ class Pod:
         if self.process:
             self.process.kill()
             self.process.wait()
-        run("umount", "--lazy", *self.mounts)
+        run("umount", "--lazy", self.root)
         run("ip", "netns", "delete", self.address)
 
 

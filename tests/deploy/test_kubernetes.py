@@ -5,6 +5,8 @@ import dataclasses
 import itertools
 import json
 import random
+import re
+import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -16,12 +18,21 @@ from control_plane import MACHINES, ControlPlane
 from kubelet import Kubelet, write_secret
 from lab import bash, guide, run, wait_for
 
-from kvkeep import Status
+from kvkeep import Client, CredentialError, Status
 from kvkeep.adapter.settings import Settings
 
 PAGE = "kubernetes.md"
 #: There is no kubelet for `kubectl exec` to reach.
-EXEC = 'kubectl() { if [[ $1 == exec ]]; then sh "exec-${2##*-}" "${@:4}"; else command kubectl "$@"; fi; }\n'
+EXEC = """
+kubectl() {
+    [[ $1 == exec ]] || { command kubectl "$@"; return; }
+    local pod=${2#deploy/kvkeep-}
+    until [[ $1 == -- ]]; do shift; done
+    sh "exec-$pod" "${@:2}"
+}
+export -f kubectl
+"""
+MIN_READY_SECONDS = 4
 
 
 def shrink(text):
@@ -58,8 +69,9 @@ def start_kubernetes(stack, checkout):
 
 
 def write_values(heading):
-    # /etc/hosts has no cache to wait for.
-    Path("values.yaml").write_text(shrink(guide(PAGE, heading, "yaml")) + "master: {minReadySeconds: 1}\n")
+    # /etc/hosts has no cache to wait for, so this need only be longer than a restart.
+    master = f"master: {{minReadySeconds: {MIN_READY_SECONDS}}}\n"
+    Path("values.yaml").write_text(shrink(guide(PAGE, heading, "yaml")) + master)
 
 
 def vllm_settings(api):
@@ -112,6 +124,9 @@ def scrape(api, kubelet):
         tls = endpoint["tlsConfig"]
         write_secret(api, "kvkeep", {"secretName": tls["keySecret"]["name"], "defaultMode": 0o600}, Path("scraper"), 0)
         files = {"--cacert": tls["ca"]["secret"], "--cert": tls["cert"]["secret"], "--key": tls["keySecret"]}
+        # The Prometheus Operator drops a PodMonitor unless the first block of its `ca` is a certificate.
+        authorities = Path("scraper", files["--cacert"]["key"]).read_text()
+        run("openssl", "x509", "-noout", input=re.search(r"-----BEGIN.*?-----END [A-Z ]+-----", authorities, re.S)[0])
         flags = [word for flag, file in files.items() for word in (flag, f"scraper/{file['key']}")]
         for pod in list(kubelet.pods.values()):
             if monitor["spec"]["selector"]["matchLabels"].items() <= pod.labels.items():
@@ -159,6 +174,10 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
         follow("Restart, upgrade and grow")
         follow("Renew the credentials")
         after = wait_healthy(disks=6)
+    # The set's own minReadySeconds is no part of this, since it does nothing before Kubernetes 1.34.
+    assert not get("statefulset/kvkeep-master")["spec"].get("minReadySeconds")
+    first, second, third = sorted(pod.began for pod in kubelet.running("master"))
+    assert min(second - first, third - second) >= MIN_READY_SECONDS
     assert not set(old) & set(kubelet.pods.values()) and after["epoch"] > before["epoch"]
     assert {disk["id"] for disk in after["namespaces"]} == {disk["id"] for disk in before["namespaces"]}
     assert all(disk["capacity"] > 60e6 for disk in after["namespaces"])
@@ -170,9 +189,42 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
         disk.unlink()
     run("kubectl", "delete", "pod", victim.name)
     lost = {disk["id"] for disk in after["namespaces"] if disk["host"] == victim.spec["nodeName"]}
-    wait_for(lambda: not lost & {disk["id"] for disk in status()["namespaces"]}, "the old disks to be forgotten")
-    wait_healthy(disks=6)
+    assert len(lost) == 2
+    # No path proves that a disk is gone, so the old ones are kept, and are no problem.
+    assert {disk["id"] for disk in wait_healthy(disks=8)["namespaces"] if disk["departed"]} == lost
     assert [pod.name for pod in kubelet.started if pod.exits and pod is not console] == []
+
+
+def test_a_rotation_waits_for_secrets_that_arrive_late(stack, checkout):
+    api = start_kubernetes(stack, checkout)
+    kubelet = stack.enter_context(Kubelet(api))
+    api.add_prometheus_kinds()
+    follow("Make the secrets")
+    write_values("Install")
+    Path("placement.yaml").write_text(guide(PAGE, "Placement, labels and digests", "yaml"))
+    run("kubectl", "label", "nodes", *MACHINES, "kvkeep=storage")
+    run("kubectl", "label", "nodes", "machine2", "node.kubernetes.io/instance-type=small")
+    bash("helm install kvkeep deploy/chart -f values.yaml -f placement.yaml --wait")
+    wait_healthy(disks=4)
+    assert sorted(pod.spec["nodeName"] for pod in kubelet.running("node")) == ["machine1", "machine3"]
+    revoked = shutil.copy("credentials/tenant-acme.pem", "revoked.pem")
+    masters = next(word for word in kubelet.running("node")[0].command if word.startswith("--masters="))[10:]
+
+    def is_served(credentials, key):
+        """A new client, since only a new connection shows whom each end trusts now."""
+        with Client(masters, "acme", 60, credentials=credentials) as client:
+            return client.put(key, value(key), copies=2) is Status.SAVED and client.get(key) == value(key)
+
+    with ThreadPoolExecutor() as threads:
+        rotation = threads.submit(follow, "Rotate the authority")
+        for turn in itertools.takewhile(lambda _: not rotation.done(), itertools.count()):
+            write_secret(api, "kvkeep", {"secretName": "kvkeep-tenant-acme", "defaultMode": 0o600}, Path("engine"), 0)
+            assert is_served("engine", str(turn))
+            # Whoever has the newest file must be accepted by every server.
+            assert len(scrape(api, kubelet)) == 5
+    assert rotation.result().count("Every running pod has its new file") == 3
+    with pytest.raises(CredentialError):
+        is_served(revoked, "last")
 
 
 def test_raw_devices_in_a_restricted_namespace(stack, checkout):
@@ -192,10 +244,32 @@ def test_raw_devices_in_a_restricted_namespace(stack, checkout):
     assert all("--host=" + pod.spec["nodeName"] in pod.command for pod in kubelet.running("node"))
 
 
-def render(values):
+def render(values, *flags):
     least = "image.repository=example,node.hostPaths={/a,/b},node.diskSize=1TB,"
-    command = ["helm", "template", "kvkeep", "deploy/chart", "--set", least + values]
+    command = ["helm", "template", "kvkeep", "deploy/chart", "--set", least + values, *flags]
     return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_placement_labels_and_digests_reach_every_object(checkout):
+    Path("placement.yaml").write_text(guide(PAGE, "Placement, labels and digests", "yaml"))
+    rule = "master.affinity.podAntiAffinity.requiredDuringSchedulingIgnoredDuringExecution[0].topologyKey=rack,"
+    labels = r"node.podLabels.tier=disk,node.podLabels.app\.kubernetes\.io/component=other,"
+    rendered = render(rule + labels + "monitoring.enabled=true,vllm.enabled=true,vllm.image=v", "-f", "placement.yaml")
+    objects, pods = list(filter(None, yaml.safe_load_all(rendered.stdout))), {}
+    for item in objects:
+        if pod := item.get("spec", {}).get("template"):
+            pods[pod["metadata"]["labels"]["app.kubernetes.io/component"]] = pod
+    assert sorted(pods) == ["console", "master", "node", "vllm"], rendered.stderr
+    for metadata in (item["metadata"] for item in [*objects, *pods.values()]):
+        assert metadata["labels"]["team"] == metadata["annotations"]["example.com/owner"] == "inference"
+    assert all("@sha256:000" in pods[name]["spec"]["containers"][0]["image"] for name in ("console", "master", "node"))
+    assert [name for name, pod in pods.items() if "tier" in pod["metadata"]["labels"]] == ["node"]
+    assert [name for name, pod in pods.items() if len(pod["metadata"]["annotations"]) == 2] == ["master"]
+
+    master = pods["master"]["spec"]
+    yours, ours = master["affinity"]["podAntiAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"]
+    assert (yours["topologyKey"], ours["topologyKey"]) == ("rack", "kubernetes.io/hostname")
+    assert [spread["labelSelector"] for spread in master["topologySpreadConstraints"]] == [ours["labelSelector"]]
 
 
 def test_memory_settings_fit_the_limits(checkout):
@@ -214,6 +288,8 @@ def test_memory_settings_fit_the_limits(checkout):
         ("master.memory=512Mi", "over 1Gi"),
         ("master.memory=16GB", "memory"),
         ("master.replicas=2", "replicas"),
+        ("image.digest=latest", "digest"),
+        ("labels.shard=7", "shard"),
         ("node.disksize=1TB", "disksize"),
     ],
 )

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_net::{Authority, Holder, RotationStep};
+use kvkeep_net::{Authority, Holder, RotationStep, fingerprint};
 use kvkeep_units::parse_duration;
 
 #[derive(clap::Args)]
@@ -35,6 +35,8 @@ enum Action {
     Renew,
     /// Replace the authority without downtime, in three steps
     Rotate { step: RotationStep },
+    /// Print a code that differs for each version of a holder's file, to check that a copy has arrived
+    Fingerprint { file: PathBuf },
 }
 
 pub fn run(Args { action, dir, valid_for }: Args) -> anyhow::Result<()> {
@@ -47,6 +49,7 @@ pub fn run(Args { action, dir, valid_for }: Args) -> anyhow::Result<()> {
         Action::Tenant { name } => vec![open()?.issue(&Holder::tenant(name)?)?],
         Action::Renew => open()?.renew()?,
         Action::Rotate { step } => open()?.rotate(step)?,
+        Action::Fingerprint { file } => return Ok(writeln!(io::stdout(), "{}", fingerprint(&file)?)?),
     };
     for path in written {
         writeln!(io::stdout(), "{}", path.display())?;

@@ -5,21 +5,41 @@ app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
+{{/* It ends within `labels`, so that a caller can add more. */}}
 {{- define "kvkeep.metadata" -}}
-name: {{ (first .).Release.Name }}-{{ last . }}
-namespace: {{ (first .).Release.Namespace | quote }}
+{{- $root := first . -}}
+name: {{ $root.Release.Name }}-{{ last . }}
+namespace: {{ $root.Release.Namespace | quote }}
+annotations: {{ toJson ($root.Values.annotations | default dict) }}
 labels:
-  {{- include "kvkeep.selector" . | nindent 2 }}
+  {{- toYaml (merge (include "kvkeep.selector" . | fromYaml) ($root.Values.labels | default dict)) | nindent 2 }}
 {{- end }}
 
-{{- define "kvkeep.apart" -}}
-affinity:
-  podAntiAffinity:
-    requiredDuringSchedulingIgnoredDuringExecution:
-      - topologyKey: kubernetes.io/hostname
-        labelSelector:
-          matchLabels:
-            {{- include "kvkeep.selector" . | nindent 12 }}
+{{/* A user's labels never replace those that select the pod. */}}
+{{- define "kvkeep.podMetadata" -}}
+{{- $all := (first .).Values -}}
+{{- $own := get $all (last .) -}}
+labels: {{ toJson (merge (include "kvkeep.selector" . | fromYaml) ($own.podLabels | default dict) ($all.labels | default dict)) }}
+annotations: {{ toJson (merge dict ($own.podAnnotations | default dict) ($all.annotations | default dict)) }}
+{{- end }}
+
+{{/* Takes (dict "self" (list $ COMPONENT) "apart" BOOL). With "apart", no two of its pods share a machine. */}}
+{{- define "kvkeep.placement" -}}
+{{- $own := get (first .self).Values (last .self) -}}
+{{- $peers := dict "matchLabels" (include "kvkeep.selector" .self | fromYaml) -}}
+{{- $affinity := deepCopy ($own.affinity | default dict) -}}
+{{- if .apart -}}
+{{- $field := "requiredDuringSchedulingIgnoredDuringExecution" -}}
+{{- $anti := $affinity.podAntiAffinity | default dict -}}
+{{- $rule := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" $peers -}}
+{{- $_ := set $affinity "podAntiAffinity" (set $anti $field (append (get $anti $field | default list) $rule)) -}}
+{{- end -}}
+{{- $spread := list -}}
+{{- range $own.topologySpreadConstraints -}}
+{{- $spread = append $spread (set (deepCopy .) "labelSelector" (.labelSelector | default $peers)) -}}
+{{- end -}}
+affinity: {{ toJson $affinity }}
+topologySpreadConstraints: {{ toJson $spread }}
 {{- end }}
 
 {{/* What follows a master's pod name in its address. */}}
@@ -73,7 +93,8 @@ securityContext:
 
 {{- define "kvkeep.container" -}}
 {{- $image := .Values.image -}}
-image: "{{ required "Set image.repository to where you pushed the image." $image.repository }}:{{ $image.tag | default .Chart.AppVersion }}"
+{{- $repository := required "Set image.repository to where you pushed the image." $image.repository -}}
+image: "{{ $repository }}:{{ $image.tag | default .Chart.AppVersion }}{{ with $image.digest }}@{{ . }}{{ end }}"
 imagePullPolicy: {{ $image.pullPolicy }}
 securityContext:
   allowPrivilegeEscalation: false
@@ -99,6 +120,8 @@ livenessProbe:
   failureThreshold: 6
 readinessProbe:
   httpGet: {path: /readyz, port: kvkeep}
+  {{- /* Before Kubernetes 1.34, a StatefulSet that starts its pods in parallel ignores its own minReadySeconds. */}}
+  initialDelaySeconds: {{ .minReadySeconds | default 0 }}
   periodSeconds: 2
   timeoutSeconds: 2
 {{- end }}

@@ -10,9 +10,9 @@ spec:
       {{- include "kvkeep.selector" $self | nindent 6 }}
   template:
     metadata:
-      labels:
-        {{- include "kvkeep.selector" $self | nindent 8 }}
+      {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
+      {{- include "kvkeep.placement" (dict "self" $self) | nindent 6 }}
       {{- include "kvkeep.pod" (dict "root" . "values" .Values.master) | nindent 6 }}
       terminationGracePeriodSeconds: 1
       containers:

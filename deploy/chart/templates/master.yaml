@@ -34,19 +34,15 @@ spec:
   replicas: {{ $master.replicas }}
   # The cluster is created only once every master is up.
   podManagementPolicy: Parallel
-  minReadySeconds: {{ $master.minReadySeconds }}
   selector:
     matchLabels:
       {{- include "kvkeep.selector" $self | nindent 6 }}
   template:
     metadata:
-      labels:
-        {{- include "kvkeep.selector" $self | nindent 8 }}
+      {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
+      {{- include "kvkeep.placement" (dict "self" $self "apart" $master.spread) | nindent 6 }}
       {{- include "kvkeep.pod" (dict "root" . "values" $master) | nindent 6 }}
-      {{- if $master.spread }}
-      {{- include "kvkeep.apart" $self | nindent 6 }}
-      {{- end }}
       containers:
         - name: master
           {{- include "kvkeep.container" . | nindent 10 }}

@@ -9,6 +9,8 @@
 {{- if le $spare 0 }}{{ fail (printf "node.memory must be over %dGi for %d disks." (add1 (len $disks)) (len $disks)) }}{{ end }}
 {{- $settings := dict "ram-cache" (printf "%dMiB" (div (mul $spare 3) 4)) "log-format" "json" }}
 {{- with $node.diskSize }}{{ $_ := set $settings "disk-size" . }}{{ end }}
+{{- /* A runtime makes a device's file in place, and only /dev is sure to be on a file system that allows those. */}}
+{{- $path := ternary "/dev/kvkeep-disk-" "/disks/" $raw }}
 apiVersion: apps/v1
 kind: {{ ternary "StatefulSet" "DaemonSet" $claims }}
 metadata:
@@ -19,18 +21,16 @@ spec:
       {{- include "kvkeep.selector" $self | nindent 6 }}
   template:
     metadata:
-      labels:
-        {{- include "kvkeep.selector" $self | nindent 8 }}
+      {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
+      {{- include "kvkeep.placement" (dict "self" $self "apart" $claims) | nindent 6 }}
       {{- /* Group 6, disk, owns block devices. */}}
       {{- include "kvkeep.pod" (dict "root" . "values" $node "groups" (ternary (list 6) list $raw)) | nindent 6 }}
       {{- if $node.hostNetwork }}
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       {{- end }}
-      {{- if $claims }}
-      {{- include "kvkeep.apart" $self | nindent 6 }}
-      {{- else if $node.chownImage }}
+      {{- if and (not $claims) $node.chownImage }}
       initContainers:
         - name: chown
           image: {{ $node.chownImage | quote }}
@@ -53,7 +53,7 @@ spec:
           args:
             - node
             {{- range $disks }}
-            - --disk=/disks/{{ . }}{{ if not $raw }}/kv.disk{{ end }}
+            - --disk={{ $path }}{{ . }}{{ if not $raw }}/kv.disk{{ end }}
             {{- end }}
             - --host=$(MACHINE)
             - --listen={{ include "kvkeep.anyAddress" . }}:7110
@@ -71,7 +71,7 @@ spec:
           volumeDevices:
           {{- end }}
             {{- range $disks }}
-            - {name: disk-{{ . }}, {{ ternary "devicePath" "mountPath" $raw }}: /disks/{{ . }}}
+            - {name: disk-{{ . }}, {{ ternary "devicePath" "mountPath" $raw }}: {{ $path }}{{ . }}}
             {{- end }}
       volumes:
         {{- include "kvkeep.credentials" $self | nindent 8 }}

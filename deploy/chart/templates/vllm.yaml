@@ -26,9 +26,9 @@ spec:
       {{- include "kvkeep.selector" $self | nindent 6 }}
   template:
     metadata:
-      labels:
-        {{- include "kvkeep.selector" $self | nindent 8 }}
+      {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
+      {{- include "kvkeep.placement" (dict "self" $self) | nindent 6 }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.image.pullSecrets }}

@@ -14,6 +14,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::{
     Error, Holder,
@@ -84,7 +85,8 @@ impl Authority {
         let expires = SystemTime::now() + self.valid_for;
         let (key, certificate) = certify(holder, signer, expires).map_err(|error| self.fail(error))?;
         let expires = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let mut text = format!("{EXPIRY_LINE}{expires}\n{key}{certificate}");
+        // The Prometheus Operator takes a file as a list of authorities only if its first block is a certificate.
+        let mut text = format!("{EXPIRY_LINE}{expires}\n{certificate}{key}");
         for name in [CURRENT, NEXT, PREVIOUS].into_iter().filter(|name| self.has(name)) {
             let secret = self.read(name)?;
             // The key comes first, and stays here.
@@ -149,6 +151,14 @@ impl Authority {
     fn fail(&self, problem: impl ToString) -> Error {
         Error::Credentials { path: self.dir.clone(), problem: problem.to_string() }
     }
+}
+
+/// Tells a holder's file from every other, and from its own earlier and later versions. It covers only what is public.
+pub fn fingerprint(path: &Path) -> Result<String, Error> {
+    let fail = |problem| Error::Credentials { path: path.to_owned(), problem };
+    let text = read_file(path).map_err(fail)?;
+    let own = CertificateDer::from_pem_slice(text.as_bytes()).map_err(|_| fail("it holds no certificate".into()))?;
+    Ok(blake3::hash(&own).to_hex()[..32].to_owned())
 }
 
 fn params(name: String, expires: SystemTime) -> CertificateParams {

@@ -30,7 +30,7 @@ mod trust;
 mod web;
 
 pub use admin::{Admin, AdminError, ConnectArgs};
-pub use authority::{Authority, RotationStep};
+pub use authority::{Authority, RotationStep, fingerprint};
 pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
 pub use handshake::HANDSHAKE_TIMEOUT;

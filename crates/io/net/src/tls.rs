@@ -105,7 +105,7 @@ impl Keyring {
     }
 }
 
-/// The file holds a key, its certificate, and then every authority that it trusts.
+/// The file holds a key and its certificate, in either order, and then every authority that it trusts.
 fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Box<dyn std::error::Error>> {
     let text = read_file(path)?;
     // The parser's own errors may quote the file, which is secret.

@@ -25,6 +25,20 @@ fn problem(path: &Path, role: Role) -> String {
 }
 
 #[test]
+fn a_file_begins_with_its_certificate_and_one_that_begins_with_its_key_still_works() {
+    let dir = authority();
+    let path = dir.path().join("node.pem");
+    let text = fs::read_to_string(&path).unwrap();
+    let mut parts: Vec<_> = text.split("-----BEGIN ").collect();
+    assert!(parts[1].starts_with("CERTIFICATE") && parts[2].starts_with("PRIVATE KEY"));
+    let before = kvkeep_net::fingerprint(&path).unwrap();
+    parts.swap(1, 2);
+    fs::write(&path, parts.join("-----BEGIN ")).unwrap();
+    pair(&secured(&dir, tenant("acme")), &secured(&dir, Role::Node));
+    assert_eq!(kvkeep_net::fingerprint(&path).unwrap(), before);
+}
+
+#[test]
 fn only_a_node_or_the_tenants_own_lender_serves_its_bodies() {
     let dir = authority();
     let as_role = |role| secured(&dir, role);
