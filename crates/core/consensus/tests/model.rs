@@ -2,7 +2,8 @@
 //!
 //! A request for votes can arrive at any later time, and so can the votes. A restart may bring back any prefix of the
 //! log with any earlier term, on one master at a time: the next disk may go bad once that master has recovered.
-//! Only a disk that really went back counts as bad.
+//! Only a disk that really went back counts as bad. With any number of bad disks history may be lost, but never
+//! without an entry of doubt, which makes the nodes show their marks.
 //! Replication is atomic, and copies either the leader's whole log or a snapshot of its committed part.
 
 use stateright::{Checker, Model, Property};
@@ -27,6 +28,8 @@ enum Shortcut {
     MembershipOnApply,
     /// One of two voters, with the votes of a majority of all members, makes every member a voter in one step.
     LearnerReplacesVoter,
+    /// The winner of an every-voter election proposes its doubt once it leads, like any other entry.
+    DoubtComesLater,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,6 +43,7 @@ enum Won {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Payload {
     Write,
+    Doubt,
     Voters {
         new: Set,
         old: Set,
@@ -65,6 +69,8 @@ struct Master {
     commit: usize,
     boot: u8,
     recovering: bool,
+    /// It has yet to propose its doubt.
+    doubts: bool,
     /// On a leader, how much of the log each master has acknowledged while it counted.
     acknowledged: Option<[u8; ALL]>,
 }
@@ -124,6 +130,7 @@ struct Rule {
     start: Start,
     budget: Budget,
     shortcut: Option<Shortcut>,
+    many_bad_disks: bool,
 }
 
 fn last(log: &Log) -> (u8, usize) {
@@ -187,6 +194,9 @@ impl Rule {
     fn leader_actions(&self, state: &State, leader: usize, actions: &mut Vec<Action>) {
         let me = &state.masters[leader];
         let mut append = |payload| actions.push(Action::Append { leader, payload });
+        if me.doubts {
+            append(Payload::Doubt);
+        }
         if state.left.writes > 0 {
             append(Payload::Write);
         }
@@ -254,11 +264,17 @@ impl Rule {
         let commits = |length: &usize| me.log[length - 1].0 == me.term && is_quorum(holders(*length), voters);
         let Some(length) = (me.commit + 1..=me.log.len()).rfind(commits) else { return };
         me.commit = length;
-        if me.log[..length].starts_with(&state.committed) {
+        if me.log[..length].starts_with(&state.committed) || self.owns_up(&me.log[..length], &state.committed) {
             (state.committed, state.committed_in) = (me.log[..length].to_vec(), me.term);
         } else {
-            state.broken |= !state.committed.starts_with(&me.log[..length]);
+            state.broken |= !state.committed.starts_with(&me.log[..length]) && !me.doubts;
         }
+    }
+
+    /// Whether this log, where it parts from the committed one, says that it may have lost history.
+    fn owns_up(&self, log: &[(u8, Payload)], committed: &Log) -> bool {
+        let shared = log.iter().zip(committed).take_while(|(a, b)| a == b).count();
+        self.many_bad_disks && log[shared..].iter().any(|(_, payload)| *payload == Payload::Doubt)
     }
 
     fn win(&self, state: &mut State, ballot: usize) {
@@ -271,8 +287,14 @@ impl Rule {
             _ => ballot.boots[it],
         });
         let me = &mut state.masters[ballot.candidate];
-        state.broken |= state.terms_led & 1 << me.term != 0;
-        state.broken |= me.term > state.committed_in && !me.log.starts_with(&state.committed);
+        me.doubts = self.many_bad_disks && won != Some(Won::Majority);
+        if me.doubts && !self.takes(Shortcut::DoubtComesLater) {
+            me.doubts = false;
+            me.log.push((me.term, Payload::Doubt));
+        }
+        let is_whole = me.log.starts_with(&state.committed) || me.doubts || self.owns_up(&me.log, &state.committed);
+        state.broken |= !self.many_bad_disks && state.terms_led & 1 << me.term != 0;
+        state.broken |= me.term > state.committed_in && !is_whole;
         state.terms_led |= 1 << me.term;
         (me.recovering, me.acknowledged) = (false, Some([0; ALL]));
         if won == Some(Won::Replacement) {
@@ -325,7 +347,7 @@ impl Model for Rule {
                 self.leader_actions(state, master, actions);
             }
             if state.left.restarts > 0 {
-                let may_lose = state.bad_disk.is_none_or(|bad| bad == master);
+                let may_lose = self.many_bad_disks || state.bad_disk.is_none_or(|bad| bad == master);
                 for keep in if may_lose { 0 } else { it.log.len() }..=it.log.len() {
                     let oldest = if may_lose { it.log[..keep].last().map_or(0, |(term, _)| *term) } else { it.term };
                     actions.extend((oldest..=it.term).map(|term| Action::Restart { master, keep, term }));
@@ -369,6 +391,7 @@ impl Model for Rule {
                 let me = &mut state.masters[leader];
                 match payload {
                     Payload::Write => state.left.writes -= 1,
+                    Payload::Doubt => me.doubts = false,
                     Payload::Voters { .. } if self.voters_in(&me.log).1 == 0 => state.left.changes -= 1,
                     _ => {}
                 }
@@ -383,11 +406,11 @@ impl Model for Rule {
                 me.log.truncate(keep);
                 // The commit index is written lazily, so even a sound disk may forget it.
                 (me.term, me.commit, me.boot) = (term, me.commit.min(keep).min(1), me.boot + 1);
-                (me.recovering, me.acknowledged) = (true, None);
+                (me.recovering, me.acknowledged, me.doubts) = (true, None, false);
                 state.left.restarts -= 1;
             }
         }
-        state.bad_disk.take_if(|bad| !state.masters[*bad].recovering);
+        state.bad_disk.take_if(|bad| self.many_bad_disks || !state.masters[*bad].recovering);
         Some(state)
     }
 
@@ -402,8 +425,19 @@ const TWO_AND_A_LEARNER: Start = Start::Running(0b011);
 
 /// The budget is elections, restarts, writes and changes of membership. Returns the steps to a violation, if any.
 fn search(masters: usize, start: Start, budget: [u8; 4], shortcut: Option<Shortcut>) -> Option<Vec<Action>> {
+    search_with(false, masters, start, budget, shortcut)
+}
+
+fn search_with(
+    many_bad_disks: bool,
+    masters: usize,
+    start: Start,
+    budget: [u8; 4],
+    shortcut: Option<Shortcut>,
+) -> Option<Vec<Action>> {
     let [elections, restarts, writes, changes] = budget;
-    let rule = Rule { masters, start, budget: Budget { elections, restarts, writes, changes }, shortcut };
+    let rule =
+        Rule { masters, start, budget: Budget { elections, restarts, writes, changes }, shortcut, many_bad_disks };
     let checker = rule.checker().threads(4);
     let (states, path) = if shortcut.is_some() {
         let shortest = checker.spawn_bfs().join();
@@ -427,6 +461,19 @@ fn the_rule_holds() {
 }
 
 #[test]
+fn two_bad_disks_lose_no_history_without_a_doubt() {
+    assert_eq!(search_with(true, 3, THREE, [1, 2, 1, 0], None), None);
+    assert_eq!(search_with(true, 3, TWO_AND_A_LEARNER, [1, 2, 1, 0], None), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_do_they_in_wider_bounds_unless_the_doubt_comes_later() {
+    assert!(search_with(true, 3, THREE, [2, 2, 1, 0], Some(Shortcut::DoubtComesLater)).is_some());
+    assert_eq!(search_with(true, 3, THREE, [2, 2, 0, 0], None), None);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn the_rule_holds_in_wider_bounds() {
     assert_eq!(search(5, TWO_AND_A_LEARNER, [2, 0, 0, 0], None), None);
@@ -440,6 +487,13 @@ fn the_rule_holds_in_wider_bounds() {
     assert_eq!(search(3, THREE, [1, 2, 1, 0], None), None);
     assert_eq!(search(3, THREE, [2, 2, 0, 0], None), None);
     assert_eq!(search(3, THREE, [3, 1, 0, 0], None), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_rule_holds_for_five_masters() {
+    assert_eq!(search(5, Start::Running(0b00111), [1, 1, 1, 0], None), None);
+    assert_eq!(search(5, Start::Running(0b01111), [1, 1, 0, 0], None), None);
     assert_eq!(search(5, Start::Running(0b11111), [1, 1, 1, 0], None), None);
 }
 

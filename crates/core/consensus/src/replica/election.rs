@@ -19,7 +19,10 @@ use crate::{
 };
 
 /// Lifts a forced leader's term above any that the absent masters can have used.
-const FORCED_TERM_LEAP: u64 = 1 << 20;
+const FORCED_TERM_LEAP: u64 = 1 << 40;
+/// An election that may have lost history skips up to this many terms, at random. If it used a lost term again, a master
+/// that still held that term's entries would take them for the new leader's.
+const RANDOM_TERM_LEAP: u64 = 1 << 20;
 /// An operator's order lapses if it elects no one in this many election timeouts.
 const FORCE_LASTS: u32 = 30;
 
@@ -190,7 +193,7 @@ impl Consensus {
         }
         let ready = poll.stand_at.is_some_and(|at| self.clock >= at.max(self.election.defer_until));
         if won && ready && self.is_log_stored() {
-            let leap = if self.election.forced.is_some() { FORCED_TERM_LEAP } else { 0 };
+            let leap = self.term_leap(&poll.granted);
             self.observe_term(poll.highest_term.max(self.raft.term) + leap);
             return self.stand(poll.granted);
         }
@@ -202,6 +205,16 @@ impl Consensus {
             }
         }
         self.election.poll = Some(poll);
+    }
+
+    fn term_leap(&mut self, votes: &Votes) -> u64 {
+        if self.election.forced.is_some() {
+            FORCED_TERM_LEAP + self.rng.random_range(0..RANDOM_TERM_LEAP)
+        } else if self.is_majority(votes) || self.log().never_held_proposals() {
+            0
+        } else {
+            self.rng.random_range(0..RANDOM_TERM_LEAP)
+        }
     }
 
     /// Nothing at first, and more after each failed ballot. A slow voter grants everyone's poll at the same moment, so

@@ -231,6 +231,35 @@ fn five_masters_go_on_where_three_wait() {
     }
 }
 
+#[test]
+fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follower() {
+    for seed in 0..20 {
+        let mut world = World::new(3, seed);
+        world.snapshot_after_bytes = u64::MAX;
+        (0..3).for_each(|master| world.restart_with(master, BTreeMap::new()));
+        world.wait_until_healthy();
+        world.kill(2);
+        world.wait_until("demotion", |world| voters(world).len() == 2);
+        world.run(200);
+        let old_disks = [0, 1].map(|master| world.masters[master].folder.files());
+        world.start(2);
+        world.wait_until_healthy();
+        // The term that this begins is the next that the old disks know of, too.
+        fail_over(&mut world, |world, old| world.consensus(old).hand_over(None).unwrap());
+        world.wait_until_healthy();
+
+        world.isolate(2);
+        world.forgiven.extend(0..3);
+        old_disks.into_iter().enumerate().for_each(|(master, files)| world.restart_with(master, files));
+        world.run(3000);
+        probe::take_reached();
+        world.cut.clear();
+        world.run(3000);
+        assert!(probe::take_reached().contains_key("consensus: follower diverged"), "seed {seed}");
+        assert_eq!(voters(&mut world).len(), 2);
+    }
+}
+
 /// A group of three, and the disk that its first master had while it was the sole voter.
 fn grown(seed: u64) -> (World, BTreeMap<String, Vec<u8>>) {
     let mut world = World::new(1, seed);

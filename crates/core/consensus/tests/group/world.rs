@@ -357,7 +357,10 @@ impl World {
             }
             Output::ReadsConfirmed { up_to } => {
                 while let Some((_, floor)) = process.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
-                    assert!(process.state.0 >= floor, "stale read: master {master} lacks {floor}");
+                    assert!(
+                        process.state.0 >= floor || self.forgiven.contains(&master),
+                        "stale read: master {master} lacks {floor}"
+                    );
                     self.reads_confirmed += 1;
                 }
             }
