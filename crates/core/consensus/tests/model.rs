@@ -439,7 +439,7 @@ fn search_with(
     let rule =
         Rule { masters, start, budget: Budget { elections, restarts, writes, changes }, shortcut, many_bad_disks };
     let checker = rule.checker().threads(4);
-    let (states, path) = if shortcut.is_some() {
+    let (states, path) = if shortcut.is_some() && !many_bad_disks {
         let shortest = checker.spawn_bfs().join();
         (shortest.unique_state_count(), shortest.discovery(SAFE))
     } else {

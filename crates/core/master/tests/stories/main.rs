@@ -9,3 +9,4 @@ mod relief;
 mod scale;
 mod stage;
 mod upkeep;
+mod witnesses;
