@@ -79,6 +79,35 @@ objects of 16 MiB of bfloat16, four nodes on tmpfs, and everything on 10 Zen 5 c
 
 So on that many cores 45 GB/s from the local cache needs the GPU's decoder, and nodes that share them can't give 35.
 
+## Fewer requests, and less of the GPU
+
+No GPU could be had for these changes. They ran on the model of CUDA's streams, and their speed on a GPU is not known.
+
+**Requests.** Each 32 MiB was a call of its own, so 32,000 tokens of an 8B model cost the masters 125 lookups, and as many reserves
+and commits. A load is now one `locate_prefix`, whose blocks the lanes read in parts.
+
+| Option for loads | Verdict |
+|---|---|
+| `locate` and `read_into` for each object | With a local cache `read_into` asks the masters again, since its location may be old |
+| One call that is handed buffers as they come free | Every state of a load would need a "no buffer yet" |
+| **A located prefix that expires with its load's deadline** | Chosen. The lookup lies inside the load, so the local cache can be trusted |
+
+A reserve names each object's compressed size, so its bytes must be in host memory first. Reserving raw sizes ahead would waste
+the three tenths that compression saves. So the save lanes grew to 256 MiB of pinned memory: 16 reserves for that prompt. A
+commit still leaves every 20 ms while a batch is being written.
+
+**GPU memory.** vLLM 0.36 sizes its cache from measured memory, leaves as little as 1 GiB for its own peaks, and makes the connector
+afterwards. We took 320 MiB of that. A lane uses its GPU buffer for about 0.6 ms of each batch, so lanes now share three of
+16 MiB. A shared stream must not wait for the engine, or an old load would queue behind a new one's step. So lanes wait on the host,
+and give up the overlap of their first copy with that step. A kernel that reads pinned memory itself would need no buffer. It
+was not built, as a kernel that no GPU has run can't be trusted with answers.
+
+**Layers with their own storage** took a kernel each, from Python: 32 to 80 for each batch, with the GIL held. `Joined` views all
+addresses between them as one tensor of overlapping rows, so the same `index_copy_` does it in one.
+
+To go on: run `pytest tests/engines/test_pages.py -k cuda` and `bench_gpu.py pool` on a GPU. If scattering lags beside a busy
+engine, try three or four GPU buffers for loads.
+
 ## What was wrong
 
 - **Loads waited for the step beside them.** They began in `start_load_kv`, on the guess that it precedes the forward pass.

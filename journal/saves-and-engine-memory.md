@@ -31,6 +31,9 @@ the transfers' `timeout`. A reset that other blocks would make fail anyway neith
 In LMCache every way of freeing a chunk invalidates it first, and there its transfers are cancelled. Loads are cancelled too, since
 one would write into the next owner's chunk, which is then saved.
 
+LMCache's copies out of vLLM's cache trust the same late hook, so our connector for it has the same barrier, which also runs before
+a step that preempts and zeroes. Those copies are deferred only on a GPU, so the test sees only that a call waits for them.
+
 SGLang 1.0.1 needed nothing. Our save runs inside its backup thread's call, and a flush, a detach and a shutdown each join that thread
 before they free host pages, or fail. transformers' `save` blocks, and keeps references to its tensors.
 

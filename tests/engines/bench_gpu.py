@@ -26,7 +26,8 @@ from kvkeep.adapter.identity import Keyspace
 from kvkeep.adapter.pages import Pages, stack_layers
 from kvkeep.adapter.staging import mover_for
 from kvkeep.adapter.store import Settings, Store
-from kvkeep.transformers import BLOCK_TOKENS, PrefixCache, _chain
+from kvkeep.transformers import BLOCK_TOKENS, PrefixCache
+from kvkeep.transformers.prefix_cache import _chain
 
 LAYERS, HEADS, HEAD_SIZE, PAGE_TOKENS = 32, 8, 128, 16
 CONFIG = LlamaConfig(

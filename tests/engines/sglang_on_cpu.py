@@ -6,8 +6,10 @@ device's cache and the host's exist only for CUDA, so indexed assignments stand 
 """
 
 import contextlib
+import os
 import sys
 
+import sglang
 import torch
 import triton
 from sglang.kernels.ops.mamba import causal_conv1d_triton
@@ -64,6 +66,7 @@ bootstrap._bind_threads_if_cpu = lambda device: None
 for pool in mha, mla, mamba:
     pool.transfer_kv_all_layer_direct_lf_pf = to_host
     pool.transfer_kv_per_layer_direct_pf_lf = to_device
+sglang.__version__ = os.environ.get("PRETEND_VERSION", sglang.__version__)
 
 if __name__ == "__main__":
     from sglang.launch_server import run_server

@@ -7,7 +7,8 @@ import time
 import pytest
 import torch
 
-from kvkeep.adapter.identity import Keyspace, Unsupported, require_version
+from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.releases import Release
 from kvkeep.adapter.settings import Settings
 from kvkeep.adapter.tensors import digest_tensors
 from kvkeep.adapter.weights import TouchedWeights, served_weights
@@ -61,12 +62,15 @@ def test_tensors_count_by_every_value_and_not_by_strides():
     assert digest_tensors([("w", weight), ("scale", torch.tensor(1.0))]) != before
 
 
-def test_releases_outside_the_range_are_refused_by_name():
+def test_a_release_outside_the_range_is_admitted_only_by_its_name(caplog):
     for version in "0.32.0", "0.36.2rc1", "0.34.0+cpu":
-        require_version("vLLM", version, "0.32", "0.36")
+        assert Release("vLLM", version, "0.32", "0.36").admit({})
+    assert not caplog.records
     for version in "0.31.9", "0.37.0", "1.0", "dev":
-        with pytest.raises(Unsupported, match=f"vLLM {version} is not supported.*0.32 to 0.36"):
-            require_version("vLLM", version, "0.32", "0.36")
+        release = Release("vLLM", version, "0.32", "0.36")
+        assert not any(map(release.admit, ({}, {"try_release": True}, {"try_release": version + "1"})))
+        assert f"WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32 to 0.36, and this is {version}" in caplog.text
+        assert release.admit({"try_release": version}) and release.admit({"try_release": ["2", version]})
 
 
 def test_weights_on_the_hub_count_by_commit(tmp_path):

@@ -193,6 +193,50 @@ def test_our_connector_keeps_stages_and_shards_apart(cluster, lmcache_server, tm
             miss_then_hit(cluster, server, prompt, objects=4)
 
 
+def test_lmcaches_prefetch_finds_what_our_connector_saved(cluster, options, tmp_path):
+    """The second server is new, and has seen no lookup to learn the engine's key space from."""
+    prompt, model = tokens(3, 600), models.llama(tmp_path / "model")
+
+    def prefetch(metrics, salt):
+        url = metrics.replace("/metrics", "/cache/prefetches")
+        body = json.dumps({"model_name": str(model), "world_size": 1, "token_ids": prompt, "cache_salt": salt})
+        request = urllib.request.Request(url, body.encode(), {"Content-Type": "application/json"})
+        with urllib.request.urlopen(request) as reply:
+            job = json.load(reply)["request_id"]
+
+        def result():
+            with urllib.request.urlopen(f"{url}/{job}") as reply:
+                return (status := json.load(reply))["status"] == "completed" and status
+
+        return wait_for(result, "the prefetch")["found_keys"]
+
+    with contextlib.ExitStack() as stack:
+        flags, starting, metrics = (
+            ("--skip-tokenizer-init", "--worker-extension-cls", "lmcache_copies.Extension"),
+            [],
+            [],
+        )
+        for folder in tmp_path / "a", tmp_path / "b":
+            folder.mkdir()
+            port, address = stack.enter_context(serving(folder, options))
+            starting.append(vllm(folder, port, *flags, model=model))
+            stack.callback(starting[-1].stop)
+            metrics.append(address)
+        first, second = map(stack.enter_context, starting)
+        expected = first.complete(prompt, cache_salt="user")
+        wait_for(lambda: count(metrics[0], "saved_objects") == 2, "the saves")
+        for address in metrics:
+            wait_for(lambda address=address: prefetch(address, "user") == 2, "a prefetch that finds both chunks")
+            assert prefetch(address, "another user") == 0
+        assert count(metrics[1], "loaded_objects") == 2
+        answer, hit = second.ask(prompt, cache_salt="user")
+        assert (hit, count(metrics[1], "loaded_objects")) == (512, 2)
+        assert_same(answer, expected)
+
+        # A call that could take the KV cache back, as sleep does, follows LMCache's copies out of it.
+        assert json.loads(second.post("/collective_rpc", method="copies_have_ended")) == {"results": ["True"]}
+
+
 def test_routers_hear_of_what_lmcaches_memory_holds(options, tmp_path):
     router = Router(endpoint := f"ipc://{tmp_path}/events")
     events = ("--kv-events-config", json.dumps({"enable_kv_cache_events": True, "endpoint": endpoint}))
@@ -305,12 +349,15 @@ def test_the_clients_options_apply(cluster, options, tmp_path):
         assert first == second
 
 
-def test_another_release_is_refused_by_name(options, monkeypatch):
+def test_another_release_runs_without_the_cache_unless_it_is_tried(options, monkeypatch, caplog):
     import lmcache  # noqa: F401
 
     monkeypatch.setattr(importlib.metadata, "version", lambda _: "0.6.0")
-    with pytest.raises(Unsupported, match=r"LMCache 0\.6\.0 is not supported"):
-        Connector(**options, model_id="m@1")
+    for more, is_cached in ({}, False), ({"try_release": "0.6.0"}, True), ({}, False):
+        with contextlib.closing(Connector(**options, **more, model_id="m@1")) as connector:
+            assert finish(connector, connector.submit_batch_set(["a"], [memoryview(b"chunk")]))[1] == [is_cached]
+            assert finish(connector, connector.submit_batch_exists(["a"]))[1] == [is_cached]
+    assert "WITHOUT THE CACHE. kvkeep is tested with LMCache 0.5.7 to 0.5, and this is 0.6.0" in caplog.text
 
 
 def test_each_key_has_its_own_result(options, internal_errors):
@@ -362,7 +409,7 @@ def test_refuses_to_start_without_a_model_id(dead_options):
 def test_an_engine_that_spans_several_servers_is_refused():
     from lmcache.integration.vllm.vllm_multi_process_adapter import ParallelStrategy
 
-    from kvkeep.lmcache.vllm import require_one_server
+    from kvkeep.lmcache.salted import require_one_server
 
     ranks = [ParallelStrategy(False, 2, rank, tp_size=2, pp_size=1, n_servers=2) for rank in (0, 1)]
     assert {(rank.kv_world_size, rank.kv_worker_id) for rank in ranks} == {(1, 0)}

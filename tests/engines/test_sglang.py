@@ -1,7 +1,6 @@
 """The backend as SGLang's real factory makes it, on SGLang's real host memory pools."""
 
-import subprocess
-import sys
+import dataclasses
 
 import pytest
 import torch
@@ -23,6 +22,7 @@ from sglang.srt.mem_cache.storage import StorageBackendFactory
 from sglang.srt.server_args import ServerArgs
 
 from kvkeep.adapter.identity import Unsupported
+from kvkeep.sglang import untested
 from kvkeep.sglang.identity import describe_arguments
 
 KEYS = [f"{page:064x}" for page in range(4)]
@@ -192,12 +192,12 @@ def test_refuses_what_it_cannot_cache(make, options, named):
         make(named).register_mem_host_pool_v2(object(), "unknown")
 
 
-def test_another_release_is_refused_by_name():
-    code = "import sglang; sglang.__version__ = '1.1.0'; import kvkeep.sglang"
-    assert (
-        "SGLang 1.1.0 is not supported"
-        in subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
-    )
+def test_another_release_can_be_tried(make, named, monkeypatch):
+    monkeypatch.setattr(untested, "RELEASE", dataclasses.replace(untested.RELEASE, version="1.1.0"))
+    stand_in = named | {"module_path": untested.__name__}
+    fill(make(named))
+    assert make(stand_in).batch_exists(KEYS) == 0
+    assert make(stand_in | {"try_release": "1.1.0"}).batch_exists(KEYS) == len(KEYS)
 
 
 def test_the_messages_that_count_as_harmless_exist():

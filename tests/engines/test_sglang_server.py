@@ -179,3 +179,15 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
             return not first.keys() <= router.holds("DISK").keys()
 
         wait_for(has_left, "other prompts to push it out")
+
+
+def test_an_untested_release_runs_without_the_cache(cluster, options, tmp_path):
+    tiny_model().save_pretrained(tmp_path / "model")
+    before, prompt = cluster.objects(), tokens(0, LENGTH)
+    with running(Sglang(tmp_path / "log", tmp_path / "model", options, PRETEND_VERSION="1.1.0")) as [server]:
+        _, expected = server.ask(prompt)
+        server.flush()
+        server.assert_hit(prompt, expected, length=0)
+        assert "WITHOUT THE CACHE. kvkeep is tested with SGLang 1.0.1 to 1.0, and this is 1.1.0" in server.log()
+        assert "Traceback" not in server.log()
+    assert cluster.objects() <= before

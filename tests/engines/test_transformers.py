@@ -2,6 +2,7 @@ import collections
 import contextlib
 import copy
 import functools
+import json
 import pickle
 import subprocess
 import sys
@@ -468,10 +469,28 @@ def test_the_client_refuses_a_tensor_whose_memory_is_not_its_values(options):
             assert torch.equal(fresh, view)
 
 
-def test_another_release_is_refused_by_name():
-    code = "import transformers; transformers.__version__ = '5.28.0'; import kvkeep.transformers"
-    refusal = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
-    assert "transformers 5.28.0 is not supported" in refusal
+ANOTHER_RELEASE = """
+import json, sys, torch, transformers
+transformers.__version__ = "5.99.0"
+from harness import tiny_model, tokens
+from kvkeep.transformers import PrefixCache
+
+model, prompt, options = tiny_model(), torch.tensor([tokens(0, 300)]), json.loads(sys.argv[1])
+expected = model.generate(prompt, max_new_tokens=4)
+for more, cached in ({}, 0), ({"try_release": "5.99.0"}, 256):
+    assert "kvkeep.transformers.guards" not in sys.modules
+    with PrefixCache(model, **options, **more) as cache:
+        past = cache.load(prompt)
+        assert torch.equal(model.generate(prompt, past_key_values=past, max_new_tokens=4), expected)
+        assert cache.save(prompt, past) == cache.load(prompt).get_seq_length() == cached
+"""
+
+
+def test_another_release_runs_without_the_cache_unless_it_is_tried(options):
+    command = [sys.executable, "-c", ANOTHER_RELEASE, json.dumps(options)]
+    ran = subprocess.run(command, cwd=Path(__file__).parent, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stderr
+    assert "WITHOUT THE CACHE. kvkeep is tested with transformers 5.17 to 5.27, and this is 5.99.0" in ran.stderr
 
 
 def test_a_dead_cluster_is_a_miss(options, dead_options):

@@ -2,8 +2,6 @@
 
 import copy
 import itertools
-import subprocess
-import sys
 import time
 from types import SimpleNamespace
 
@@ -130,13 +128,6 @@ def test_refuses_what_it_cannot_cache(config, dead_options):
         setattr(part, name, value)
         with pytest.raises(Unsupported, match=reason):
             connect(config, dead_options, cache())
-
-
-@pytest.mark.parametrize("version", ["0.31.0", "0.37.0"])
-def test_other_releases_are_refused_by_name(tmp_path, version):
-    (tmp_path / "vllm.py").write_text(f"__version__ = {version!r}")
-    ran = subprocess.run([sys.executable, "-c", "import kvkeep.vllm"], cwd=tmp_path, capture_output=True, text=True)
-    assert f"vLLM {version} is not supported; this kvkeep works with vLLM 0.32 to 0.36" in ran.stderr
 
 
 def test_a_load_starts_before_the_forward_pass_and_a_save_after_it(config, options):

@@ -302,3 +302,18 @@ def test_a_prefix_past_its_deadline_gives_no_removed_object(machine):
     assert client.remove(KEYS[0]) is Status.REMOVED
     time.sleep(0.2)
     assert client.read_prefix(prefix, 0, [marked(BLOCK)]) == []
+
+
+def test_a_block_that_another_worker_was_fetching_counts_as_from_a_node(machine):
+    first, second = machine.client(), machine.client()
+    save(machine.remote, KEYS[:1])
+    save(first, KEYS[1:2])
+    buffers = [marked(BLOCK), marked(BLOCK)]
+    with first.queue() as fetching, second.queue() as waiting:
+        with machine.proxy.hold("replies") as hold:
+            fetching.submit_prefetch(KEYS[:1])
+            hold.wait()
+            waiting.submit_get(KEYS[:2], buffers)
+            # The blocks are sought in order, so the first has been missed by now.
+            wait_for(lambda: buffers[1] == state(KEYS[1]))
+        assert waiting.poll(None)[0].origins == [Origin.NODE, Origin.LOCAL]

@@ -1,6 +1,6 @@
 """What the engine adapters share.
 
-- `settings` reads the options.
+- `settings` reads the options, and `releases` says which engines an adapter may run in.
 - `identity`, `weights` and `tensors` decide which key a block gets.
 - `store` turns every fault in the cluster into a miss, and `errors` keeps our own bugs from ending the engine.
 - `intercept` reaches the parts of an engine that its plug-in interface leaves out.

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import hashlib
 import json
-import re
 import secrets
 from array import array
 from collections.abc import Sequence
@@ -22,13 +21,6 @@ class Unsupported(ValueError):
 
     def __init__(self, reason: str) -> None:
         super().__init__(f"kvkeep refuses to start: {reason}")
-
-
-def require_version(engine: str, version: str, oldest: str, newest: str) -> None:
-    """Refuses a release outside `oldest` to `newest`. Each bound is compared on as many numbers as it has."""
-    have, low, high = ([int(n) for n in re.findall(r"\d+", text)] for text in (version, oldest, newest))
-    if have[: len(low)] < low or have[: len(high)] > high:
-        raise Unsupported(f"{engine} {version} is not supported; this kvkeep works with {engine} {oldest} to {newest}")
 
 
 @dataclass(frozen=True)

@@ -29,6 +29,8 @@ class Settings:
     local_cache: str | None = None
     local_cache_size: int | str | None = None
     trace: str | None = None
+    #: Read by `Release`, before the adapter is imported.
+    try_release: str | Sequence[str] | None = None
     #: The options that the user set. A timeout among them is kept to, whatever recomputing would cost.
     given: frozenset[str] = frozenset()
 

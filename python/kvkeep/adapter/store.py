@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import math
 import os
 import threading
 import time
@@ -92,6 +93,10 @@ class Store:
         self._has_tried = True
         if self._start_cause is not None:
             self._begin_outage(since=time.monotonic() - self.timeout)
+
+    def turn_off(self) -> None:
+        """In place of `announce`: an outage that never ends."""
+        self._outage_began = -math.inf
 
     def announce(self, engine: str, keyspace: Keyspace) -> None:
         """Logs the start-up line, after `reach` if that has not been called."""
@@ -191,6 +196,20 @@ class Store:
             with self._surviving_refusal():
                 return self.client.put(key, b"\0", ttl=ttl) is Status.SAVED
         return False
+
+    def replace_note(self, key: bytes, note: bytes) -> None:
+        """Stores a few bytes for other servers."""
+        with self._surviving_refusal():
+            if self.client.get(key) != note:
+                self.client.remove(key)
+                self.client.put(key, note)
+
+    def read_note(self, key: bytes) -> bytes:
+        """Empty if there is none."""
+        if self.available:
+            with self._surviving_refusal():
+                return self.client.get(key, timeout=self.settings.lookup_timeout) or b""
+        return b""
 
     def remove(self, key: bytes) -> None:
         with self._surviving_refusal():

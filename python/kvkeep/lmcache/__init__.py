@@ -20,11 +20,13 @@ from .. import Completion, Origin, Result, Status
 from ..adapter.costs import Sizes
 from ..adapter.counters import SERIES, counters
 from ..adapter.errors import never_raises
-from ..adapter.identity import Keyspace, Unsupported, require_version
+from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.releases import Release
 from ..adapter.settings import Settings
 from ..adapter.store import Hit, Store, sizes_of, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
+from .salts import PrefetchSalts
 
 __all__ = ["Connector"]
 
@@ -55,17 +57,24 @@ class Connector:
                 "LMCache's keys leave out the weights' revision, quantisation and KV data type. "
                 'Set "model_id" to a name for them, such as "llama-3.1-8b@0e9e39f/bf16/vllm"'
             )
-        self._hosted = "lmcache" in sys.modules
-        engine = f"LMCache {supported_version()}" if self._hosted else "no LMCache"
+        release = installed_release() if "lmcache" in sys.modules else None
+        is_admitted = release is None or release.admit(options)
+        #: Whether it runs inside an LMCache whose parts it may wrap.
+        self._hosted = release is not None and is_admitted
+        engine = f"LMCache {release.version}" if release else "no LMCache"
         self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id)
         self._settings = settings
         self._store = Store(settings)
         try:
-            self._store.announce(engine, self._keyspace)
+            if is_admitted:
+                self._store.announce(engine, self._keyspace)
+            else:
+                self._store.turn_off()
         except BaseException:
             self._store.close()
             raise
         self._hints = PrefillHints(self._store.costs, self._hosted)
+        self._salts = PrefetchSalts(self._store, self._keyspace, self._hosted)
         self._loading: dict[object, Sizes] = {}
         #: Where lookups found the keys that have not been loaded since.
         self._origins: dict[str, Origin] = {}
@@ -157,6 +166,7 @@ class Connector:
         return drained
 
     def close(self) -> None:
+        self._salts.close()
         self._hints.close()
         self._queue.close()
         self._borrowed.close()
@@ -178,10 +188,8 @@ class Connector:
             return number
 
 
-def supported_version() -> str:
-    version = importlib.metadata.version("lmcache")
-    require_version("LMCache", version, "0.5.7", "0.5")
-    return version
+def installed_release() -> Release:
+    return Release("LMCache", importlib.metadata.version("lmcache"), oldest="0.5.7", newest="0.5")
 
 
 def _answered(results: list[Result]) -> bool:

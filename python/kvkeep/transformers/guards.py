@@ -16,7 +16,8 @@ from typing import Any
 import torch
 from transformers import GenerationConfig, PreTrainedModel
 
-from .tracked import BLOCK_TOKENS, PrefixMismatch, TrackedCache, common_length
+from .interface import BLOCK_TOKENS, PrefixMismatch
+from .tracked import TrackedCache, common_length
 
 #: These choose what a call returns.
 _HARMLESS = {"use_cache", "return_dict", "logits_to_keep", "labels", "output_router_logits"}

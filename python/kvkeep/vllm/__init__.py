@@ -3,8 +3,19 @@
 vLLM makes one in its scheduler and one in each worker.
 """
 
-# This comes first, so that another release is refused by name before an import can fail.
-from . import engine as engine
-from .connector import KvkeepConnector
+from typing import TYPE_CHECKING
+
+from .engine import RELEASE
+
+# Under another release, the real connector's imports could fail.
+if TYPE_CHECKING or RELEASE.is_tested:
+    from .connector import KvkeepConnector
+else:
+    from .untested import StandIn
+
+    class KvkeepConnector(StandIn):
+        releases = (RELEASE,)
+        real_module = "kvkeep.vllm.connector"
+
 
 __all__ = ["KvkeepConnector"]

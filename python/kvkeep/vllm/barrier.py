@@ -24,11 +24,14 @@ def finish_method(settings: Settings) -> str:
 
 
 class Barrier:
-    """The scheduler's side. Make it before anything else that watches `executor`, which then does not see its calls."""
+    """The scheduler's side. It calls `method` of each worker, with the number of the last step.
 
-    def __init__(self, executor: Any, settings: Settings) -> None:
+    Make it before anything else that watches `executor`, which then does not see those calls.
+    """
+
+    def __init__(self, executor: Any, method: str) -> None:
         self._call_workers = executor.collective_rpc
-        self._method = finish_method(settings)
+        self._method = method
         self._last_step = 0
         self._has_transfers = False
         intercept(executor, "collective_rpc", self._before_call)

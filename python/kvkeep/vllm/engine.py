@@ -6,9 +6,9 @@ from typing import Any
 
 import vllm
 
-from ..adapter.identity import require_version
+from ..adapter.releases import Release
 
-require_version("vLLM", vllm.__version__, oldest="0.32", newest="0.36")
+RELEASE = Release("vLLM", vllm.__version__, oldest="0.32", newest="0.36")
 
 
 def layer_specs(group: Any) -> dict[str, Any]:

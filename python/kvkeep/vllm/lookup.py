@@ -20,6 +20,8 @@ from .groups import Group
 from .messages import object_keys
 
 _THREADS = 64
+#: Few, as prefetches share the link with loads that requests are waiting for.
+_PREFETCH_THREADS = 2
 #: The objects of sliding windows and Mamba layers are sought from the prompt's end, so many chunks at a time.
 _SEARCH_CHUNKS = 64
 #: Outlasts a queued prefill, and clears up after a server that died.
@@ -70,6 +72,7 @@ class Lookups:
         self._full = [group for group in groups if group.is_full]
         self._partial = [group for group in groups if not group.is_full]
         self._threads = ThreadPoolExecutor(_THREADS, "kvkeep-search")
+        self._prefetch_threads = ThreadPoolExecutor(_PREFETCH_THREADS, "kvkeep-prefetch")
 
     def start(self, lookup: Lookup, *, awaits_peers: bool, is_prefill: bool) -> None:
         def run() -> bytes | None:
@@ -77,6 +80,10 @@ class Lookups:
             return self._put_marker(lookup) if is_prefill and found and found.chunks < lookup.most else None
 
         lookup.marker = self._threads.submit(run)
+
+    def prefetch(self, lookup: Lookup) -> None:
+        """Brings what a load of this prompt would read into the local cache, or nothing if its turn comes too late."""
+        self._prefetch_threads.submit(self._prefetch, lookup)
 
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
@@ -91,6 +98,23 @@ class Lookups:
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
+        self._prefetch_threads.shutdown(wait=False, cancel_futures=True)
+
+    @never_raises(None)
+    def _prefetch(self, lookup: Lookup) -> None:
+        deadline = lookup.began + self._store.timeout
+        if time.monotonic() >= deadline or not (resume := self._match(lookup, time.monotonic()).chunks):
+            return
+        # A window or a state goes first: it is small, and without it the rest is of no use.
+        for group in self._partial:
+            needed = lookup.keys(group.number, range(group.first_chunk_needed(resume), resume))
+            self._store.prefetch([key for keys in needed for key in keys], deadline)
+        self._store.prefetch(self._chain(lookup, resume), deadline)
+
+    def _chain(self, lookup: Lookup, chunks: int) -> list[bytes]:
+        """The keys of full attention, chunk by chunk."""
+        by_group = [lookup.keys(group.number, range(chunks)) for group in self._full]
+        return [key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys]
 
     @never_raises(None)
     def _search(self, lookup: Lookup, awaits_peers: bool) -> Found:
@@ -108,8 +132,7 @@ class Lookups:
 
     def _match(self, lookup: Lookup, asked_at: float) -> Found:
         """A chunk counts only if every group's and every worker's part is there, so one prefix match covers them."""
-        by_group = [lookup.keys(group.number, range(len(lookup.names))) for group in self._full]
-        chain = [key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys]
+        chain = self._chain(lookup, len(lookup.names))
         objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
         origins = self._store.match_since(chain, asked_at)
         matched = len(origins) // objects_per_chunk if self._full else len(lookup.names)

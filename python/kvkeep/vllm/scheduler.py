@@ -23,10 +23,11 @@ from ..adapter.errors import log, never_raises
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store, hits_of, sizes_of
-from .barrier import Barrier
+from .barrier import Barrier, finish_method
 from .engine import wants_every_token
 from .events import Events
 from .groups import describe_groups
+from .hints import prompts_to_prefetch
 from .holds import Holds
 from .lookup import Found, Lookup, Lookups
 from .lora import ServerAdapters
@@ -56,7 +57,7 @@ class Scheduler:
         self._is_embedded = type(engine).__name__ == "EngineCore"
         self._provenance = Provenance()
         executor = engine and engine.model_executor
-        self._barrier = executor and Barrier(executor, settings)
+        self._barrier = executor and Barrier(executor, finish_method(settings))
         self._weights = ServerWeights(config, settings.model_id, executor, self._provenance.encoder_cache_cleared)
         self._adapters = ServerAdapters()
         self._clock = PrefillClock(self._store.costs.computed)
@@ -200,16 +201,31 @@ class Scheduler:
         if (lora and adapter is None) or request.resumable:
             tracked.may_save = False
             return tracked
-        chain = names.first(names.count(request.num_tokens))
-        if earlier is None:
-            self._store.record(chain)
-        # The last token is always computed, for its logits.
-        most = min(len(chain), (request.num_tokens - 1) // self._chunk_tokens)
-        tracked.lookup = Lookup(keyspace, [self._weights.shards(group.number) for group in self._groups], chain, most)
+        tracked.lookup = self._lookup_of(names, request.num_tokens)
         self._lookups.start(
             tracked.lookup, awaits_peers=self._loads_on, is_prefill=self._saves_on and _is_prefill(request)
         )
+        if earlier is None:
+            self._store.record(tracked.lookup.names)
+            self._follow_hints(tracked)
         return tracked
+
+    def _lookup_of(self, names: Names, tokens: int) -> Lookup:
+        chain = names.first(names.count(tokens))
+        # The last token is always computed, for its logits.
+        most = min(len(chain), (tokens - 1) // self._chunk_tokens)
+        shards = [self._weights.shards(group.number) for group in self._groups]
+        return Lookup(self._weights.keyspace, shards, chain, most)
+
+    @never_raises(None)
+    def _follow_hints(self, tracked: Tracked) -> None:
+        if not (self._store.settings.local_cache and self._loads_on):
+            return
+        for prompt in prompts_to_prefetch(tracked.request):
+            names = Names(self._config, prompt, self._chunk_tokens, tracked.adapter)
+            lookup = self._lookup_of(names, prompt.num_tokens)
+            # Another prompt's tokens may be only its start, so their last chunk counts too.
+            self._lookups.prefetch(lookup if prompt is tracked.request else replace(lookup, most=len(lookup.names)))
 
     def _forget(self, tracked: Tracked) -> None:
         del self._tracked[tracked.request.request_id]

@@ -28,6 +28,7 @@ pub struct Completion {
 pub enum Origin {
     /// This machine's local cache.
     Local = 1,
+    /// Also what came through the local cache while another worker was fetching it, as that took a node's time.
     Node,
 }
 

@@ -76,7 +76,7 @@ struct Pending {
     encodings: Vec<Arc<Encoding>>,
     /// The buffers of a load for which the local cache has been tried.
     blocks: HashMap<usize, Arc<Block>>,
-    /// For each buffer, whether the local cache filled it.
+    /// For each buffer, whether the local cache filled it without waiting for a fetch.
     loaded_locally: Vec<bool>,
     question: Question,
     patience: Patience,
@@ -293,7 +293,9 @@ impl Driver {
             let driver = self.clone();
             local.load(blocks, patience, is_prefetch, move |buffer, loaded| {
                 let mut state = driver.lock();
-                state.calls.entry(call).and_modify(|pending| pending.loaded_locally[buffer] = loaded);
+                if let Some(pending) = state.calls.get_mut(&call).filter(|_| loaded) {
+                    pending.loaded_locally[buffer] = pending.blocks.get(&buffer).is_some_and(|block| block.was_held());
+                }
                 state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
                 driver.carry_out(state);
             });

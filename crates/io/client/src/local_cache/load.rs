@@ -4,7 +4,10 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicBool, AtomicU32, Ordering::AcqRel},
+        atomic::{
+            AtomicBool, AtomicU32,
+            Ordering::{AcqRel, Acquire, Release},
+        },
     },
     time::Duration,
 };
@@ -38,6 +41,8 @@ struct Target {
     gate: Gate,
     filler: Weak<Filler>,
     unread_chunks: AtomicU32,
+    /// The cache had it from the start, so no fetch was waited for.
+    was_held: AtomicBool,
     has_failed: AtomicBool,
     is_answered: AtomicBool,
 }
@@ -50,10 +55,15 @@ impl Block {
             gate,
             filler: Arc::downgrade(&filler),
             unread_chunks: chunk_count(identity.size).into(),
+            was_held: AtomicBool::new(false),
             has_failed: AtomicBool::new(false),
             is_answered: AtomicBool::new(false),
         };
         Arc::new(Self { filler, target: Arc::new(target) })
+    }
+
+    pub fn was_held(&self) -> bool {
+        self.target.was_held.load(Acquire)
     }
 
     /// After this, the local cache does not touch the buffer.
@@ -127,7 +137,10 @@ impl Load {
         let mut missing = VecDeque::new();
         for target in &self.targets {
             match waits.during(|| cache.get(&target.identity)) {
-                Some(hit) => self.read(target, hit),
+                Some(hit) => {
+                    target.was_held.store(true, Release);
+                    self.read(target, hit);
+                }
                 None => missing.push_back(target),
             }
         }

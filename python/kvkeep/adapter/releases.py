@@ -1,0 +1,52 @@
+"""The engines' releases that the adapters are tested with.
+
+An adapter reaches into its engine, so under another release it could fail to import, or save wrong state. Neither may
+hurt the engine. There it is replaced by a stand-in that caches nothing, unless the user asks to try that very release.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from .errors import log
+
+OPTION = "try_release"
+
+
+@dataclass(frozen=True)
+class Release:
+    """The one that is installed. Each bound is compared on as many numbers as it has."""
+
+    engine: str
+    version: str
+    oldest: str
+    newest: str
+
+    @property
+    def is_tested(self) -> bool:
+        have, low, high = map(_numbers, (self.version, self.oldest, self.newest))
+        return have[: len(low)] >= low and have[: len(high)] <= high
+
+    def is_allowed(self, options: Mapping[str, Any], option: str = OPTION) -> bool:
+        """The option names a version, so that it does not carry over to the next upgrade."""
+        named = options.get(option)
+        return self.is_tested or self.version in (named if isinstance(named, list) else [named])
+
+    def admit(self, options: Mapping[str, Any], option: str = OPTION) -> bool:
+        """`is_allowed`, which it also tells the operator unless the release is tested."""
+        if self.is_tested:
+            return True
+        facts = f"kvkeep is tested with {self.engine} {self.oldest} to {self.newest}, and this is {self.version}"
+        if is_allowed := self.is_allowed(options, option):
+            log.warning("kvkeep: TRYING AN UNTESTED RELEASE, as asked. %s", facts)
+        else:
+            advice = f'Upgrade kvkeep, or set "{option}": "{self.version}" to try it anyway'
+            log.error("kvkeep: RUNNING WITHOUT THE CACHE. %s. %s", facts, advice)
+        return is_allowed
+
+
+def _numbers(version: str) -> list[int]:
+    return [int(number) for number in re.findall(r"\d+", version)]

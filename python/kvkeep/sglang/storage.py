@@ -1,0 +1,210 @@
+"""The backend. Pages move straight between the host pools and the network.
+
+SGLang's page hashes cover tokens, media, the salt and the request's extra key. `server` adds the weights and the LoRA
+adapter, and `pools` the shape of a page and the rank that holds it.
+"""
+
+from __future__ import annotations
+
+import functools
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import sglang
+import torch
+from sglang.srt.mem_cache import hicache_storage as hicache
+
+from ..adapter.counters import SERIES, counters
+from ..adapter.errors import never_raises
+from ..adapter.identity import Unsupported
+from ..adapter.intercept import find_caller
+from ..adapter.residency import Residency
+from ..adapter.settings import Settings
+from ..adapter.store import Store, hits_of
+from .events import can_publish, describe_pages, shard_of
+from .pools import Pool
+from .server import NamedModel, Server
+
+#: The entries of the extra configuration that SGLang itself reads.
+_SGLANG_OPTIONS = ("backend_name", "module_path", "class_name", "interface_v1")
+_KV = "kv"
+
+
+class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
+    #: Beside an MLA model, whose first rank saves for all, each rank saves its own share of a draft's heads.
+    rank_keyed_mha_drafts = True
+
+    def __init__(self, storage_config: hicache.HiCacheStorageConfig, kwargs: object = None) -> None:
+        options = storage_config.extra_config
+        settings = Settings.parse({k: v for k, v in options.items() if k not in _SGLANG_OPTIONS})
+        if storage_config.unified_suffixes or storage_config.unified_pool_plans:
+            raise Unsupported("the unified key scheme is not supported")
+        if storage_config.kv_sharded_store:
+            raise Unsupported("a KV cache that is sharded by page is not supported")
+        # SGLang reads this after making the backend, and without it copies every page once more.
+        options["interface_v1"] = 1
+        self._config = storage_config
+        self._pools: dict[str, Pool] = {}
+        scheduler = find_caller("Scheduler")
+        self._model = (
+            Server(scheduler, settings.model_id, self._withdraw) if scheduler else NamedModel(settings.model_id)
+        )
+        self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
+        self._residency = Residency(self._store)
+        self._events: list[object] = []
+        if settings.local_cache and self._model.is_starting and can_publish(storage_config):
+            self.publishes_kv_events = True
+            self.kv_event_shard, self.kv_event_shard_count = shard_of(storage_config)
+        try:
+            self._store.announce(f"SGLang {sglang.__version__}", self._model.start(self._store.costs))
+        except BaseException:
+            self.close()
+            raise
+
+    def register_mem_pool_host(self, mem_pool_host: Any) -> None:
+        super().register_mem_pool_host(mem_pool_host)
+        self.register_mem_host_pool_v2(mem_pool_host, _KV)
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config)
+
+    @never_raises(0)
+    def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
+        if (keyspace := self._model.for_loads()) is None:
+            return 0
+        pool, earlier = self._pools[_KV], _earlier(extra_info)
+        chain = pool.keys(keyspace, [*earlier, *keys])
+        self._store.record(chain)
+        ours = chain[len(earlier) :]
+        hits = hits_of(ours, pool.page_bytes, self._store.match(ours, tokens=len(ours) * pool.page_tokens))
+        return len(hits) if hits and self._store.load_timeout(hits, len(hits) * pool.page_tokens) else 0
+
+    def batch_exists_v2(
+        self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
+    ) -> hicache.PoolTransferResult:
+        """The prefixes that every pool can restore. A window or a state is saved only where a request ended."""
+        found = self.batch_exists(keys, extra_info)
+        lengths, longest = set(range(1, found + 1)), {_KV: found}
+        for transfer in pool_transfers or ():
+            restorable = self._restorable(transfer, keys[:found]) if found else ()
+            lengths.intersection_update(restorable)
+            longest[transfer.name] = max(restorable, default=0)
+        return hicache.PoolTransferResult(max(lengths, default=0), longest if found else {}, sorted(lengths))
+
+    def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
+        return _leading(self._load(_KV, keys, host_indices, extra_info), keys)
+
+    def batch_set_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
+        return _leading(self._save(_KV, _earlier(extra_info), keys, host_indices, extra_info), keys)
+
+    def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
+        return {t.name: _leading(self._load(t.name, t.keys, t.host_indices, extra_info), t.keys) for t in transfers}
+
+    def batch_set_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
+        results = {}
+        for t in transfers:
+            # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
+            earlier = _earlier(extra_info) if t.hit_policy == hicache.PoolHitPolicy.ALL_PAGES else []
+            results[t.name] = _leading(self._save(t.name, earlier, t.keys, t.host_indices, extra_info), t.keys)
+        return results
+
+    def exists(self, key: str) -> bool:
+        return self.batch_exists([key]) == 1
+
+    def clear(self) -> None:
+        self._model.stop_sharing("the storage was cleared")
+
+    @never_raises(None)
+    def get_stats(self) -> None:
+        """SGLang calls this on each step if it serves metrics, and its `/metrics` adds up all its processes'."""
+        for name, amount in counters.take().items():
+            _series()[name].inc(amount)
+
+    def pending_kv_events(self) -> int:
+        self._events += self._residency.take()
+        return len(self._events)
+
+    def take_kv_events(self) -> list[object]:
+        events, self._events = self._events, []
+        return events
+
+    def close(self) -> None:
+        self._model.close()
+        self._residency.close()
+        self._store.close()
+
+    def _copying_call(self, *args: object, **kwargs: object) -> None:
+        raise NotImplementedError("kvkeep offers only the zero-copy calls")
+
+    # Abstract in the base class, but never called once `interface_v1` is set.
+    get = set = batch_get = batch_set = _copying_call
+
+    @never_raises(())
+    def _restorable(self, transfer: Any, names: list[str]) -> Sequence[int]:
+        """The lengths, in pages, of the prefixes of `names` for which this pool has what it needs."""
+        if (keyspace := self._model.for_loads()) is None:
+            return ()
+        needed = {
+            hicache.PoolHitPolicy.ALL_PAGES: len(names),
+            hicache.PoolHitPolicy.TRAILING_PAGES: max(1, len(transfer.keys or ())),
+        }[transfer.hit_policy]
+        keys, lengths, run = self._pools[transfer.name].keys(keyspace, names), [], 0
+        for length, present in enumerate(self._store.exists(keys), 1):
+            run = run + 1 if present else 0
+            if run >= min(needed, length):
+                lengths.append(length)
+        return lengths
+
+    @never_raises(0)
+    def _load(self, name: str, names: list[str] | None, indices: torch.Tensor, extra_info: Any) -> int:
+        if not names or (keyspace := self._model.for_loads()) is None:
+            return 0
+        pool = self._pools[name]
+        # A window or a state is worth the whole prefix before it, which has been loaded by now.
+        timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens) if name == _KV else self._store.timeout
+        deadline = time.monotonic() + timeout
+        keys = pool.keys(keyspace, names)
+        loaded = self._store.load(keys, pool.pages(len(names), indices), deadline)
+        self._offer(name, names, keys[:loaded], extra_info)
+        return loaded
+
+    @never_raises(0)
+    def _save(
+        self, name: str, earlier: list[str], names: list[str] | None, indices: torch.Tensor, extra_info: Any
+    ) -> int:
+        if not names:
+            return 0
+        if (keyspace := self._model.for_saves()) is None:
+            counters.add(dropped_saves=len(names))
+            return 0
+        pool, deadline = self._pools[name], time.monotonic() + self._store.timeout
+        chain = pool.keys(keyspace, [*earlier, *names])
+        saved = self._store.save(chain, pool.pages(len(names), indices), deadline)
+        self._offer(name, names, chain[len(earlier) :][:saved], extra_info)
+        return saved
+
+    def _offer(self, pool: str, names: list[str], keys: list[bytes], extra_info: Any) -> None:
+        # Routers match prefixes on full attention.
+        if pool == _KV and (pages := describe_pages(names, keys, extra_info)):
+            self._residency.offer(pages)
+
+    def _withdraw(self) -> None:
+        if self.publishes_kv_events:
+            self._residency.withdraw_all()
+
+
+def _earlier(extra_info: Any) -> list[str]:
+    return (extra_info and extra_info.prefix_keys) or []
+
+
+def _leading(count: int, keys: list[str] | None) -> list[bool]:
+    return [page < count for page in range(len(keys or ()))]
+
+
+@functools.cache
+def _series() -> dict[str, Any]:
+    # Imported late, as SGLang does: the library reads its settings on import.
+    from prometheus_client import Counter
+
+    return {name: Counter(f"sglang:kvkeep_{name}_total", meaning) for name, meaning in SERIES.items()}

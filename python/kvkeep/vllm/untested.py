@@ -1,0 +1,72 @@
+"""Stands in for a connector under a release that it is not tested with. It uses only vLLM's connector interface."""
+
+from __future__ import annotations
+
+import importlib
+from typing import Any, ClassVar
+
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorMetadata, SupportsHMA
+
+from ..adapter.releases import OPTION, Release
+
+
+class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
+    pass
+
+
+class StandIn(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
+    """It finds and saves nothing. If the user asks to try the releases, vLLM gets the real connector instead."""
+
+    releases: ClassVar[tuple[Release, ...]]
+    #: The module whose class of the same name is the real connector. It is imported only if it is wanted.
+    real_module: ClassVar[str]
+    option: ClassVar[str] = OPTION
+    requires_kv_delivery = False
+
+    def __new__(cls, vllm_config: Any, role: Any, kv_cache_config: Any) -> Any:
+        options = vllm_config.kv_transfer_config.kv_connector_extra_config
+        verdicts = [release.admit(options, cls.option) for release in cls.releases]
+        return cls._real()(vllm_config, role, kv_cache_config) if all(verdicts) else super().__new__(cls)
+
+    @classmethod
+    def _real(cls) -> Any:
+        return getattr(importlib.import_module(cls.real_module), cls.__name__)
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Any:
+        """Only the real connector reports any."""
+        return cls._real().build_kv_connector_stats(data) if data else None
+
+    @classmethod
+    def _is_tried(cls, config: Any) -> bool:
+        """`config` is vLLM's whole configuration, or its part for KV transfers."""
+        options = getattr(getattr(config, "kv_transfer_config", config), "kv_connector_extra_config", {})
+        return all(release.is_allowed(options, cls.option) for release in cls.releases)
+
+    def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
+        return 0, False
+
+    def build_connector_meta(self, *args: Any, **kwargs: Any) -> _NoPlan:
+        return _NoPlan()
+
+    def request_finished_all_groups(self, *args: Any, **kwargs: Any) -> tuple[bool, None]:
+        return False, None
+
+    def _do_nothing(self, *args: Any, **kwargs: Any) -> None:
+        pass
+
+    update_state_after_alloc = start_load_kv = wait_for_layer_load = save_kv_layer = wait_for_save = _do_nothing
+
+
+def _forward_if_tried(name: str) -> Any:
+    def method(cls: type[StandIn], *args: Any, **kwargs: Any) -> Any:
+        is_tried = any(map(cls._is_tried, [*args, *kwargs.values()]))
+        return getattr(cls._real() if is_tried else super(StandIn, cls), name)(*args, **kwargs)
+
+    return classmethod(method)
+
+
+# vLLM asks the class for its metrics, its layout and how it reaches the KV cache before it makes a connector.
+for _name, _member in vars(KVConnectorBase_V1).items():
+    if isinstance(_member, classmethod) and _name not in vars(StandIn):
+        setattr(StandIn, _name, _forward_if_tried(_name))
