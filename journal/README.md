@@ -25,6 +25,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
+| | [Using every link](using-every-link.md) | How do stripes, spare copies and the readers' choice keep all links busy? |
+| | [Large packets](large-packets.md) | How does a client tell a busy node from a path that drops its bodies? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |

@@ -1,6 +1,7 @@
 # How wide to spread a prefix
 
-**Chosen:** a prefix keeps to two nodes, in runs of 64 MiB. Striping over eight disks is at 9595fdd.
+**Chosen for 0.2.0:** a prefix keeps to two nodes, in runs of 64 MiB. Striping over eight disks is at 9595fdd.
+[Using every link](using-every-link.md) has since replaced it with stripes over √N nodes.
 
 ## The problem
 

@@ -18,6 +18,10 @@ impl LinkMeter {
     pub fn read(&mut self, now: Time, bytes: u64, backlog: u64) -> Gauge {
         let was_full = mem::replace(&mut self.had_backlog, backlog > 0) && backlog > 0;
         self.has_been_full |= was_full;
+        // A full link that moves under half of its rate has changed. Averaging would hide its saturation for a second.
+        if was_full && bytes > 0 && (bytes as f64) < self.meter.rate * (now - self.meter.since).as_secs_f64() / 2.0 {
+            self.meter.rate = 0.0;
+        }
         self.meter.moved(bytes);
         self.meter.worked(now - self.meter.since, was_full);
         let gauge = self.meter.read(now, backlog);

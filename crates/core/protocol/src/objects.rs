@@ -187,7 +187,7 @@ pub enum Reserved {
     Exists,
     /// Another put of this key is under way.
     Busy,
-    /// Not worth a write, under the disk's write budget or as the tail of a chain larger than the cache.
+    /// Not worth a write, under the disk's write budget, while the nodes are overrun, or as the tail of a chain larger than the cache.
     Declined,
     /// A namespace is about to open, or an eviction to commit. Ask again shortly.
     Later,

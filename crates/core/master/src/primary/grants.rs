@@ -1,5 +1,6 @@
 //! Answering a reserve: which of its keys may be put, and the ranges that each is granted.
 
+mod admission;
 mod chain;
 mod declined;
 
@@ -17,7 +18,7 @@ use kvkeep_protocol::{
 };
 
 use self::chain::{Chain, depth, parent};
-pub(super) use self::declined::Declined;
+pub(super) use self::{admission::Admission, declined::Declined};
 use super::{
     eviction::Evictions,
     placement::{Need, Placed, Placement, Prefer},
@@ -51,6 +52,7 @@ pub(super) struct Granting<'a> {
     pub evictions: &'a mut Evictions,
     pub placement: &'a mut Placement,
     pub declined: &'a mut Declined,
+    pub admission: &'a Admission,
 }
 
 /// A block that is not stored, and what the eviction policy makes of it.
@@ -141,6 +143,7 @@ impl Granting<'_> {
             is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, copies);
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
+            is_cut |= wanted.link.is_some() && !self.admission.admits(tenant, standing);
             let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));

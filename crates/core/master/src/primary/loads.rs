@@ -2,7 +2,8 @@
 //!
 //! Every figure is a part of what that drive or link has been measured to do, so none depends on the hardware's speed.
 
-use kvkeep_catalog::NamespaceNumber;
+use kvkeep_catalog::{Catalog, NamespaceNumber};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::mount::{Gauge, Load};
 
 /// The weight of each heartbeat in the averages, which so cover about a second.
@@ -48,6 +49,19 @@ impl Loads {
         if let Some(disk) = self.disks.get_mut(number.0 as usize) {
             *disk = DiskLoad::default();
         }
+    }
+
+    /// Over the nodes' disks that can be written.
+    pub fn mean_writing(&self, catalog: &Catalog, namespaces: &Namespaces) -> f64 {
+        let (mut sum, mut count) = (0.0, 0);
+        for (number, namespace) in namespaces.iter() {
+            let mounted = &catalog.namespace(number).mounted;
+            if mounted.owner.is_none() && namespace.writable(mounted).is_some() {
+                sum += self.of(number).writing;
+                count += 1;
+            }
+        }
+        sum / f64::from(count.max(1))
     }
 
     pub fn of(&self, number: NamespaceNumber) -> DiskLoad {

@@ -47,7 +47,7 @@ use self::{
     copies::Copies,
     drives::Drives,
     eviction::Evictions,
-    grants::{Declined, Granting, Reserving},
+    grants::{Admission, Declined, Granting, Reserving},
     handover::Handover,
     leases::Leases,
     mounts::{MountRequest, Mounts},
@@ -83,6 +83,7 @@ pub(crate) struct Primary {
     drives: Drives,
     placement: Placement,
     declined: Declined,
+    admission: Admission,
     reservations: Reservations,
     evictions: Evictions,
     copies: Copies,
@@ -117,6 +118,7 @@ impl Primary {
             drives: Drives::default(),
             placement: Placement::new(hash_seed),
             declined: Declined::new(hash_seed),
+            admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
             evictions: Evictions::new(hash_seed),
             copies: Copies::new(now),
@@ -195,7 +197,10 @@ impl Primary {
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
             Request::Slow(_) => {}
-            Request::Unsaved(blocks) => grants::unsaved(cx, tenant, &blocks),
+            Request::Unsaved(blocks) => {
+                self.admission.fell_short(tenant);
+                grants::unsaved(cx, tenant, &blocks);
+            }
             Request::Unreachable(disks) => {
                 self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
             }
@@ -229,10 +234,20 @@ impl Primary {
             true => Err(Reserved::Later),
             false => self.own_disk(cx.catalog, request),
         };
-        let Self { namespaces, reservations, evictions, placement, declined, .. } = self;
+        let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
         let writer = caller.connection;
-        let granting =
-            Granting { writer, tenant, request, own_disk, namespaces, reservations, evictions, placement, declined };
+        let granting = Granting {
+            writer,
+            tenant,
+            request,
+            own_disk,
+            namespaces,
+            reservations,
+            evictions,
+            placement,
+            declined,
+            admission,
+        };
         match granting.answer(cx, &held) {
             Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
                 probe::reached("master: a put waited for the policy");
@@ -421,6 +436,7 @@ impl Primary {
             self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
             self.end_waits_for_policy(cx, |_| true);
             self.declined.review(cx);
+            self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
             self.copies.review(cx, &mut self.namespaces, &mut self.evictions);

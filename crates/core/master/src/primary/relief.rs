@@ -30,6 +30,8 @@ const IDLE: f64 = 1.0 / 3.0;
 /// While one disk can't keep up and another is idle, an object needs one read fewer for each such period. A burst or a
 /// single long load so moves nothing, and a lasting imbalance moves whatever is read.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// A disk copies twice the part of its reads by which it exceeds the mean, since a copy takes only half of an object's.
+const PERCENT_PER_EXCESS: f64 = 200.0;
 /// Copying takes at most this part of a saturated disk's time.
 const MOST_PERCENT: f64 = 50.0;
 
@@ -69,7 +71,7 @@ impl Relief {
                 least_reads = least_reads.saturating_sub((cx.now - since).div_duration_f64(PATIENCE) as u16);
             }
             if !still_copying.contains(&number) {
-                let percent = (100.0 * (reading - self.mean)).min(MOST_PERCENT) as u8;
+                let percent = (PERCENT_PER_EXCESS * (reading - self.mean)).min(MOST_PERCENT) as u8;
                 cx.out.order(link, namespace.id, NodeOrder::NameMostRead { percent, least_reads });
             }
         }

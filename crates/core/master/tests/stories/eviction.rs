@@ -1,6 +1,6 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
-use kvkeep_protocol::{KeyDigest, data::Grant, objects::*};
+use kvkeep_protocol::{ConnectionId, KeyDigest, Principal, TenantId, data::Grant, objects::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -115,4 +115,53 @@ fn a_chain_that_the_nodes_had_no_time_for_ranks_better_when_it_returns() {
         grants[0].priority
     });
     assert!(returning > new, "{returning} against {new}");
+}
+
+#[test]
+fn only_a_tenant_whose_saves_overrun_full_links_has_its_least_promising_chains_declined() {
+    let (mut stage, other) = (Stage::new(0, |_| {}), ConnectionId(5));
+    (0..2u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 30, 1 << 16));
+    stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+    // So that the policy has ranked such chains, in the middle of all that it is offered.
+    (0..1000).for_each(|_| _ = offer_chain(&mut stage, CLIENT, 3));
+    let is_declined = |stage: &mut Stage, client| offer_chain(stage, client, 3) == Reserved::Declined;
+    let set_load = |stage: &mut Stage, percent| {
+        (0..2).for_each(|disk| stage.node(disk).load.receive = used(percent));
+        stage.pass_ms(6000);
+    };
+
+    set_load(&mut stage, 200);
+    assert!(!is_declined(&mut stage, CLIENT), "no save has been given up");
+    stage.try_ask(CLIENT, Request::Unsaved(Vec::new()));
+    set_load(&mut stage, 200);
+    assert!(is_declined(&mut stage, CLIENT) && !is_declined(&mut stage, other));
+    // Pinned prefixes and lone keys are always granted.
+    let mut pinned = Reserve { pin: true, ..stage.wanted(7, 1) };
+    pinned.objects[0].link = Some(Link { parent: None, depth: 0, is_last: true });
+    stage.save(CLIENT, &pinned);
+    stage.put(8);
+
+    set_load(&mut stage, 30);
+    assert!(!is_declined(&mut stage, CLIENT));
+    stage.try_ask(CLIENT, Request::Unsaved(Vec::new()));
+    set_load(&mut stage, 30);
+    assert!(!is_declined(&mut stage, CLIENT), "the nodes have time, so the client is what is slow");
+}
+
+/// Reserves a new chain, and commits its head if that is granted. Gives the answer for the head.
+fn offer_chain(stage: &mut Stage, client: ConnectionId, length: u16) -> Reserved {
+    let number = stage.fresh();
+    let key = |depth: u16| KeyDigest::of(tenant(), format!("{number}/{depth}").as_bytes());
+    let mut reserve = stage.wanted(0, 1);
+    let block = |depth: u16| {
+        let mut block = stage.wanted(u128::from_be_bytes(key(depth).0), 1).objects[0];
+        block.link = Some(Link { parent: depth.checked_sub(1).map(key), depth, is_last: depth + 1 == length });
+        block
+    };
+    reserve.objects = (0..length).map(block).collect();
+    let answer = stage.reserve(client, &reserve);
+    if let Reserved::Granted(grants) = &answer {
+        stage.commit(client, &reserve, grants);
+    }
+    answer
 }
