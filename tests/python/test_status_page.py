@@ -235,6 +235,34 @@ def test_a_slow_disk_gets_a_badge(start, stack, page):
     expect(page.locator("#headline")).to_have_text(re.compile("^Degraded: 1 of 2 disks is slow(; loads are late.*)?$"))
 
 
+def test_the_page_shows_late_loads_and_the_busiest_node(start, stack, page):
+    cluster = start(nodes=3)
+    busy = cluster.nodes[1]
+    restart(cluster, busy, "--bandwidth=2MB")
+    client = cluster.client()
+    keys = [f"{number}" for number in range(96)]
+    client.put_many(keys, [value(key, 512 * KIB) for key in keys])
+    # A held location names only this node, however many copies the masters add.
+    held = [location for location in map(client.locate, keys) if busy.address in location.addresses]
+    keep_calling(stack, 4, lambda number: client.read_into(held[number % len(held)], bytearray(512 * KIB)))
+
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#headline")).to_contain_text("loads are late, and some links out of nodes are full")
+    expect(page.locator("#on-time")).to_have_text(re.compile(r"^[1-8]?\d\.\d%$"))
+    expect(page.locator("#on-time-detail")).to_have_text("0.0% local, 100.0% from nodes")
+    expect(page.locator("#saturated")).to_contain_text("1 of 3 links out of nodes")
+    rows = page.locator("#namespaces tr")
+    page.get_by_role("button", name="Link out").click()
+    expect(rows.first).to_contain_text(re.compile(rf"{busy.address}.* (9\d|100)%"))
+    page.get_by_role("button", name="Link out").click()
+    expect(rows.last).to_contain_text(busy.address)
+    page.get_by_label("Filter disks").fill(cluster.nodes[2].address)
+    expect(rows).to_have_text([re.compile(cluster.nodes[2].address)])
+
+    printed = subprocess.check_output([KVKEEP, "status", "--masters", cluster.addresses[0]], text=True)
+    assert "reach them on time" in printed and re.search(r"on time [1-8]?\d\.\d%", printed), printed
+
+
 def test_a_load_that_fails_is_no_hit(start, folder, page):
     cluster = start(nodes=1)
     proxy = cluster.proxy(cluster.nodes[0])

@@ -140,7 +140,7 @@ pub struct NamespaceStatus {
     pub owner: Option<TenantId>,
     /// Percent in use of each of up to 64 equal slices of the disk.
     pub occupancy: Vec<u8>,
-    /// As of its last heartbeat. Zeros while it is silent.
+    /// Over about the last second. Zeros while it is silent.
     pub load: Load,
 }
 

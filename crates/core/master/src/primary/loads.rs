@@ -21,8 +21,8 @@ pub(super) struct DiskLoad {
     /// The used part of the drive or of the link, whichever is busier. Above 1, it is asked for more than it can do.
     pub reading: f64,
     pub writing: f64,
-    /// The last heartbeat's, for operators.
-    pub heard: Load,
+    /// For operators. One heartbeat's figures jump with each transfer that it happens to cover.
+    pub average: Load,
 }
 
 impl DiskLoad {
@@ -39,7 +39,12 @@ impl Loads {
             self.disks.resize(index + 1, DiskLoad::default());
         }
         let disk = &mut self.disks[index];
-        disk.heard = *load;
+        disk.average = Load {
+            send: averaged(disk.average.send, load.send),
+            receive: averaged(disk.average.receive, load.receive),
+            read: averaged(disk.average.read, load.read),
+            write: averaged(disk.average.write, load.write),
+        };
         disk.reading = smoothed(disk.reading, demand(load.send).max(demand(load.read)));
         disk.writing = smoothed(disk.writing, demand(load.receive).max(demand(load.write)));
     }
@@ -73,6 +78,12 @@ impl Loads {
 /// than the whole rate, so that one burst does not look like saturation.
 fn demand(Gauge { rate, moved, queued }: Gauge) -> f64 {
     if rate == 0 { 0.0 } else { (moved.min(rate) as f64 + queued.min(rate) as f64) / rate as f64 }
+}
+
+fn averaged(average: Gauge, sample: Gauge) -> Gauge {
+    let step = |average: u64, sample: u64| (average as f64 + (sample as f64 - average as f64) * SMOOTHING) as u64;
+    let rate = if average.rate == 0 { sample.rate } else { step(average.rate, sample.rate) };
+    Gauge { rate, moved: step(average.moved, sample.moved), queued: sample.queued }
 }
 
 fn smoothed(average: f64, sample: f64) -> f64 {

@@ -581,7 +581,7 @@ impl Primary {
         status.state = namespace.state();
         status.silent = namespace.silent || namespace.health.is_down();
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
-        status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).heard };
+        status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }
