@@ -11,6 +11,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Safety | [Fencing](fencing.md) | What stops a stale primary, writer or lease? |
 | | [Importing occupancy](importing-occupancy.md) | How does a new primary know which space is free? |
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
+| | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |

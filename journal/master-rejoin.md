@@ -62,7 +62,8 @@ loses nothing silently. The price is a command even when the third master had ev
 
 **Two delays before demotion.** A master whose connection closed will come back recovering, so demoting it after 0.5 s
 costs almost nothing. A silent one may only be cut off, and would be a useful voter the moment that it returns, while with
-two voters left either one's failure stops the group. It gets 5 s. We chose both values by that argument, not by measuring.
+two voters left either one's failure stops the group. It got 5 s at first, and now gets 30 s. We chose the values by that
+argument, not by measuring. A link that closes after long silence, as by a timeout, counts as silence.
 
 **After a forced recovery,** a returning master may have applied entries that the cluster gave up, and Raft would take its
 word that its log matches. So an acknowledgement carries the entry's term, the leader checks it, and a mismatch is cured by
@@ -86,8 +87,8 @@ A is demoted, B dies, and A returns. The group waited for an operator, though C 
 voters, held every commit. Plain Raft would have gone on. The tests missed it because they bring every master back before
 they look for progress.
 
-C may now win with the votes of a majority of all members, and opens its term with every member as a voter. It can't use a
-joint step, which would need B. The model checks the rule, and finds these shortcuts unsafe:
+In version 0.2.0, C could win with the votes of a majority of all members, and opened its term with every member as a
+voter. It couldn't use a joint step, which would need B. The model found these shortcuts unsafe:
 
 | Shortcut | How it fails |
 |---|---|
@@ -104,6 +105,22 @@ epoch, refuse such a primary.
 
 We considered asking for proof that B had died, such as a link that closed in mid-conversation. A firewall's reset looks
 the same, and a machine that loses power gives none.
+
+**We withdrew that rule.** Calling the replaced voter a bad disk made the model pass, and left users with a group in which one
+really bad disk lost history. A directed test then got 20 removed values back. Counting only a disk that went back, the model
+finds a failure in seven steps (`LearnerReplacesVoter`). So three masters wait there again, a longer patience with silence
+removes the commonest way into it, and five masters go on. Logs that hold a replacement still open, since it is an ordinary
+membership entry. Without the rule, the searches in the table above hold with the same counts, and so do these:
+
+| Masters | Voters at the start | Elections | Restarts | Writes | States |
+|---|---|---|---|---|---|
+| 3 | 2 | 2 | 1 | 1 | 2,338,619 |
+| 3 | 2 | 3 | 1 | 0 | 13,383,867 |
+| 5 | 2 | 2 | 0 | 0 | 821,952 |
+| 5 | 3 | 1 | 1 | 1 | 65,436,857 |
+| 5 | 4 | 1 | 1 | 0 | 2,313,660 |
+
+With any number of bad disks, history is lost only under an entry of doubt, which is where [the witnesses](witnesses.md) take over.
 
 ## A link to the wrong master
 

@@ -198,15 +198,18 @@ fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_bac
     // They are a majority with their files intact, as far as they can tell.
     rig.put_back(0)?;
     [0, 2].into_iter().try_for_each(|master| rig.masters[master].start())?;
-    rig.nodes.iter_mut().try_for_each(|node| node.start())?;
+    rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| status.waiting_for.len() == 1)))?;
-    thread::scope(|scope| {
-        let recovery = scope.spawn(|| rig.recover());
-        while !recovery.is_finished() {
-            none_hits_for(BRIEFLY, &old, &client)?;
-        }
-        anyhow::Ok(())
-    })?;
+    let masters = rig.masters_flag();
+    let recovery =
+        thread::spawn(move || kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"]));
+    rig.disk_of(0)?;
+    none_hits_for(Duration::from_secs(2), &old, &client)?;
+    rig.nodes[1].start()?;
+    while !recovery.is_finished() {
+        none_hits_for(BRIEFLY, &old, &client)?;
+    }
+    recovery.join().expect("it only runs a command").succeeds();
     rig.wait_ready()?;
     assert_eq!(count(&old.try_get(&client)?, Status::Miss), old.len());
     old.version(1).put(&client)?;

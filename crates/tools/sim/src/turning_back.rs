@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use kvkeep_consensus::MemoryFolder;
-use kvkeep_protocol::{admin::AdminRequest, probe};
+use kvkeep_protocol::{
+    admin::{AdminRequest, Role},
+    probe,
+};
 use rand::Rng;
 
-use crate::world::{HostId, World};
+use crate::world::{HostId, World, host_at};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How long an operator waits for an election before forcing one.
@@ -80,9 +83,17 @@ impl World {
             None => {}
             Some((host, status)) => {
                 force_at = self.now + PATIENCE;
+                for problem in status.problems.iter().filter(|problem| problem.kind == "master_diverged") {
+                    let diverged = host_at(&problem.subject.as_str().into());
+                    self.kill(diverged, false);
+                    self.hosts[diverged].lost = true;
+                }
                 self.replace_lost_masters();
+                // The oracle follows the log again after a recovery, so no master may still hold the lost one.
+                let all_follow =
+                    status.masters.iter().all(|master| matches!(master.role, Role::Primary | Role::Standby));
                 let is_alarmed = status.problems.iter().any(|problem| problem.kind == "history_lost");
-                if is_alarmed && (!self.stormy || self.rng.random_ratio(1, 8)) {
+                if is_alarmed && all_follow && (!self.stormy || self.rng.random_ratio(1, 8)) {
                     probe::reached("sim: recovered after an alarm");
                     self.ask(host, AdminRequest::Recover);
                 }

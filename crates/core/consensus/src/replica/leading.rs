@@ -48,7 +48,8 @@ pub(super) struct Follower {
     pub confirmed_round: u64,
     pub transfer: Option<Outgoing>,
     rejoin: Option<LogIndex>,
-    diverged: bool,
+    /// It has committed entries that this log lacks.
+    pub diverged: bool,
     /// The last index that it was told of as committed when the log fell idle.
     told_commit: LogIndex,
 }

@@ -102,9 +102,21 @@ impl Consensus {
             problems: [("masters_stuck", self.problem(stuck)), ("no_failover", self.failover_warning())]
                 .into_iter()
                 .filter_map(|(kind, message)| Some(Problem::new(kind, &self.config.me, message?)))
+                .chain(self.diverged_masters())
                 .collect(),
             waiting_for,
         }
+    }
+
+    /// After two bad disks, those that hold the lost history. Only a forced recovery overwrites it.
+    fn diverged_masters(&self) -> impl Iterator<Item = Problem> {
+        let followers = self.lead.iter().flat_map(|lead| &lead.followers);
+        let stuck = followers
+            .filter(|(who, follower)| follower.diverged && follower.transfer.is_none() && self.matched(who) == 0);
+        stuck.map(|(who, _)| {
+            let message = format!("{who} holds history that the primary has lost. Empty its folder to bring it back.");
+            Problem::new("master_diverged", who, message)
+        })
     }
 
     /// An operator who sees that a change is over may stop a master, so the status shows none before it has committed.

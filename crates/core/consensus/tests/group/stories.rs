@@ -252,11 +252,13 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         world.forgiven.extend(0..3);
         old_disks.into_iter().enumerate().for_each(|(master, files)| world.restart_with(master, files));
         world.run(3000);
-        probe::take_reached();
         world.cut.clear();
         world.run(3000);
-        assert!(probe::take_reached().contains_key("consensus: follower diverged"), "seed {seed}");
+        let problems = world.consensus(world.primary().unwrap()).status().problems;
+        assert!(problems.iter().any(|problem| problem.kind == "master_diverged"), "seed {seed}");
         assert_eq!(voters(&mut world).len(), 2);
+        world.restart_with(2, BTreeMap::new());
+        world.wait_until("three voters", |world| voters(world).len() == 3);
     }
 }
 
