@@ -60,15 +60,22 @@ shortcuts fails within 10 steps. The rules held in these bounds:
 | A node and a lender | 0 | 2 | 3,792,342 |
 | Two nodes and a lender (set `DISKS`) | 1 | 1 | 34,527,954 |
 
-It assumes that every loss of history is followed by a doubt. The consensus model checks that, with any number of bad disks.
+It assumes that every loss of history is followed by a doubt. The consensus model checks that, with any number of bad disks:
+for three masters with up to three elections or two restarts, and for five with one election (2.4 million states at most). We first
+let it lose the entry by itself, and 7 GB did not reach the failure of `DoubtComesLater`. Started from the loss, it takes 1,120 states.
 
-The simulator's first 8,000 runs with these faults failed four times, each in the harness: an operator that never forced an
-election, and three old copies of a node's disk that the oracle had not been told of. In 2,500 runs with `--turn-back`, 83 hits were
+The simulator's first 12,000 runs with these faults failed four times, each in the harness: an operator that never forced an
+election, and three old copies of a node's disk that the oracle had not been told of. A later run found a master that held the lost
+history and stayed out with only a line in the log, so `status` now names it. In 2,500 runs with `--turn-back`, 83 hits were
 of removed values whose witnesses were all silent, lost or unknown. So the caveat is real, with a lease of 1.2 s and one to four disks.
 
 Switching off the mark that goes with a write went unnoticed in 400 runs, even with no removes and one node. A node's own report
 drops what was evicted from it, so a return needs a second node that lost its release to a power cut. We gave up waiting for that,
 and the oracle now checks the step itself: a disk must show every mark that it was trusted with.
+
+With the doubt and the logged alarm switched off, the process tests get removed values back, and so did a minute of
+`kvkeep chaos --turn-back`, four times. Its 8 s run in the test suite is too short to. Our first test of `recover` passed with the
+doubt switched off, because its witness was up from the start. It now starts late.
 
 ## What it costs
 

@@ -122,6 +122,8 @@ enum Start {
     First,
     /// Master 0 leads these voters, and the rest are learners.
     Running(Set),
+    /// Every master votes. A majority has just restarted without a committed entry, which the rest never had.
+    EntryLost,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -316,7 +318,13 @@ impl Model for Rule {
             masters.fill(Master { term: 1, voted_for: Some(0), log, commit: 1, ..Master::default() });
             masters[0].acknowledged = Some([0; ALL]);
         }
-        let (committed, committed_in) = (masters[0].log.clone(), masters[0].term);
+        if let Start::EntryLost = self.start {
+            let log = vec![(1, Payload::Voters { new: (1 << self.masters) - 1, old: 0 })];
+            masters.fill(Master { term: 1, log, commit: 1, ..Master::default() });
+            masters[..=self.masters / 2].iter_mut().for_each(|master| master.recovering = true);
+        }
+        let (mut committed, committed_in) = (masters[0].log.clone(), masters[0].term);
+        committed.extend(matches!(self.start, Start::EntryLost).then_some((1, Payload::Write)));
         let (left, terms_led) = (self.budget, 1 << committed_in);
         vec![State {
             masters,
@@ -439,7 +447,7 @@ fn search_with(
     let rule =
         Rule { masters, start, budget: Budget { elections, restarts, writes, changes }, shortcut, many_bad_disks };
     let checker = rule.checker().threads(4);
-    let (states, path) = if shortcut.is_some() && !many_bad_disks {
+    let (states, path) = if shortcut.is_some() {
         let shortest = checker.spawn_bfs().join();
         (shortest.unique_state_count(), shortest.discovery(SAFE))
     } else {
@@ -464,13 +472,16 @@ fn the_rule_holds() {
 fn two_bad_disks_lose_no_history_without_a_doubt() {
     assert_eq!(search_with(true, 3, THREE, [1, 2, 1, 0], None), None);
     assert_eq!(search_with(true, 3, TWO_AND_A_LEARNER, [1, 2, 1, 0], None), None);
+    assert_eq!(search_with(true, 3, Start::EntryLost, [2, 0, 1, 0], None), None);
+    assert!(search_with(true, 3, Start::EntryLost, [2, 0, 0, 0], Some(Shortcut::DoubtComesLater)).is_some());
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn nor_do_they_in_wider_bounds_unless_the_doubt_comes_later() {
-    assert!(search_with(true, 3, THREE, [2, 2, 1, 0], Some(Shortcut::DoubtComesLater)).is_some());
-    assert_eq!(search_with(true, 3, THREE, [2, 2, 0, 0], None), None);
+fn nor_do_they_in_wider_bounds() {
+    assert_eq!(search_with(true, 3, Start::EntryLost, [2, 1, 0, 0], None), None);
+    assert_eq!(search_with(true, 3, Start::EntryLost, [3, 0, 0, 0], None), None);
+    assert_eq!(search_with(true, 5, Start::EntryLost, [1, 0, 1, 0], None), None);
 }
 
 #[test]
