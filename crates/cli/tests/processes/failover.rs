@@ -284,3 +284,19 @@ fn a_primary_that_only_small_packets_reach_is_replaced_and_named() -> Result<()>
     rig.wait_ready()?;
     rig.finish()
 }
+
+#[test]
+fn puts_go_through_the_standbys_and_round_one_that_is_frozen() -> Result<()> {
+    let mut rig = Rig::with(crowded(spec(2)))?;
+    let [primary, standbys @ ..] = rig.roles()?;
+    rig.all_hit(&rig.put("relayed", 16, &[KB])?)?;
+    assert!(metric(&rig.masters[primary].address, "kvkeep_master_relayed_requests_total") > 0);
+    // One of the two is this client's.
+    for standby in standbys {
+        rig.masters[standby].freeze();
+        rig.all_hit(&rig.put(&format!("without-{standby}"), 16, &[KB])?)?;
+        rig.masters[standby].wake();
+        rig.wait_ready()?;
+    }
+    rig.finish()
+}

@@ -6,6 +6,7 @@
 
 mod lookups;
 mod pace;
+mod route;
 
 use std::{
     cmp::Reverse,
@@ -14,8 +15,8 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    ConnectionId, Epoch, KeyDigest, ObjectId, RequestId, Time,
-    control::{Announce, PrimaryFinder, ToMaster},
+    ConnectionId, KeyDigest, ObjectId, RequestId, Time,
+    control::{Announce, PrimaryFinder},
     limits::{MAX_BATCH, REQUEST_WINDOW},
     objects::{Reply, Request},
     probe,
@@ -24,6 +25,7 @@ use kvkeep_protocol::{
 use self::{
     lookups::Lookups,
     pace::{Class, Conditions, Pace},
+    route::{DIRECT_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
 };
 use crate::{
     CallId, Effect,
@@ -41,7 +43,11 @@ pub(crate) struct Masters {
     /// Random, so that clients spread evenly over the standbys.
     salt: u64,
     finder: PrimaryFinder,
-    primary: Option<(ConnectionId, Epoch)>,
+    route: Option<Route>,
+    /// No standby is used for a while, since one has been slow to relay.
+    direct_until: Option<Time>,
+    /// When each relayed sending should have been answered.
+    relayed: BTreeSet<(Time, RequestId)>,
     conditions: Conditions,
     lookups: Lookups,
     /// Of reserves.
@@ -72,6 +78,8 @@ struct Ask {
     began: Time,
     sent: Time,
     sending: Option<RequestId>,
+    /// When that should have been answered, if it was relayed.
+    due: Time,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
 }
@@ -108,7 +116,8 @@ impl Masters {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        earliest([self.queues[0].retry_at, self.queues[1].retry_at, self.lookups.wake_at()])
+        let relay_due = self.relayed.first().map(|&(due, _)| due);
+        earliest([self.queues[0].retry_at, self.queues[1].retry_at, relay_due, self.lookups.wake_at()])
     }
 
     pub fn announced(&mut self, now: Time, connection: ConnectionId, announce: Announce, out: &mut Vec<Effect>) {
@@ -135,21 +144,44 @@ impl Masters {
 
     fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
         if self.finder.primary().is_some() {
-            self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.crowded);
+            self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
         self.lookups.follow(&self.preference(), changed);
-        if self.primary != self.finder.primary() {
-            self.primary = self.finder.primary();
-            (self.sendings, self.queues) = Default::default();
-            for (&id, ask) in &mut self.asks {
-                self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
-                if ask.sending.take().is_some() {
-                    probe::reached("client: resent to a new primary");
-                    ask.resent = true;
-                }
+        if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
+            self.direct_until = None;
+        }
+        self.choose_route();
+        self.send_due(now, out);
+    }
+
+    fn choose_route(&mut self) {
+        let favourite = self.preference().first().copied().filter(|_| self.direct_until.is_none());
+        let route = Route::choose(&self.finder, favourite);
+        if self.route == route {
+            return;
+        }
+        self.route = route;
+        self.sendings.clear();
+        self.relayed.clear();
+        self.queues = Default::default();
+        for (&id, ask) in &mut self.asks {
+            self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
+            if ask.sending.take().is_some() {
+                probe::reached("client: resent to a new primary");
+                ask.resent = true;
             }
         }
-        self.send_due(now, out);
+    }
+
+    /// Leaves a standby that is slow to relay. It goes back only when that makes it send nothing again.
+    fn review_route(&mut self, now: Time) {
+        if self.relayed.first().is_some_and(|&(due, _)| due <= now) {
+            probe::reached("client: left a slow relay");
+            self.direct_until = Some(now + DIRECT_FOR);
+            self.choose_route();
+        } else if self.sendings.is_empty() && self.direct_until.take_if(|until| *until <= now).is_some() {
+            self.choose_route();
+        }
     }
 
     /// A lookup leaves at the next [`Self::flush`].
@@ -158,7 +190,7 @@ impl Masters {
         if let Request::Lookup(lookup) = request {
             self.lookups.begin(now, id, call, lookup);
         } else {
-            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, resent: false });
+            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, due: now, resent: false });
             self.send_due(now, out);
         }
         id
@@ -167,6 +199,7 @@ impl Masters {
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
         self.lookups.flush(now, out);
+        self.review_route(now);
         self.send_due(now, out);
     }
 
@@ -176,13 +209,13 @@ impl Masters {
     }
 
     pub fn has_primary(&self) -> bool {
-        self.primary.is_some()
+        self.route.is_some()
     }
 
     /// Sends a request that has no answer, if there is a primary to hear it.
     pub fn tell(&mut self, request: Request, out: &mut Vec<Effect>) {
-        let Some((primary, _)) = self.primary else { return };
-        out.push(Effect::Send(primary, ToMaster::Request(next_id(&mut self.last_id), request)));
+        let Some(route) = &self.route else { return };
+        out.push(route.send(next_id(&mut self.last_id), request));
     }
 
     /// Returns whether the request may have taken effect.
@@ -192,6 +225,7 @@ impl Masters {
         queue.unsent.remove(&(Reverse(ask.call), id));
         if let Some(sending) = ask.sending {
             self.sendings.remove(&sending);
+            self.relayed.remove(&(ask.due, sending));
             queue.sent_keys -= ask.request.batch_len();
         }
         ask.sending.is_some() || ask.resent
@@ -199,13 +233,19 @@ impl Masters {
 
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
         if reply == Reply::Queued {
-            self.queues[self.asks[self.sendings.get(&sending)?].queue()].shut = REQUEST_WINDOW;
+            let ask = self.asks.get_mut(self.sendings.get(&sending)?)?;
+            self.queues[ask.queue()].shut = REQUEST_WINDOW;
+            if self.relayed.remove(&(ask.due, sending)) {
+                ask.due = now + QUEUED_PATIENCE;
+                self.relayed.insert((ask.due, sending));
+            }
             return None;
         }
         let Some(id) = self.sendings.remove(&sending) else {
             return self.lookups.replied(now, from, sending, reply, &mut self.conditions);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
+        self.relayed.remove(&(ask.due, sending));
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
@@ -230,7 +270,7 @@ impl Masters {
 
     /// A window that is shut still lets one request through at a time.
     fn send_due(&mut self, now: Time, out: &mut Vec<Effect>) {
-        let Some((primary, _)) = self.primary else { return };
+        let Some(route) = &self.route else { return };
         for (number, queue) in self.queues.iter_mut().enumerate() {
             queue.retry_at = queue.backoff.pending(now).max(self.pace.resting(now).filter(|_| number == NEW_PUTS));
             while queue.retry_at.is_none()
@@ -242,7 +282,11 @@ impl Masters {
                 let sending = *ask.sending.insert(next_id(&mut self.last_id));
                 ask.sent = now;
                 self.sendings.insert(sending, id);
-                out.push(Effect::Send(primary, ToMaster::Request(sending, ask.to_send(now))));
+                if route.is_relayed() {
+                    ask.due = now + RELAY_PATIENCE;
+                    self.relayed.insert((ask.due, sending));
+                }
+                out.push(route.send(sending, ask.to_send(now)));
             }
         }
     }

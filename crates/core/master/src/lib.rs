@@ -34,10 +34,7 @@ use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
-use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, Principal, Time,
-    control::{Announce, FromMaster},
-};
+use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, Time, control::Announce};
 
 pub use config::Config;
 pub use effect::Effect;
@@ -62,6 +59,8 @@ pub struct Master {
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
+    /// Whether this master has sent its clients to the standbys.
+    is_crowded: bool,
     /// Whether what [`Announce`] says may have changed.
     news: bool,
     /// On a primary, the latest purge that the connections have been told of.
@@ -92,8 +91,9 @@ impl Master {
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
-            announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, crowded: false },
+            announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, ticket: None },
             forced_at_start: consensus.forced_recoveries(),
+            is_crowded: false,
             news: true,
             notified_purge: None,
             lookups: Lookups::new(catalog),
@@ -137,7 +137,7 @@ impl Master {
 
     pub fn connected(&mut self, connection: ConnectionId, principal: Principal) {
         self.connections.insert(connection, principal);
-        self.out.send(connection, FromMaster::Announce(self.announced.clone()));
+        self.out.send(connection, self.announcement_for(connection));
         self.notify_of_purge(connection);
     }
 

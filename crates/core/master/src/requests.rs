@@ -46,6 +46,8 @@ impl Master {
             (ToMaster::Request(request, _), _) => {
                 self.out.reply(Caller { connection, request }, Reply::Invalid("only a tenant can use objects".into()));
             }
+            // A driver of several masters passes these on by itself.
+            (ToMaster::Relay(_), _) => {}
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));

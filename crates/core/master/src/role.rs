@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
-    Epoch, Time,
+    ConnectionId, Epoch, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
@@ -68,14 +68,20 @@ impl Master {
             leads: is_primary.then(|| self.catalog().epoch()),
             sender: self.config.consensus.me.clone(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
-            // It stays so, since each change is a message to every client.
-            crowded: is_primary && (self.announced.crowded || self.connections.len() > self.config.direct_connections),
+            ticket: None,
         };
-        if announce != self.announced {
+        // It stays so, since each change is a message to every client.
+        let is_crowded = is_primary && (self.is_crowded || self.connections.len() > self.config.direct_connections);
+        if announce != self.announced || is_crowded != self.is_crowded {
             self.announced = announce;
+            self.is_crowded = is_crowded;
             for &connection in self.connections.keys() {
-                self.out.send(connection, FromMaster::Announce(self.announced.clone()));
+                self.out.send(connection, self.announcement_for(connection));
             }
         }
+    }
+
+    pub(crate) fn announcement_for(&self, connection: ConnectionId) -> FromMaster {
+        FromMaster::Announce(Announce { ticket: self.is_crowded.then_some(connection), ..self.announced.clone() })
     }
 }

@@ -8,6 +8,7 @@ use crate::{
     admin::{AdminReply, AdminRequest},
     mount::{NodeMessage, NodeOrder},
     objects::{Reply, Request},
+    relay::Relay,
 };
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +16,8 @@ pub enum ToMaster {
     Request(RequestId, Request),
     Node(NamespaceId, NodeMessage),
     Admin(RequestId, AdminRequest),
+    /// To a standby, for the primary. The reply may come from either.
+    Relay(Relay),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,8 +42,8 @@ pub struct Announce {
     /// The sender's advertised address, which may differ from the one that was dialled.
     pub sender: Address,
     pub masters: Vec<Address>,
-    /// The sender leads, and has so many clients that they should use the standbys.
-    pub crowded: bool,
+    /// Given by a primary with so many clients that they should use the standbys. It is this connection's id there.
+    pub ticket: Option<ConnectionId>,
 }
 
 /// Follows announcements to tell which connection leads to the primary.

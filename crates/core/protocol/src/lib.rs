@@ -17,6 +17,7 @@ mod peer;
 mod prefetch;
 pub mod probe;
 mod problem;
+pub mod relay;
 pub mod tasks;
 mod time;
 

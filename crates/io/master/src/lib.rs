@@ -20,6 +20,7 @@ mod lookups;
 mod memory;
 mod peers;
 mod pulse;
+mod relay;
 mod threads;
 
 use std::{
@@ -59,6 +60,7 @@ use crate::{
     lookups::LookupService,
     peers::Peers,
     pulse::Progress,
+    relay::Relay,
     threads::Threads,
 };
 
@@ -141,8 +143,10 @@ async fn serve(
     if let Some(cluster) = driver.master.announced().cluster {
         endpoint.set_cluster(cluster);
     }
-    let connections = Connections::new(events.clone(), lookups.clone());
+    let relay = Relay::new(peers.clone());
+    let connections = Connections::new(events.clone(), lookups.clone(), peers.clone(), relay.clone());
     let mut tasks = JoinSet::new();
+    tasks.spawn_on(relay.run(), io);
     tasks.spawn_on(connections.clone().send_all(turns, Dumps::start_threads(&threads)?), io);
     for _ in 0..io.metrics().num_workers() {
         tasks.spawn_on(lookups.clone().run(), io);
@@ -156,7 +160,8 @@ async fn serve(
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
     let (io_runtime, peer_runtime, places) = (io.clone(), peer.clone(), Semaphore::new(places));
-    let peers = Arc::new(peers::Receiver { events, peers, lookups, io_runtime: io.clone() });
+    let peers =
+        Arc::new(peers::Receiver { events, peers, lookups, connections: connections.clone(), io_runtime: io.clone() });
     let listener = Listener { endpoint, peers, connections, io_runtime, peer_runtime, places };
     tokio::select! {
         never = listener.run(TcpListener::from_std(socket)?) => Ok(never),

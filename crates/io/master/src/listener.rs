@@ -31,7 +31,8 @@ impl Listener {
     pub async fn run(self, socket: TcpListener) -> Infallible {
         let sockets = Arc::new(Semaphore::new(self.places.available_permits() + SPARE_CONNECTIONS));
         let listener = Arc::new(self);
-        let mut connection = ConnectionId(0);
+        // Relayed messages name connections, and one that outlived a restart must not name another client's.
+        let mut connection = ConnectionId(rand::random::<u64>() >> 1);
         loop {
             let permit = sockets.clone().acquire_owned().await.expect("it is never closed");
             match socket.accept().await {

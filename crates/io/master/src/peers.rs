@@ -8,7 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_consensus::{PollReply, Round};
 use kvkeep_master::ToPeer;
 use kvkeep_net::{Accepted, Endpoint, Error, FrameSender, Link, Rejection};
-use kvkeep_protocol::{Address, ConnectionId, Principal};
+use kvkeep_protocol::{
+    Address, ConnectionId, Principal,
+    relay::{RelayedReply, RelayedRequest},
+};
 use parking_lot::RwLock;
 use tokio::{
     runtime::Handle,
@@ -18,6 +21,7 @@ use tokio::{
 };
 
 use crate::{
+    connections::Connections,
     event::{Event, Events},
     lookups::LookupService,
     pulse::{Progress, Pulse},
@@ -25,6 +29,8 @@ use crate::{
 
 /// With this much unsent, the peer is frozen or cut off.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
+/// What is relayed for clients may fill no more of a link than this, so that it never holds up the log.
+pub const MAX_RELAYED_BYTES: usize = 256 << 10;
 /// A new dial starts this often, without waiting for earlier ones, so that a healed partition is noticed at once.
 const DIAL_EVERY: Duration = Duration::from_millis(40);
 const MAX_DIALS: usize = 24;
@@ -40,6 +46,8 @@ pub enum Frame {
     /// For lookups. It and its reply never wait for the core thread.
     Poll(Round),
     PollReply(PollReply),
+    Request(RelayedRequest),
+    Reply(RelayedReply),
     /// Stalls a link whose path drops large packets. Heartbeats alone would pass, and so keep a primary that no
     /// request can reach.
     Padding(Vec<u8>),
@@ -76,11 +84,32 @@ impl Peers {
         }
     }
 
+    pub fn knows(&self, master: &Address) -> bool {
+        self.links.read().contains_key(master)
+    }
+
+    fn sender(&self, to: &Address) -> Option<FrameSender> {
+        self.links.read().get(to)?.sender.borrow().clone()
+    }
+
     /// Writes from this thread, if there is a link.
     pub fn send_now(&self, to: &Address, frame: &Frame) {
-        let sender = self.links.read().get(to).and_then(|link| link.sender.borrow().clone());
-        if let Some(sender) = sender.filter(has_room) {
+        if let Some(sender) = self.sender(to).filter(has_room) {
             sender.send(frame);
+        }
+    }
+
+    /// Leaves the system call to the link's own task.
+    pub fn queue(&self, to: &Address, frame: &Frame) {
+        if let Some(sender) = self.sender(to) {
+            queue(&sender, frame);
+        }
+    }
+
+    /// Writes encoded frames from this thread, unless the link is backed up.
+    pub fn send_relayed(&self, to: &Address, frames: &[u8]) {
+        if let Some(sender) = self.sender(to).filter(|sender| sender.queued_bytes() < MAX_RELAYED_BYTES) {
+            sender.push(frames, true);
         }
     }
 }
@@ -207,6 +236,7 @@ pub struct Receiver {
     pub events: Events,
     pub peers: Arc<Peers>,
     pub lookups: Arc<LookupService>,
+    pub connections: Arc<Connections>,
     /// For work that may wait for the catalog's lock, as the thread of the links must not.
     pub io_runtime: Handle,
 }
@@ -248,6 +278,8 @@ impl Receiver {
                 }
             }
             Frame::PollReply(reply) => self.lookups.poll_replied(from, reply),
+            Frame::Request(request) => self.connections.relayed_request(from, request),
+            Frame::Reply(reply) => self.connections.relayed_reply(reply),
             Frame::Padding(_) => {}
         }
     }

@@ -17,15 +17,18 @@ use kvkeep_protocol::{
     frame,
 };
 use tokio::{
-    sync::oneshot,
+    sync::{Notify, oneshot},
     task::{AbortHandle, LocalSet, spawn_local},
 };
 
 use crate::{Endpoint, Error, FrameSender, Link, Rejection};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-/// 6,400 peers then dial a dead master about 34,000 times a second, and find it within a quarter of one.
+/// Without a primary, which is then found within a quarter of a second.
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// While another master leads. 6,400 peers then dial a dead one 8,500 times a second, and its return brings it their
+/// handshakes over a second and not all at once.
+const MAX_BACKOFF_WHILE_LED: Duration = Duration::from_secs(1);
 const REJECTED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_LEARNED_MASTERS: usize = 32;
 
@@ -88,8 +91,13 @@ impl MasterLinks {
         let sender = LinkSender::default();
         let (links, seeds) = (sender.clone(), masters.iter().cloned().collect::<BTreeSet<_>>());
         let thread = thread::Builder::new().name("kvkeep-links".into()).spawn(move || {
-            let dialler =
-                Rc::new(Dialler { endpoint, links, sink: RefCell::new(Box::new(sink)), state: <_>::default() });
+            let dialler = Rc::new(Dialler {
+                endpoint,
+                links,
+                sink: RefCell::new(Box::new(sink)),
+                state: <_>::default(),
+                lost_primary: Notify::new(),
+            });
             LocalSet::new().block_on(&runtime, async {
                 for seed in seeds {
                     dialler.state.borrow_mut().seeds.insert(seed.clone(), None);
@@ -136,6 +144,7 @@ struct Dialler {
     links: LinkSender,
     sink: RefCell<Sink>,
     state: RefCell<State>,
+    lost_primary: Notify,
 }
 
 #[derive(Default)]
@@ -147,6 +156,8 @@ struct State {
     /// The members that no seed reaches.
     learned: BTreeMap<Address, AbortHandle>,
     last_connection: u64,
+    /// The links whose masters say that they lead.
+    leading: BTreeSet<ConnectionId>,
 }
 
 /// Reports `Down` however its link's task ends.
@@ -156,6 +167,7 @@ impl Drop for Connected<'_> {
     fn drop(&mut self) {
         self.0.links.0.write().unwrap().remove(&self.1);
         if !thread::panicking() {
+            self.0.note_role(self.1, false);
             self.0.emit(LinkEvent::Down(self.1));
         }
     }
@@ -164,6 +176,15 @@ impl Drop for Connected<'_> {
 impl Dialler {
     fn emit(&self, event: LinkEvent) {
         self.sink.borrow_mut()(&self.links, event);
+    }
+
+    fn note_role(&self, connection: ConnectionId, leads: bool) {
+        let leading = &mut self.state.borrow_mut().leading;
+        if leads {
+            leading.insert(connection);
+        } else if leading.remove(&connection) && leading.is_empty() {
+            self.lost_primary.notify_waiters();
+        }
     }
 
     async fn keep(self: Rc<Self>, address: Address) {
@@ -190,8 +211,10 @@ impl Dialler {
             }
             // Jitter, so that a fleet does not dial in step.
             let fraction = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
-            tokio::time::sleep(backoff.mul_f64(0.5 + fraction / 2.0)).await;
-            backoff = (backoff * 2).min(MAX_BACKOFF);
+            // The next primary may be this master.
+            let _ = tokio::time::timeout(backoff.mul_f64(0.5 + fraction / 2.0), self.lost_primary.notified()).await;
+            let is_led = !self.state.borrow().leading.is_empty();
+            backoff = (backoff * 2).min(if is_led { MAX_BACKOFF_WHILE_LED } else { MAX_BACKOFF });
         }
     }
 
@@ -207,6 +230,7 @@ impl Dialler {
                 Err(error) => return error,
             };
             if let FromMaster::Announce(announce) = &message {
+                self.note_role(connection, announce.leads.is_some());
                 self.learn(address, announce);
             }
             self.emit(LinkEvent::Message(connection, message));

@@ -19,6 +19,7 @@ const HELP: &[(&str, &str)] = &[
     ("master_promotions_total", "Times that this master became the primary."),
     ("master_rebuild_seconds", "How long a disk took from quarantine to open."),
     ("master_refused_connections_total", "Connections turned away at the limit."),
+    ("master_relayed_requests_total", "Requests that reached this master through a standby."),
     ("master_repeated_heartbeats_total", "Heartbeats repeated for a core thread that was held up."),
     ("master_shed_requests_total", "Requests turned away under load."),
     ("net_credential_expiry_timestamp_seconds", "When this process's certificate expires."),

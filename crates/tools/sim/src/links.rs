@@ -12,10 +12,14 @@ use kvkeep_protocol::{
     mount::{MountRefusal, NodeOrder},
     objects::Request,
     probe,
+    relay::{RelayedReply, RelayedRequest, Route},
 };
 use rand::seq::IteratorRandom;
 
-use crate::world::{HostId, Process, World};
+use crate::{
+    masters::Frame,
+    world::{HostId, Process, World, address, host_at},
+};
 
 const REDIAL: Duration = Duration::from_millis(100);
 
@@ -34,6 +38,7 @@ struct Link {
     /// When each direction, up and then down, will have sent all that it holds.
     busy_until: [Duration; 2],
     closed: bool,
+    route: Route,
 }
 
 #[derive(Default)]
@@ -54,7 +59,15 @@ impl World {
         let (up, down, busy_until) = Default::default();
         self.links.all.insert(
             id,
-            Link { dialler: self.process(host), master: self.process(master), up, down, busy_until, closed: false },
+            Link {
+                dialler: self.process(host),
+                master: self.process(master),
+                up,
+                down,
+                busy_until,
+                closed: false,
+                route: Route::default(),
+            },
         );
         let principal = self.principal(host);
         self.drive_master(master, |master, _| master.connected(id, principal));
@@ -110,16 +123,57 @@ impl World {
                     {
                         world.oracle.heard(disk);
                     }
-                    match message {
-                        ToMaster::Request(request, Request::Lookup(lookup)) => {
-                            world.look_up(to.host, (id, request), world.tenant_of(from), lookup);
-                        }
-                        message => world.drive_master(to.host, |master, now| master.receive(now, id, message)),
-                    }
+                    world.read_message(id, message);
                 }
                 Segment::End => world.drive_master(to.host, |master, _| master.closed(id)),
             }
         });
+    }
+
+    fn read_message(&mut self, id: ConnectionId, message: ToMaster) {
+        let (from, host) = (self.link(id).dialler.host, self.link(id).master.host);
+        match message {
+            ToMaster::Request(request, Request::Lookup(lookup)) => {
+                self.look_up(host, (id, request), self.tenant_of(from), lookup);
+            }
+            ToMaster::Relay(relay) => {
+                let (primary, request) = relay.pass_on(id, self.tenant_of(from)).expect("clients relay no lookups");
+                self.post(host, host_at(&primary), Frame::Request(request));
+            }
+            message => {
+                if let ToMaster::Request(request, _) = message {
+                    self.link(id).route.came_directly(request);
+                }
+                self.drive_master(host, |master, now| master.receive(now, id, message));
+            }
+        }
+    }
+
+    pub fn relayed_request(&mut self, host: HostId, standby: HostId, relayed: RelayedRequest) {
+        let process = self.process(host);
+        let link = self.link(relayed.ticket);
+        if link.master == process && link.route.came_via(&address(standby), &relayed) {
+            probe::reached("master: took a relayed request");
+            let message = ToMaster::Request(relayed.id, relayed.request);
+            self.drive_master(host, |master, now| master.receive(now, relayed.ticket, message));
+        }
+    }
+
+    pub fn relayed_reply(&mut self, host: HostId, RelayedReply { client, id, reply }: RelayedReply) {
+        if self.process(host) == self.link(client).master {
+            self.send_down(client, FromMaster::Reply(id, reply));
+        }
+    }
+
+    /// A reply goes back the way that its client's requests come.
+    pub fn send_by_route(&mut self, to: ConnectionId, message: FromMaster) {
+        let host = self.link(to).master.host;
+        match (message, self.link(to).route.via.clone()) {
+            (FromMaster::Reply(id, reply), Some((standby, client))) => {
+                self.post(host, host_at(&standby), Frame::Reply(RelayedReply { client, id, reply }));
+            }
+            (message, _) => self.send_down(to, message),
+        }
     }
 
     fn push_down(&mut self, id: ConnectionId, message: Segment<FromMaster>, extra: Duration) {

@@ -18,6 +18,7 @@ use kvkeep_protocol::{
     data::Grant,
     mount::NodeOrder,
     objects::{Found, Reply, Reserved},
+    relay::{RelayedReply, RelayedRequest},
 };
 use rand::Rng;
 
@@ -34,6 +35,8 @@ pub enum Frame {
     Message(ToPeer),
     Poll(Round),
     PollReply(PollReply),
+    Request(RelayedRequest),
+    Reply(RelayedReply),
 }
 
 #[derive(Default)]
@@ -155,7 +158,7 @@ impl World {
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
-                self.send_down(connection, message);
+                self.send_by_route(connection, message);
             }
             Effect::SendToPeer { to, message } => self.post(host, host_at(&to), Frame::Message(message)),
             Effect::Store(batch) => {
@@ -246,6 +249,8 @@ impl World {
             Frame::Message(message) => {
                 self.drive_master(host, |master, now| master.peer_message(now, &address(from), message));
             }
+            Frame::Request(request) => self.relayed_request(host, from, request),
+            Frame::Reply(reply) => self.relayed_reply(host, reply),
             Frame::Poll(round) => {
                 if let Some(reply) = self.running(host).master.lookups().polled(round) {
                     self.post(host, from, Frame::PollReply(reply));

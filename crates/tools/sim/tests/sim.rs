@@ -13,7 +13,13 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         assert_eq!(report.violation, None, "kvkeep-sim --replay {seed}");
     }
     let count = |path| reports.iter().filter_map(|report| report.reached.get(path)).sum::<u64>();
-    for path in ["answer: hit", "answer: saved", "answer: removed", "master: a put waited for an eviction"] {
+    for path in [
+        "answer: hit",
+        "answer: saved",
+        "answer: removed",
+        "master: took a relayed request",
+        "master: a put waited for an eviction",
+    ] {
         assert!(count(path) > 10_000, "{path}: {}", count(path));
     }
     for path in ["master: a saturated disk shed an object", "client: left a queue for a shorter one"] {

@@ -22,7 +22,8 @@ fn group(crowded: bool) -> Stage {
     let masters: Vec<Address> = (0..3).map(|master| format!("master{master}:1").as_str().into()).collect();
     for (master, sender) in (0..).zip(masters.clone()) {
         let leads = (master == 0).then_some(Epoch(1));
-        let announce = Announce { cluster: None, leads, sender, masters: masters.clone(), crowded };
+        let ticket = (crowded && master == 0).then_some(ConnectionId(77));
+        let announce = Announce { cluster: None, leads, sender, masters: masters.clone(), ticket };
         stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announce));
     }
     stage
@@ -34,7 +35,7 @@ fn miss() -> Reply {
 
 /// The master that each request waits at.
 fn asked(stage: &Stage) -> Vec<u64> {
-    stage.sent.iter().map(|sent| sent.master).collect()
+    stage.sent.iter().filter(|sent| !matches!(sent.request, Request::Report(_))).map(|sent| sent.master).collect()
 }
 
 fn lookup(sent: &Sent) -> &Lookup {
@@ -156,6 +157,26 @@ fn a_primary_with_a_queue_gets_one_put_at_a_time_with_what_is_left_of_its_deadli
     stage.reply(&first, Reply::Reserved(vec![Reserved::Exists]));
     let Request::Reserve(reserve) = stage.next().request else { panic!() };
     assert_eq!((reserve.objects[0].identity.size, reserve.hold_ms), (9, 4700));
+}
+
+#[test]
+fn a_put_goes_through_a_standby_unless_that_is_slow() {
+    let mut stage = group(true);
+    let call = stage.put(&[1]);
+    let lost = stage.next();
+    assert_ne!(lost.master, 0);
+    stage.wait_ms(1000);
+    assert_eq!(asked(&stage), [0]);
+    stage.reply(&lost, Reply::Reserved(vec![Reserved::Busy]));
+    stage.answer(Reply::Reserved(vec![Reserved::Exists]));
+    assert_eq!(stage.statuses(call), [Status::Exists]);
+
+    stage.wait_ms(5000);
+    stage.put(&[1]);
+    assert_eq!(asked(&stage), [lost.master]);
+    stage.answer(Reply::Queued);
+    stage.wait_ms(1500);
+    assert!(asked(&stage).is_empty(), "the primary has it");
 }
 
 #[test]

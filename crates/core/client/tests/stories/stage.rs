@@ -7,6 +7,7 @@ use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
     data::Grant,
     objects::*,
+    relay::Relay,
     *,
 };
 
@@ -78,7 +79,7 @@ impl Stage {
     pub fn collect(&mut self) {
         for effect in self.machine.take_effects() {
             match effect {
-                Effect::Send(master, ToMaster::Request(id, request)) => {
+                Effect::Send(master, ToMaster::Request(id, request) | ToMaster::Relay(Relay { id, request, .. })) => {
                     self.sent.push(Sent { master: master.0, id, request })
                 }
                 Effect::Send(..) => panic!("a client sends only requests"),
@@ -104,7 +105,7 @@ impl Stage {
 
     pub fn announce(&mut self, connection: u64, master: u64, leads: Option<u32>) {
         let sender = format!("master{master}:1").as_str().into();
-        let announce = Announce { cluster: None, leads: leads.map(Epoch), sender, masters: Vec::new(), crowded: false };
+        let announce = Announce { cluster: None, leads: leads.map(Epoch), sender, masters: Vec::new(), ticket: None };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));
         self.collect();
     }

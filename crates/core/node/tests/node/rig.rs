@@ -102,7 +102,7 @@ impl Rig {
             leads: Some(self.epoch),
             sender: "m:1".into(),
             masters: vec![],
-            crowded: false,
+            ticket: None,
         };
         self.node.on_master(self.now, self.connection(), FromMaster::Announce(announce));
     }

@@ -1,0 +1,58 @@
+//! The way that a client's requests take to the primary: straight there, or through a standby if the primary is crowded.
+
+use std::time::Duration;
+
+use kvkeep_protocol::{
+    Address, ConnectionId, Epoch, RequestId,
+    control::{PrimaryFinder, ToMaster},
+    objects::Request,
+    relay::Relay,
+};
+
+use crate::Effect;
+
+/// A standby may lose a request, or freeze. With no word of one for this long, a client sends straight to the primary.
+/// Any sooner, and a slow primary would draw every client to itself.
+pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(1);
+/// For a request that the primary has said is in its queue.
+pub(super) const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a client then keeps away from the standbys.
+pub(super) const DIRECT_FOR: Duration = Duration::from_secs(5);
+
+/// When it changes, every request that has no answer is sent again.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Route {
+    pub primary: (ConnectionId, Epoch),
+    via: Option<Via>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Via {
+    standby: ConnectionId,
+    primary: Address,
+    ticket: ConnectionId,
+}
+
+impl Route {
+    /// Through `favourite`, if that is a standby and the primary has given a ticket.
+    pub fn choose(finder: &PrimaryFinder, favourite: Option<ConnectionId>) -> Option<Self> {
+        let primary = finder.primary()?;
+        let (_, announce) = finder.masters().find(|&(link, _)| link == primary.0)?;
+        let via = favourite.filter(|&link| link != primary.0).zip(announce.ticket);
+        let via = via.map(|(standby, ticket)| Via { standby, primary: announce.sender.clone(), ticket });
+        Some(Self { primary, via })
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.via.is_some()
+    }
+
+    pub fn send(&self, id: RequestId, request: Request) -> Effect {
+        match self.via.clone() {
+            Some(Via { standby, primary, ticket }) => {
+                Effect::Send(standby, ToMaster::Relay(Relay { primary, ticket, id, request }))
+            }
+            None => Effect::Send(self.primary.0, ToMaster::Request(id, request)),
+        }
+    }
+}
