@@ -15,7 +15,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    ConnectionId, KeyDigest, ObjectId, RequestId, Time,
+    ConnectionId, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     control::{Announce, PrimaryFinder},
     limits::{MAX_BATCH, REQUEST_WINDOW},
     objects::{Reply, Request},
@@ -34,6 +34,7 @@ use crate::{
 
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
+const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
 /// The two queues.
 const OTHERS: usize = 0;
 const NEW_PUTS: usize = 1;
@@ -58,6 +59,7 @@ pub(crate) struct Masters {
     sendings: BTreeMap<RequestId, RequestId>,
     /// The primary may turn new puts away while it takes all else.
     queues: [Queue; 2],
+    next_slow_hint: Time,
     last_id: u64,
 }
 
@@ -146,7 +148,8 @@ impl Masters {
         if self.finder.primary().is_some() {
             self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
-        self.lookups.follow(&self.preference(), changed);
+        let crowded_primary = self.finder.primary().map(|(link, _)| link).filter(|_| self.conditions.is_crowded);
+        self.lookups.follow(&self.preference(), changed, crowded_primary);
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
             self.direct_until = None;
         }
@@ -216,6 +219,14 @@ impl Masters {
     pub fn tell(&mut self, request: Request, out: &mut Vec<Effect>) {
         let Some(route) = &self.route else { return };
         out.push(route.send(next_id(&mut self.last_id), request));
+    }
+
+    /// Tells the primary of a read that was too slow. An overload makes every block late, so a crowded primary hears only a sample.
+    pub fn tell_slow(&mut self, now: Time, copy: (KeyDigest, NamespaceId), out: &mut Vec<Effect>) {
+        if now >= self.next_slow_hint || !self.conditions.is_crowded {
+            self.next_slow_hint = now + SLOW_HINT_PERIOD;
+            self.tell(Request::Slow(vec![copy]), out);
+        }
     }
 
     /// Returns whether the request may have taken effect.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_protocol::{
     KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
-    objects::{CopyAt, Request},
+    objects::CopyAt,
 };
 
 use crate::{Answer, Cause, Failure, Location, Status, context::Context, tally::Source};
@@ -75,8 +75,9 @@ impl Slot {
 
     /// Tells the primary that the copy being read can't keep up, for `status`.
     pub fn report_slow(&self, cx: &mut Context) {
-        let copies = self.read.iter().map(|(_, copy)| (self.key, copy.namespace)).collect();
-        cx.masters.tell(Request::Slow(copies), &mut cx.effects);
+        if let Some((_, copy)) = &self.read {
+            cx.masters.tell_slow(cx.now, (self.key, copy.namespace), &mut cx.effects);
+        }
     }
 
     pub fn read_failed(&mut self, failure: Failure) {

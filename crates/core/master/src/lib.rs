@@ -59,6 +59,8 @@ pub struct Master {
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
+    /// The connections that have yet to hear it. The last is next.
+    unannounced: Vec<ConnectionId>,
     /// Whether this master has sent its clients to the standbys.
     is_crowded: bool,
     /// Whether what [`Announce`] says may have changed.
@@ -93,6 +95,7 @@ impl Master {
         Self {
             announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, ticket: None },
             forced_at_start: consensus.forced_recoveries(),
+            unannounced: Vec::new(),
             is_crowded: false,
             news: true,
             notified_purge: None,

@@ -2,12 +2,15 @@
 
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Time,
+    ConnectionId, Epoch, Principal, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
 
 use crate::{Master, context::Context, lookups::Source, primary::Primary};
+
+/// Thousands at once, and the requests that they bring, would hold up the fences that end a promotion's quarantine.
+const ANNOUNCED_PER_TICK: usize = 128;
 
 pub(crate) enum Role {
     Standby,
@@ -75,9 +78,13 @@ impl Master {
         if announce != self.announced || is_crowded != self.is_crowded {
             self.announced = announce;
             self.is_crowded = is_crowded;
-            for &connection in self.connections.keys() {
-                self.out.send(connection, self.announcement_for(connection));
-            }
+            self.unannounced = self.connections.keys().copied().collect();
+            // Nodes go first, since no disk opens until its node has heard.
+            self.unannounced.sort_by_key(|connection| !matches!(self.connections[connection], Principal::Tenant(_)));
+        }
+        let due = self.unannounced.split_off(self.unannounced.len().saturating_sub(ANNOUNCED_PER_TICK));
+        for connection in due.into_iter().rev() {
+            self.out.send(connection, self.announcement_for(connection));
         }
     }
 

@@ -43,6 +43,7 @@ pub(super) struct Lookups {
     yielding: BTreeSet<RequestId>,
     /// In order of preference.
     masters: Vec<Master>,
+    crowded_primary: Option<ConnectionId>,
     /// How much of [`MAX_BUDGET`] is used up.
     spent: u32,
     wake_at: Option<Time>,
@@ -117,6 +118,10 @@ impl Master {
         self.batches.iter().any(is_late) || self.pace.resting(now).is_some()
     }
 
+    fn works(&self, now: Time) -> bool {
+        self.shunned_until <= now && self.batches.iter().all(|batch| batch.lost_at(self.pace.patience()) > now)
+    }
+
     /// The times at which it may become late, or be fit again.
     fn alarms(&self, now: Time) -> impl Iterator<Item = Time> {
         let patience = self.pace.patience();
@@ -172,7 +177,8 @@ impl Lookups {
     }
 
     /// These are now the masters, in order of preference. One has appeared, gone or changed its role.
-    pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId) {
+    pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId, crowded_primary: Option<ConnectionId>) {
+        self.crowded_primary = crowded_primary;
         let mut earlier = std::mem::take(&mut self.masters);
         for &connection in order {
             let known = earlier.extract_if(.., |master| master.connection == connection).next();
@@ -199,7 +205,13 @@ impl Lookups {
 
     /// The best master that is not late, and is not the one at `except`.
     fn choose(&self, now: Time, except: Option<usize>) -> Option<usize> {
-        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now);
+        // Every standby needs the primary's log on time, so it is spared while two of them work, however slowly.
+        let is_standby = |master: &&Master| Some(master.connection) != self.crowded_primary;
+        let spares_primary = self.masters.iter().filter(is_standby).filter(|master| master.works(now)).count() >= 2;
+        let is_fit = |&at: &usize| {
+            let master = &self.masters[at];
+            Some(at) != except && !master.is_late(now) && (is_standby(&master) || !spares_primary)
+        };
         (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
     }
 

@@ -174,9 +174,21 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
     stage.wait_ms(5000);
     stage.put(&[1]);
     assert_eq!(asked(&stage), [lost.master]);
-    stage.answer(Reply::Queued);
+    let queued = stage.sent.pop().unwrap();
+    stage.reply(&queued, Reply::Queued);
     stage.wait_ms(1500);
     assert!(asked(&stage).is_empty(), "the primary has it");
+}
+
+#[test]
+fn late_loads_bring_a_crowded_primary_neither_lookups_nor_a_flood_of_hints() {
+    let mut stage = group(true);
+    stage.get(&[10; 32], true);
+    stage.wait_ms(200);
+    assert!(matches!(asked(&stage)[..], [1, 2] | [2, 1]));
+    stage.answer(Reply::Found(vec![hit(1, 10, &[5]); 32]));
+    stage.finish_all();
+    assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Slow(_))).count(), 1);
 }
 
 #[test]

@@ -16,7 +16,7 @@ const TURN_WEIGHT: usize = 256;
 /// A master that has other lookups to get on with polls no more often than this.
 const BUSY_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// How often a lookup that was put off is tried again.
-const PUT_OFF_FOR: Duration = Duration::from_millis(2);
+const PUT_OFF_FOR: Duration = Duration::from_millis(3);
 
 /// `T` is whatever the driver needs to reply.
 pub struct LookupQueue<T> {
