@@ -24,7 +24,7 @@ use kvkeep_protocol::{
 
 use self::{
     lookups::Lookups,
-    pace::{Class, Conditions, Pace},
+    pace::{Conditions, Pace},
     route::{DIRECT_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
 };
 use crate::{
@@ -34,6 +34,8 @@ use crate::{
 
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
+/// Longer than for lookups, which so get more of a full link. Each client still saves something this often.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
 /// The two queues.
 const OTHERS: usize = 0;
@@ -148,8 +150,7 @@ impl Masters {
         if self.finder.primary().is_some() {
             self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
-        let crowded_primary = self.finder.primary().map(|(link, _)| link).filter(|_| self.conditions.is_crowded);
-        self.lookups.follow(&self.preference(), changed, crowded_primary);
+        self.lookups.follow(&self.preference(), changed);
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
             self.direct_until = None;
         }
@@ -201,7 +202,7 @@ impl Masters {
 
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
-        self.lookups.flush(now, out);
+        self.lookups.flush(now, self.conditions, out);
         self.review_route(now);
         self.send_due(now, out);
     }
@@ -261,7 +262,7 @@ impl Masters {
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             (queue.shut, queue.backoff) = (queue.shut.saturating_sub(keys), Backoff::default());
-            if ask.queue() == NEW_PUTS && self.pace.answered(now, ask.sent, Class::NewPut, &mut self.conditions) {
+            if ask.queue() == NEW_PUTS && self.pace.answered(now, ask.sent, LONGEST_REST, &mut self.conditions) {
                 queue.shut = REQUEST_WINDOW;
             }
             return Some(Answered { call: ask.call, id, reply, resent: ask.resent });

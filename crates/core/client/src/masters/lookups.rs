@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 
 use super::{
     Answered,
-    pace::{Class, Conditions, Pace},
+    pace::{Conditions, Pace},
 };
 use crate::{CallId, Effect, timing::millis_after};
 
@@ -28,12 +28,18 @@ const STALE_AFTER: Duration = Duration::from_millis(50);
 /// With this many batches under way, new lookups gather for the next. So the slower the master, the larger the batches.
 const MAX_BATCHES: usize = 4;
 const BATCH_WEIGHT: usize = LOOKUP_WINDOW / MAX_BATCHES;
+/// One prefix, or four lone keys, which cost a master little more than one does.
+const LEAST_WINDOW: usize = 32;
 /// The batches that must be sent to earn the right to send one again.
 const RESEND_COST: u32 = 8;
 /// Enough to move every batch under way, twice.
 const MAX_BUDGET: u32 = 2 * (MAX_BATCHES as u32 + 1) * RESEND_COST;
 /// A master that has dropped a lookup is the last choice for this long. It may be starting, or cut off from the others.
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
+/// A client's loads are back this soon after an overload.
+const LONGEST_REST: Duration = Duration::from_millis(800);
+/// In an overload, lookups that yield leave in one small batch this often.
+const TRICKLE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -43,9 +49,9 @@ pub(super) struct Lookups {
     yielding: BTreeSet<RequestId>,
     /// In order of preference.
     masters: Vec<Master>,
-    crowded_primary: Option<ConnectionId>,
     /// How much of [`MAX_BUDGET`] is used up.
     spent: u32,
+    next_trickle: Time,
     wake_at: Option<Time>,
 }
 
@@ -60,10 +66,9 @@ struct Master {
     /// Oldest first. A master replies to every lookup, so each stays until it has, even if its call has ended.
     batches: Vec<Batch>,
     pace: Pace,
-    yielding_pace: Pace,
     shunned_until: Time,
     /// The weight that may be under way in timely lookups, and in those that yield. Each grows with every quick answer,
-    /// and falls to one lookup at a late one. So what the master has no time for stays here.
+    /// and falls to the least at a late one. So what the master has no time for stays here.
     windows: [usize; 2],
 }
 
@@ -105,9 +110,8 @@ impl Master {
             connection,
             batches: Vec::new(),
             pace: Pace::default(),
-            yielding_pace: Pace::default(),
             shunned_until: Time::default(),
-            windows: [LOOKUP_WINDOW, 1],
+            windows: [LOOKUP_WINDOW, LEAST_WINDOW],
         }
     }
 
@@ -118,20 +122,11 @@ impl Master {
         self.batches.iter().any(is_late) || self.pace.resting(now).is_some()
     }
 
-    fn works(&self, now: Time) -> bool {
-        self.shunned_until <= now && self.batches.iter().all(|batch| batch.lost_at(self.pace.patience()) > now)
-    }
-
     /// The times at which it may become late, or be fit again.
     fn alarms(&self, now: Time) -> impl Iterator<Item = Time> {
         let patience = self.pace.patience();
         let times = self.batches.iter().flat_map(move |batch| [batch.late_at(patience), batch.lost_at(patience)]);
-        times.filter(move |&time| time > now).chain(self.pace.resting(now)).chain(self.holds_back_until(now))
-    }
-
-    /// Lookups that yield stay away for longer after slow answers, so that they leave a full link to the others.
-    fn holds_back_until(&self, now: Time) -> Option<Time> {
-        self.pace.wary(now).max(self.yielding_pace.wary(now))
+        times.filter(move |&time| time > now).chain(self.pace.resting(now))
     }
 
     fn owes(&self, id: RequestId) -> bool {
@@ -177,8 +172,7 @@ impl Lookups {
     }
 
     /// These are now the masters, in order of preference. One has appeared, gone or changed its role.
-    pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId, crowded_primary: Option<ConnectionId>) {
-        self.crowded_primary = crowded_primary;
+    pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId) {
         let mut earlier = std::mem::take(&mut self.masters);
         for &connection in order {
             let known = earlier.extract_if(.., |master| master.connection == connection).next();
@@ -205,17 +199,11 @@ impl Lookups {
 
     /// The best master that is not late, and is not the one at `except`.
     fn choose(&self, now: Time, except: Option<usize>) -> Option<usize> {
-        // Every standby needs the primary's log on time, so it is spared while two of them work, however slowly.
-        let is_standby = |master: &&Master| Some(master.connection) != self.crowded_primary;
-        let spares_primary = self.masters.iter().filter(is_standby).filter(|master| master.works(now)).count() >= 2;
-        let is_fit = |&at: &usize| {
-            let master = &self.masters[at];
-            Some(at) != except && !master.is_late(now) && (is_standby(&master) || !spares_primary)
-        };
+        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now);
         (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
     }
 
-    pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
+    pub fn flush(&mut self, now: Time, conditions: Conditions, out: &mut Vec<Effect>) {
         self.resend_late_batches(now, out);
         while let Some(&oldest) = self.timely.first().filter(|id| now - self.pending[id].began >= STALE_AFTER) {
             self.timely.remove(&oldest);
@@ -223,12 +211,22 @@ impl Lookups {
         }
         if let Some(at) = self.choose(now, None) {
             while self.send_batch(now, at, false, out) {}
-            if self.masters[at].holds_back_until(now).is_none() {
-                self.send_batch(now, at, true, out);
+            self.send_yielding(now, at, conditions, out);
+        }
+        let trickle = Some(self.next_trickle).filter(|&next| next > now && !self.yielding.is_empty());
+        let alarms = self.masters.iter().flat_map(|master| master.alarms(now));
+        self.wake_at = alarms.chain(trickle).min().filter(|_| !self.pending.is_empty());
+    }
+
+    fn send_yielding(&mut self, now: Time, to: usize, conditions: Conditions, out: &mut Vec<Effect>) {
+        if !conditions.is_overloaded(now) {
+            self.send_batch(now, to, true, out);
+        } else if now >= self.next_trickle {
+            self.masters[to].windows[usize::from(true)] = LEAST_WINDOW;
+            if self.send_batch(now, to, true, out) {
+                self.next_trickle = now + TRICKLE;
             }
         }
-        self.wake_at =
-            self.masters.iter().flat_map(|master| master.alarms(now)).min().filter(|_| !self.pending.is_empty());
     }
 
     /// Returns whether there was anything to send, and room for it.
@@ -301,13 +299,11 @@ impl Lookups {
         batch.weight -= weight;
         let took = now - batch.sent;
         let window = &mut master.windows[usize::from(batch.yields)];
-        *window = if took < master.pace.patience() { LOOKUP_WINDOW.min(*window + weight) } else { 1 };
+        *window = if took < master.pace.patience() { LOOKUP_WINDOW.min(*window + weight) } else { LEAST_WINDOW };
         if batch.owed.is_empty() {
             let batch = master.batches.remove(at);
-            if batch.yields {
-                master.yielding_pace.answered(now, batch.sent, Class::Yielding, conditions);
-            } else {
-                master.pace.answered(now, batch.sent, Class::Timely, conditions);
+            if !batch.yields {
+                master.pace.answered(now, batch.sent, LONGEST_REST, conditions);
             }
         }
         if reply == Reply::Overloaded {

@@ -181,11 +181,10 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
 }
 
 #[test]
-fn late_loads_bring_a_crowded_primary_neither_lookups_nor_a_flood_of_hints() {
+fn a_late_load_brings_a_crowded_primary_one_hint_and_not_one_for_each_block() {
     let mut stage = group(true);
     stage.get(&[10; 32], true);
     stage.wait_ms(200);
-    assert!(matches!(asked(&stage)[..], [1, 2] | [2, 1]));
     stage.answer(Reply::Found(vec![hit(1, 10, &[5]); 32]));
     stage.finish_all();
     assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Slow(_))).count(), 1);
