@@ -79,6 +79,7 @@ A small random BERT stays under that, so the layers' own `is_causal` is read too
 that. With steps of one chunk it doesn't, so they run in bfloat16 again and compare to the last bit.
 
 Once, outside CI, two compiled vLLM servers on the CPU shared, one with a cold compiler cache and one with a warm.
+So did a server with two data-parallel replicas and one without. SGLang's replicas were not tried.
 
 **Not checked:** any of this on a GPU. A module that keeps a process's own value in a plain attribute would stop sharing there.
 `KVKEEP_EXPLAIN_KEYS` shows it, and the cure is one name in `harmless.py`.

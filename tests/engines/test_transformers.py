@@ -151,12 +151,20 @@ class Steered(torch.nn.Module):
         return self.inner(hidden) * float(self._holder[1](self._holder[0]))
 
 
+def labelled(holder, factor):
+    holder.factor = factor
+    return holder
+
+
 HOLDERS = {
     "a tensor": lambda factor: (torch.tensor(factor), float),
     "an array": lambda factor: (numpy.array(factor), float),
     "a string": lambda factor: (str(factor), float),
     "an object": lambda factor: (types.SimpleNamespace(parts={"factor": [factor]}), lambda it: it.parts["factor"][0]),
     "a closure": lambda factor: (None, lambda _: factor),
+    "a tensor's attribute": lambda factor: (labelled(torch.ones(1), factor), lambda it: it.factor),
+    "a mapping's attribute": lambda factor: (labelled(collections.OrderedDict(), factor), lambda it: it.factor),
+    "a global": lambda factor: (None, eval("lambda _: FACTOR", {"FACTOR": factor})),
     "code": lambda factor: (None, (lambda _: 1.0) if factor == 1 else (lambda _: 2.0)),
 }
 
@@ -171,11 +179,22 @@ def test_whatever_a_module_holds_counts(options, holder):
     assert_only_equals_share(options, steered, [1.0, 2.0])
 
 
-def test_a_patch_on_a_class_counts(options):
+@pytest.mark.parametrize("name", ["LlamaMLP.forward", "rotate_half"])
+def test_a_patch_on_a_class_or_on_the_models_file_counts(options, name):
     run_once(tiny_model(), options)
-    with mock.patch.object(type(tiny_model().model.layers[0].mlp), "forward", lambda self, hidden: hidden):
+    with mock.patch(f"transformers.models.llama.modeling_llama.{name}", lambda *arguments: arguments[-1]):
         assert run_once(tiny_model(), options)[0] == 0
     assert run_once(tiny_model(), options)[0] == 384
+
+
+def test_an_attention_function_counts_by_its_code(options):
+    sdpa = transformers.AttentionInterface()["sdpa"]
+
+    def registered(scaling):
+        transformers.AttentionInterface.register("mine", lambda *args, **_: sdpa(*args, scaling=scaling))
+        return tiny_model(attn_implementation="mine")
+
+    assert_only_equals_share(options, registered, [0.1, 0.2])
 
 
 def test_one_checkpoint_is_shared_from_any_folder(options, tmp_path):

@@ -9,15 +9,12 @@ from __future__ import annotations
 
 import copyreg
 import enum
-import fnmatch
 import functools
 import hashlib
 import importlib.metadata
-import inspect
 import json
 import logging
 import os
-import re
 import secrets
 import sys
 import threading
@@ -30,7 +27,9 @@ from typing import Any
 import torch
 from torch.nn.modules import module as torch_module
 
+from .code import closure_of, digest_code, name_of, package_of, plain_globals, version_of
 from .errors import log
+from .harmless import Harmless
 from .tensors import digest_tensors, unpacked
 
 #: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
@@ -46,50 +45,10 @@ _MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
 #: CPython's flag for most classes that are written in C.
 _IMMUTABLE_TYPE = 1 << 8
 _LIBRARIES = ("torch", "transformers", "kvkeep", *sys.stdlib_module_names)
-
-
-class Harmless:
-    """Names that are known not to change any state, separated by white space. They may hold `*`.
-
-    A field is named `Class.field`, by its owner's class or any base of it.
-    """
-
-    def __init__(self, *groups: str) -> None:
-        self.patterns = [pattern for group in groups for pattern in group.split()]
-        self._matches = re.compile("|".join(map(fnmatch.translate, self.patterns)) or "$^").match
-        self.covers_field = functools.lru_cache(1 << 16)(self._covers_field)
-
-    def __contains__(self, name: str) -> bool:
-        return self._matches(name) is not None
-
-    def _covers_field(self, owner: type, field: str) -> bool:
-        # It follows from the other fields, and is there only once something has asked for it.
-        if isinstance(inspect.getattr_static(owner, field, None), functools.cached_property):
-            return True
-        return any(f"{base.__name__}.{field}" in self for base in owner.__mro__)
-
-
-def fields_of(owner: str, names: str) -> str:
-    """For `Harmless`: several fields of one class."""
-    return " ".join(f"{owner}.{name}" for name in names.split())
-
-
-#: Where a Hugging Face configuration came from, and the longest sequence, which servers write into it.
-HUB_CONFIG = fields_of("PreTrainedConfig", "_name_or_path _commit_hash transformers_version max_model_len context_len")
-
 #: The variables of the libraries that run an engine's kernels.
 _LIBRARY_VARIABLES = (
     *("TORCH", "PYTORCH_", "TRITON_", "CUBLAS", "CUDNN_", "NVIDIA_TF32_", "FLASHINFER_", "FLASH_ATTENTION_", "FLA_"),
     *("AITER_", "ONEDNN_", "DNNL_", "ATEN_"),
-)
-HARMLESS_VARIABLES = (
-    # Addresses, also those that Kubernetes sets for each service, and secrets.
-    "*_HOST *_HOSTNAME *_IP *_IPS *_PORT *_PORT_* *_URL *_API_KEY",
-    # Logs, deadlines and where compiled code is kept.
-    "*_LOG_LEVEL *_LOGGING_LEVEL TORCH_LOGS *_TIMEOUT *_TIMEOUT_* *_CACHE_DIR *_CACHE_ROOT",
-    "TORCH_HOME TORCH_EXTENSIONS_DIR FLASHINFER_WORKSPACE_BASE HF_HUB_*",
-    # Memory, threads and the transport between ranks.
-    "PYTORCH_*ALLOC_CONF PYTORCH_NVML_BASED_CUDA_CHECK TORCHINDUCTOR_*_THREADS TORCH_NCCL_* TORCHELASTIC_*",
 )
 
 
@@ -151,6 +110,12 @@ class Facts:
                 self.add(f"{path}.{name}", fields[name])
 
     def add(self, path: str, value: Any) -> None:
+        try:
+            self._add_value(path, value)
+        except Exception as error:
+            self._cannot_read(f"{path}, whose state can't be read ({error})")
+
+    def _add_value(self, path: str, value: Any) -> None:
         if isinstance(value, _PRINTABLE):
             self.values[path] = repr(value)
         elif isinstance(value, torch.Tensor):
@@ -159,6 +124,8 @@ class Facts:
             self._add_container(path, value)
         elif isinstance(value, type):
             self._add_class(path, value)
+        elif isinstance(value, (types.ModuleType, *_BUILT_IN_CODE)):
+            self.values[path] = name_of(value)
         elif isinstance(value, _STATELESS):
             self.values[path] = type(value).__name__
         elif id(value) in self._seen:
@@ -180,6 +147,8 @@ class Facts:
             self._cannot_read(f"{path}, a tensor that is offloaded or packed")
         else:
             self.tensors |= {path + part: values for part, values in unpacked(tensor).items()}
+            # Some quantisers hang a scale on its weight. The private attributes are torch's and transformers' marks.
+            self.add_fields(path, type(tensor), {name: value for name, value in vars(tensor).items() if name[0] != "_"})
 
     def _add_container(self, path: str, container: Any) -> None:
         if id(container) in self._open_containers:
@@ -198,6 +167,7 @@ class Facts:
             self.values[path] = "a sequence"
             for index, item in enumerate(container):
                 self.add(f"{path}[{index}]", item)
+        self.add_fields(path, type(container), getattr(container, "__dict__", {}))
         self._open_containers.remove(id(container))
 
     def _text(self, path: str, value: object) -> str:
@@ -235,14 +205,14 @@ class Facts:
         code = getattr(code, "__func__", code)
         if not isinstance(code, types.FunctionType):
             code = type(code).__call__
-        if _package(code) not in self._packages:
-            self.unknown.append(f"a hook or patch on {path}, {_name(code)}")
-        elif f"{_name(code)}()" not in self._harmless:
+        if package_of(code) not in self._packages:
+            self.unknown.append(f"a hook or patch on {path}, {name_of(code)}")
+        elif f"{name_of(code)}()" not in self._harmless:
             self.add(f"{path} {place}", hook)
 
     def _add_class(self, path: str, kind: type) -> None:
         """Its name, and under that name its version and whatever other code has written into it."""
-        name = _name(kind)
+        name = name_of(kind)
         if id(kind) in self._seen:
             self.values[path] = self._seen[id(kind)][0]
             return
@@ -251,7 +221,7 @@ class Facts:
             name += "'"
         self._seen[id(kind)] = name, kind
         self.values[path] = name
-        self.values[f"class {name}"] = _version(kind)
+        self.values[f"class {name}"] = version_of(kind)
         for index, base in enumerate(kind.__bases__):
             self._add_class(f"class {name} base[{index}]", base)
         members: dict[str, object] = {}
@@ -259,16 +229,25 @@ class Facts:
             value = value.fget if isinstance(value, property) else value
             value = value.__func__ if isinstance(value, (staticmethod, classmethod)) else value
             if isinstance(value, types.FunctionType):
-                if _package(value) not in self._packages:
+                if package_of(value) not in self._packages:
                     members[member] = value
             elif isinstance(value, _SCALARS) and not member.startswith("_"):
                 members[member] = value
         self._add_attributes(f"class {name}", kind, members)
+        if issubclass(kind, torch.nn.Module) and package_of(kind) in self._packages:
+            self._add_replaced_functions(sys.modules.get(kind.__module__))
+
+    def _add_replaced_functions(self, source: types.ModuleType | None) -> None:
+        """Kernel libraries patch a model by replacing functions in the file that defines it."""
+        if source is None or id(source) in self._seen:
+            return
+        self._seen[id(source)] = source.__name__, source
+        for name, value in sorted(vars(source).items()):
+            if isinstance(value, types.FunctionType) and package_of(value) not in self._packages:
+                self.values[f"{source.__name__}.{name}"] = f"{name_of(value)} {digest_code(value.__code__)}"
 
     def _add_object(self, path: str, value: Any) -> None:
-        if isinstance(value, (types.ModuleType, *_BUILT_IN_CODE)):
-            self.values[path] = _name(value)
-        elif isinstance(value, types.FunctionType):
+        if isinstance(value, types.FunctionType):
             self._add_function(path, value)
         elif isinstance(value, types.MethodType):
             self.add(path, [value.__func__, value.__self__])
@@ -283,10 +262,11 @@ class Facts:
 
     def _add_function(self, path: str, function: types.FunctionType) -> None:
         self._seen[id(function)] = path, function
-        self.values[path] = f"{_name(function)} {_version(function)}"
-        if _package(function) not in self._packages:
-            self.values[f"{path} code"] = _digest_code(function.__code__)
-        cells = dict(zip(function.__code__.co_freevars, map(_contents, function.__closure__ or ()), strict=True))
+        self.values[path] = f"{name_of(function)} {version_of(function)}"
+        if package_of(function) not in self._packages:
+            self.values[f"{path} code"] = digest_code(function.__code__)
+            self._add_attributes(f"{path} globals", types.FunctionType, plain_globals(function))
+        cells = closure_of(function)
         defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
         self._add_attributes(path, types.FunctionType, cells | defaults | (function.__kwdefaults__ or {}))
 
@@ -295,13 +275,8 @@ class Facts:
             state = object.__getstate__(value)
             attributes, slots = state if isinstance(state, tuple) else (state, None)
             self.add_fields(path, type(value), (attributes or {}) | (slots or {}))
-            return
-        try:
-            state = _pickled_state(value)
-        except Exception:
-            self._cannot_read(f"{path}, a {_name(type(value))} whose state can't be read")
         else:
-            self.add(f"{path} state", state)
+            self.add(f"{path} state", _pickled_state(value))
 
 
 class BuiltModelFacts(Facts):
@@ -324,7 +299,7 @@ class BuiltModelFacts(Facts):
     def _is_setting(self, name: str, value: object) -> bool:
         if isinstance(value, (types.FunctionType, types.MethodType)):
             # The engine picks its own kernels by its configuration, and some only at the first call.
-            return _package(getattr(value, "__func__", value)) not in self._packages
+            return package_of(getattr(value, "__func__", value)) not in self._packages
         # Private attributes are scratch space, but for numbers such as the scales of an 8-bit cache.
         if name.startswith("_"):
             return isinstance(value, float)
@@ -353,48 +328,6 @@ def _is_written_in_python(kind: type) -> bool:
         base.__flags__ & _IMMUTABLE_TYPE or isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
         for base in kind.__mro__[:-1]
     )
-
-
-def _module_name(code: Any) -> str:
-    # `functools.wraps` copies a function's `__module__`, but not its globals.
-    if isinstance(code, types.FunctionType):
-        return str(code.__globals__.get("__name__"))
-    return str(getattr(code, "__module__", ""))
-
-
-def _package(code: Any) -> str:
-    return _module_name(code).partition(".")[0]
-
-
-def _name(code: Any) -> str:
-    if isinstance(code, types.FunctionType):
-        return f"{_module_name(code)}.{code.__code__.co_qualname}"
-    return f"{_module_name(code)}.{getattr(code, '__qualname__', code.__name__)}"
-
-
-def _version(code: Any) -> str:
-    """kvkeep's own is left out: `FORMAT_VERSION` stands for it."""
-    package = sys.modules.get(_package(code)) if _package(code) != "kvkeep" else None
-    return str(getattr(package, "__dict__", {}).get("__version__", ""))
-
-
-def _contents(cell: types.CellType) -> object:
-    try:
-        return cell.cell_contents
-    except ValueError:
-        return None
-
-
-@functools.lru_cache(4096)
-def _digest_code(code: types.CodeType) -> str:
-    """Leaves out the file and the line numbers."""
-
-    def text(constant: object) -> object:
-        if isinstance(constant, types.CodeType):
-            return _digest_code(constant)
-        return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
-
-    return hashlib.sha256(repr([code.co_code, code.co_names, list(map(text, code.co_consts))]).encode()).hexdigest()
 
 
 def scales_with_length(hub_config: Any) -> bool:

@@ -7,7 +7,7 @@ is left out for its group alone: SGLang files `forward_hooks` under observabilit
 
 from __future__ import annotations
 
-from ..adapter.facts import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
+from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 
 _ARGUMENTS = (
     # The weights count by the tensors in memory, and so do LoRA adapters.
@@ -19,6 +19,7 @@ _ARGUMENTS = (
     """host port *_port dist_init_addr dist_timeout nnodes node_rank base_gpu_id gpu_id_step numa_node use_ray
     *_ib_device disaggregation_* enable_pd_role_switch num_reserved_decode_tokens optimistic_prefill_attempts
     encoder_*urls load_balance_method *watchdog_timeout sleep_on_idle gc_* custom_sigquit_handler""",
+    "dp_size disable_radix_cache mm_feature_transport enable_dynamic_chunking",
     # The server's front, and sampling.
     """served_model_name *api_key ssl_* enable_ssl_refresh grpc_* *http2* fastapi_root_path sidecar* *tokenizer*
     *warmup* *chat_template* completion_template file_storage_path reasoning_parser tool_* *stream_interval

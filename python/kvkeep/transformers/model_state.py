@@ -10,7 +10,8 @@ import torch
 import transformers
 
 from ..adapter.errors import log
-from ..adapter.facts import HARMLESS_VARIABLES, HUB_CONFIG, Facts, Harmless, fields_of
+from ..adapter.facts import Facts
+from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import checksum_tensors, digest_tensors
 
@@ -81,6 +82,7 @@ class ModelState:
         facts.add_model("model", self.model)
         self._packed = facts.packed
         facts.add_environment(["TRANSFORMERS_"])
+        facts.add("attention", transformers.AttentionInterface().get(self.model.config._attn_implementation))
         device = self.model.device.type
         facts.add("autocast", torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device))
         backend = torch.backends.cuda if device == "cuda" else torch.backends.mkldnn

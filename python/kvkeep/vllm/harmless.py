@@ -6,7 +6,7 @@ also decide how requests are batched, which moves the last bits of the state jus
 
 from __future__ import annotations
 
-from ..adapter.facts import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
+from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 
 _CONFIGURATION = (
     HUB_CONFIG,
