@@ -21,6 +21,9 @@ def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, option
 
         # Both ranks can now get them only from the cache that they share.
         expected = second.complete(PROMPT)
+        # Sleep first asks each rank's process to finish its transfers.
+        second.post("/sleep")
+        second.post("/wake_up")
         cluster.damage(saved)
         cluster.wait_for_nodes()
         second.post("/reset_prefix_cache")
