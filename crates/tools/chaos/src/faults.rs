@@ -10,7 +10,7 @@ use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::PathBuf, thread
 
 use anyhow::Result;
 use kvkeep_cluster::damage;
-use kvkeep_protocol::admin::{AdminRequest, ClusterStatus, StoredExtent};
+use kvkeep_protocol::admin::{AdminRequest, ClusterStatus, NamespaceState, StoredExtent};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
@@ -32,11 +32,13 @@ pub struct Faults<'a> {
     rng: SmallRng,
     /// When each process's data was last copied aside.
     copied: HashMap<usize, Micros>,
+    /// The master whose clock has been set.
+    wrong_clock: Option<usize>,
 }
 
 impl<'a> Faults<'a> {
     pub fn new(stage: &'a mut Stage, recorder: &'a Recorder, seed: u64) -> Self {
-        Self { stage, recorder, rng: SmallRng::seed_from_u64(seed), copied: HashMap::new() }
+        Self { stage, recorder, rng: SmallRng::seed_from_u64(seed), copied: HashMap::new(), wrong_clock: None }
     }
 
     /// Starts from a settled cluster, and undoes every fault before it returns. An operator may be at work meanwhile.
@@ -47,6 +49,7 @@ impl<'a> Faults<'a> {
             2 => self.purge(&status),
             3 => self.lose_history(&status),
             4 => self.turn_back(&status),
+            5 => self.take_a_disk_away(&status),
             _ => self.overlap(&status),
         }
     }
@@ -198,11 +201,39 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
-    /// Never behind the true time, at which the certificates begin.
+    /// A node runs on a new file until its real disk is dormant, and then has that back. Only the new file is lost.
+    fn take_a_disk_away(&mut self, status: &ClusterStatus) -> Result<()> {
+        let index = self.stage.masters().end + self.rng.random_range(0..self.stage.cluster.nodes.len());
+        let Some(real) = self.stage.namespace(index, status) else { return Ok(()) };
+        self.note("take away the disk of", index)?;
+        let path = self.stage.process(index).data.clone();
+        let away = path.with_extension("away");
+        self.stage.process(index).kill();
+        fs::rename(&path, &away)?;
+        self.stage.revive(index)?;
+        let is_in_service = |status: &ClusterStatus| {
+            status.namespaces.iter().any(|it| it.id == real && it.state != NamespaceState::Dormant)
+        };
+        self.stage.cluster.wait_for("its lease to end", |status| !is_in_service(status))?;
+        let status = self.stage.settle()?;
+        self.pause(LEASE / 2);
+
+        self.stage.process(index).kill();
+        if let Some(namespace) = self.stage.namespace(index, &status) {
+            self.recorder.record(&Event::DiskLost { at: now(), namespace, since: 0 })?;
+            self.stage.wiped.insert(namespace);
+        }
+        fs::rename(&away, &path)?;
+        self.stage.revive(index)
+    }
+
+    /// Only one master's, since two wrong clocks may expire objects early. It is never set behind the true time, at which
+    /// the certificates begin.
     fn move_a_clock(&mut self) -> Result<()> {
         let (index, ahead) = (self.rng.random_range(self.stage.masters()), self.rng.random_range(0..600));
+        let index = *self.wrong_clock.get_or_insert(index);
         let file = clock_file(self.stage.process(index));
-        if file.exists() {
+        if file.exists() && self.stage.masters().len() > 1 {
             self.note(&format!("set {ahead} s ahead the clock of"), index)?;
             let new = file.with_extension("new");
             fs::write(&new, format!("+{ahead}"))?;

@@ -131,7 +131,7 @@ fn work(mut caller: Caller, chains: usize, mut rng: SmallRng, go_on: impl Fn() -
             kind @ 0..25 => {
                 let call = if kind < 12 { Call::PutMany } else { Call::SavePrefix };
                 let copies = if rng.random_ratio(1, 3) { 2 } else { 1 };
-                let ttl_s = if rng.random_ratio(1, 8) { rng.random_range(1..=3) } else { 0 };
+                let ttl_s = if rng.random_ratio(1, 8) { [1, 2, 3, u8::MAX][rng.random_range(0..4)] } else { 0 };
                 for key in caller.put(call, some, copies, ttl_s)? {
                     // Tells the checker which disks hold it.
                     let Some(located) = caller.locate(key)? else { continue };

@@ -12,6 +12,7 @@ use crate::history::{Micros, Status};
 
 pub(super) const NEVER: Micros = Micros::MAX;
 /// The log's clock may stand still while there is no primary, so an object may outlive its time by this much.
+const SECOND: Micros = 1_000_000;
 const EXPIRY_GRACE: Micros = 20_000_000;
 
 /// A call took effect between these times. One that was never answered ends [`NEVER`].
@@ -27,6 +28,12 @@ pub(super) struct Put {
     pub status: Status,
     pub copies: u8,
     pub ttl_s: u8,
+}
+
+impl Put {
+    fn may_have_expired(&self, at: Micros) -> bool {
+        self.ttl_s > 0 && at >= self.span.begin + u64::from(self.ttl_s) * SECOND
+    }
 }
 
 pub(super) struct Sighting {
@@ -110,7 +117,7 @@ impl KeyHistory {
                 continue;
             }
             let mut holders = earlier.iter().rev().filter(|life| could_find(&life.put.span));
-            if holders.clone().any(|life| life.put.ttl_s > 0) {
+            if holders.clone().any(|life| life.put.may_have_expired(miss.end)) {
                 verdict.misses_from_expiry += 1;
             } else if holders.clone().any(|life| life.may_be_lost(losses, drains, miss.end)) {
                 verdict.misses_from_lost_disks += 1;
@@ -151,7 +158,7 @@ impl KeyHistory {
         misses.sort_unstable_by_key(|span| span.begin);
         for (&version, life) in &mut lives {
             if life.put.ttl_s > 0 {
-                life.gone_by = life.stored_by.saturating_add(u64::from(life.put.ttl_s) * 1_000_000 + EXPIRY_GRACE);
+                life.gone_by = life.stored_by.saturating_add(u64::from(life.put.ttl_s) * SECOND + EXPIRY_GRACE);
             }
             // So is one that has missed, unless a disk was damaged: a local cache may serve it until its record goes.
             if let Some(miss) = misses.get(misses.partition_point(|span| span.begin <= life.stored_by))

@@ -91,9 +91,11 @@ fn an_earlier_value_may_not_come_back() {
 fn a_time_to_live_explains_a_miss_and_then_the_value_stays_gone() {
     let sent = Event::Put { id: 1, at: 10, call: Call::PutMany, keys: vec!["k".into()], copies: 1, ttl_s: 1 };
     let brief = || vec![sent.clone(), Event::Answered { id: 1, at: 15, statuses: vec![Saved] }];
-    assert_eq!(broken(&[brief(), hit(20, 1), miss(30)]), []);
-    assert_eq!(broken(&[brief(), miss(20), hit(30, 1)]), [Rule::StaleValue]);
-    assert_eq!(broken(&[brief(), miss(20), put(2, 30, Saved), miss(40)]), [Rule::Vanished]);
+    let over = 1_000_020;
+    assert_eq!(broken(&[brief(), hit(20, 1), miss(over)]), []);
+    assert_eq!(broken(&[brief(), hit(20, 1), miss(30)]), [Rule::Vanished]);
+    assert_eq!(broken(&[brief(), miss(over), hit(over + 10, 1)]), [Rule::StaleValue]);
+    assert_eq!(broken(&[brief(), miss(over), put(2, over + 10, Saved), miss(over + 20)]), [Rule::Vanished]);
     assert_eq!(broken(&[brief(), hit(30_000_000, 1)]), [Rule::StaleValue]);
 }
 

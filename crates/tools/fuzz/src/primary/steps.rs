@@ -72,11 +72,17 @@ fn save(world: &mut World, draw: &mut Draw) {
     };
     let objects = (first..end).map(&mut block).collect();
     let lent = world.disks.iter().find(|disk| disk.principal == Principal::Tenant(world.clients[client].tenant));
+    let own_disk = match client < HONEST_CLIENTS {
+        true => lent.map(|disk| disk.id),
+        false => Some(draw.of(&disk_ids(world))),
+    };
+    // Otherwise the small disks would get nothing beside the large ones.
+    let avoided = if draw.0.random() { &world.disks[..LARGE_DISKS] } else { &[] };
     let reserve = Reserve {
         objects,
         copies: draw.of(&[1, 1, 1, 2]),
-        own_disk: lent.map(|disk| disk.id).filter(|_| draw.0.random_ratio(1, 4)),
-        avoid: Vec::new(),
+        own_disk: own_disk.filter(|_| draw.0.random_ratio(1, 4)),
+        avoid: avoided.iter().map(|disk| disk.id).collect(),
         hold_ms: draw.of(&[50, 1000, 30_000]),
         ttl_s: draw.of(&[0, 0, 0, 0, 0, 1]),
         pin: draw.0.random_ratio(1, 10),
