@@ -71,6 +71,11 @@ def fail_over(cluster, page):
     expect(page.locator("#masters li", has_text=old.address)).to_contain_text("unreachable")
     expect(page.locator("#masters li", has_text=cluster.primary().address)).to_contain_text("primary")
     expect(page.locator("#headline")).to_contain_text(f"master {old.address} is unreachable")
+    new = cluster.primary().address
+    expect(page.locator("#headline")).to_contain_text(f"Primary {new}")
+    expect(page.locator("#headline")).to_contain_text("no master to spare")
+    expect(page.locator("#takeover")).to_contain_text(f"{new} took over from {old.address}")
+    expect(page.locator("#takeover")).to_contain_text("If it fails too, the cache stops until a master returns.")
 
 
 def test_the_page_outlives_the_master_that_served_it(start, stack, page):

@@ -60,7 +60,12 @@ fn why_no_primary(waiting_for: &[Address]) -> String {
 }
 
 fn unreachable(masters: &[Address]) -> ClusterStatus {
-    let master = |address: &Address| MasterStatus { address: address.clone(), role: Role::Unreachable, voter: true };
+    let master = |address: &Address| MasterStatus {
+        address: address.clone(),
+        role: Role::Unreachable,
+        voter: true,
+        version: None,
+    };
     ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
 }
 
@@ -74,23 +79,31 @@ fn render(status: &ClusterStatus) -> String {
         let fullness = format!("{} of {} used ({})", size(used), size(capacity), percent(used, capacity));
         parts[0] += &format!("\n{fullness}, compression {ratio}");
     }
+    parts.extend(takeover(status));
     parts.extend(clients(status));
     if !status.problems.is_empty() {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
         parts.push(output::table(&lines.collect::<Vec<_>>()));
     }
-    let mut masters = vec![header("MASTER ROLE")];
+    let mut masters = vec![header("MASTER ROLE VERSION")];
     masters.extend(status.masters.iter().map(|master| {
         let role = format!("{:?}{}", master.role, if master.voter { "" } else { ", no vote" });
-        vec![master.address.to_string(), role.to_lowercase()]
+        vec![master.address.to_string(), role.to_lowercase(), version(&master.version)]
     }));
-    let mut disks =
-        vec![header("NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES")];
+    let mut disks = vec![header(
+        "NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES VERSION",
+    )];
     disks.extend(status.namespaces.iter().map(|disk| {
         let names = [disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state(disk)];
         let numbers = [disk.generation.to_string(), disk.objects.to_string(), size(disk.used), size(disk.capacity)];
         let load = [disk.load.send, disk.load.receive, disk.load.read, disk.load.write].map(gauge);
-        names.into_iter().chain(numbers).chain([percent(disk.used, disk.capacity)]).chain(load).collect()
+        names
+            .into_iter()
+            .chain(numbers)
+            .chain([percent(disk.used, disk.capacity)])
+            .chain(load)
+            .chain([version(&disk.version)])
+            .collect()
     }));
     let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME")];
     tenants.extend(status.tenants.iter().map(|tenant| {
@@ -100,6 +113,20 @@ fn render(status: &ClusterStatus) -> String {
     }));
     parts.extend([masters, disks, tenants].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
     parts.join("\n\n")
+}
+
+fn takeover(status: &ClusterStatus) -> Option<String> {
+    let (primary, takeover) = (status.primary.as_ref()?, status.takeover.as_ref()?);
+    let ago = kvkeep_units::format_duration(Duration::from_secs(takeover.seconds_ago.into()));
+    let next = match takeover.has_successor {
+        true => "If it fails too, another master will take over.",
+        false => "If it fails too, the cache stops until a master returns.",
+    };
+    Some(format!("{primary} took over from {} {ago} ago, and is serving. {next}", takeover.from))
+}
+
+fn version(version: &Option<String>) -> String {
+    version.clone().unwrap_or_else(|| "-".into())
 }
 
 /// What clients have lately got, and what limits that.

@@ -153,6 +153,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         seen: None,
         path: String::new(),
         problems: Vec::new(),
+        version: String::new(),
     };
     let answer = rival.say(ToMaster::Node(before.id, NodeMessage::Mount(takeover)));
     assert_eq!(answer, FromMaster::Node(before.id, NodeOrder::Refused(MountRefusal::NotAllowed)));

@@ -300,3 +300,24 @@ fn puts_go_through_the_standbys_and_round_one_that_is_frozen() -> Result<()> {
     }
     rig.finish()
 }
+
+#[test]
+fn status_says_that_a_failover_worked_what_another_would_do_and_what_each_process_runs() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let old = rig.primary()?;
+    rig.masters[old].kill();
+    rig.wait_ready()?;
+    let new = rig.primary()?;
+    let took_over = format!("{} took over from {} ", rig.masters[new].address, rig.masters[old].address);
+    let says = |rig: &Rig, words: &str| eventually(words, || Ok(rig.run(&["status"]).succeeds().contains(words)));
+    says(&rig, &took_over)?;
+    says(&rig, "and is serving. If it fails too, the cache stops until a master returns.")?;
+
+    rig.revive()?;
+    says(&rig, "and is serving. If it fails too, another master will take over.")?;
+    eventually("three masters and a disk to show their version", || {
+        let status = rig.run(&["status"]).succeeds();
+        Ok(status.lines().filter(|line| line.trim_end().ends_with(kvkeep_protocol::VERSION)).count() == 4)
+    })?;
+    rig.finish()
+}

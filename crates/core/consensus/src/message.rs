@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kvkeep_protocol::{Address, ClusterId};
+use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES};
 
 use crate::{
     LogIndex, MAX_MASTERS,
@@ -41,6 +41,8 @@ pub(crate) enum Body {
     Hello {
         /// The members that it does not hear.
         unheard: BTreeSet<Address>,
+        /// The release that it runs.
+        version: String,
         /// Where its membership is in its log, if that makes it a voter.
         voter_since: Position,
     },
@@ -114,7 +116,9 @@ impl PeerMessage {
         let within_term = |position: &Position| position.is_valid() && position.term <= self.term;
         self.term < MAX_NUMBER
             && match &self.body {
-                Body::Hello { unheard, .. } => unheard.len() <= MAX_MASTERS,
+                Body::Hello { unheard, version, .. } => {
+                    unheard.len() <= MAX_MASTERS && version.len() <= MAX_VERSION_BYTES
+                }
                 Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
                 Body::Force { survivors } => (1..=MAX_MASTERS).contains(&survivors.len()),

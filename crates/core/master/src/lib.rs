@@ -28,6 +28,7 @@ mod slow_disks;
 mod snapshot;
 mod snapshotting;
 mod status;
+mod succession;
 mod tenant_names;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
@@ -74,6 +75,7 @@ pub struct Master {
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
+    succession: succession::Succession,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
     forced_at_start: u32,
@@ -113,6 +115,7 @@ impl Master {
             problem_log: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
+            succession: Default::default(),
             tenant_names: Default::default(),
             seed,
             clock: Default::default(),
@@ -186,6 +189,9 @@ impl Master {
             lead.iter().for_each(|command| self.out.propose(command));
         } else {
             self.clock.follow(now, &self.lookups.read());
+            if let Some(primary) = self.consensus.primary().filter(|&primary| *primary != self.config.consensus.me) {
+                self.succession.follows(primary);
+            }
         }
         let time = clock::Reading { unix_s: self.clock.read(now), wall_unix_s };
         if mem::replace(&mut self.time, time).unix_s != time.unix_s {

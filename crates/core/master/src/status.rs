@@ -94,6 +94,7 @@ impl Master {
         {
             master.role = admin::Role::Standby;
         }
+        let problems = self.problems(catalog);
         ClusterStatus {
             cluster: group.cluster,
             epoch: catalog.epoch(),
@@ -102,7 +103,8 @@ impl Master {
             objects: catalog.objects(),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
-            problems: self.problems(catalog),
+            takeover: primary.and_then(|_| self.succession.takeover(self.time.unix_s, &masters, &problems)),
+            problems,
             masters,
             waiting_for: group.waiting_for,
             withholding: !catalog.doubts().awaited.is_empty(),

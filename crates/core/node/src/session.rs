@@ -142,7 +142,15 @@ impl Node {
         };
         let Session { instance, replaces, .. } = self.session;
         let (seen, path, problems) = (self.superblock.mark, self.config.path.clone(), self.session.problems.clone());
-        self.send(NodeMessage::Mount(Mount { instance, replaces, disk, seen, path, problems }));
+        self.send(NodeMessage::Mount(Mount {
+            instance,
+            replaces,
+            disk,
+            seen,
+            path,
+            problems,
+            version: kvkeep_protocol::VERSION.into(),
+        }));
     }
 
     /// Mounts as a new instance, so that the primary asks for a report and releases what it does not know.

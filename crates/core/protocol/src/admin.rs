@@ -64,6 +64,8 @@ pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
     pub epoch: Epoch,
     pub primary: Option<Address>,
+    /// How the primary came to lead, if it saw another master lead before.
+    pub takeover: Option<Takeover>,
     /// The last log position applied.
     pub position: u64,
     pub objects: u64,
@@ -89,6 +91,14 @@ pub struct ClusterStatus {
     pub saturated: Vec<Saturation>,
 }
 
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Takeover {
+    pub from: Address,
+    pub seconds_ago: u32,
+    /// Whether another master could take over in turn.
+    pub has_successor: bool,
+}
+
 /// One kind of link or drive, of which some are full.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Saturation {
@@ -103,6 +113,8 @@ pub struct MasterStatus {
     pub address: Address,
     pub role: Role,
     pub voter: bool,
+    /// The release that it runs, if it can be heard.
+    pub version: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -119,6 +131,8 @@ pub struct NamespaceStatus {
     pub id: NamespaceId,
     pub address: Address,
     pub host: String,
+    /// The release that its node or lender runs, while that is connected.
+    pub version: Option<String>,
     pub state: NamespaceState,
     pub generation: MountGeneration,
     /// Bytes that can hold bodies.
@@ -156,6 +170,7 @@ impl NamespaceStatus {
             id,
             address: disk.address.clone(),
             host: disk.host.clone(),
+            version: None,
             state: NamespaceState::Quarantined,
             generation: MountGeneration(0),
             capacity: disk.geometry.data.length,

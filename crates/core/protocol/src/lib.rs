@@ -29,3 +29,6 @@ pub use ids::*;
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
 pub use time::{Time, time_for};
+
+/// This release. Releases that share a version of the wire may run together.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_TENANT_BYTES: usize = 64;
+/// Of a peer's [`VERSION`](crate::VERSION).
+pub const MAX_VERSION_BYTES: usize = 64;
 pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 /// Keys in one request. Clients split longer calls.
 pub const MAX_BATCH: usize = 1024;

@@ -135,6 +135,8 @@ pub struct Mount {
     pub path: String,
     /// What is wrong with the node's other disks, which can't speak for themselves.
     pub problems: Vec<Problem>,
+    /// The release that the node runs.
+    pub version: String,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

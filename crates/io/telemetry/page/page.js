@@ -77,8 +77,8 @@ function drawMasters({ masters, epoch }, live) {
     const role = views.get(`http://${address}`)?.status.masters.find((own) => own.address === address)?.role;
     return role ?? (servedByWatch ? "unknown" : "unreachable");
   };
-  const item = ({ address, role, voter }) =>
-    keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), voter ? "" : "no vote"));
+  const item = ({ address, role, voter, version }) =>
+    keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), voter ? "" : "no vote ", element("span", "quiet", version ?? "")));
   show("masters", ...masters.map(item));
   show("epoch", `epoch ${epoch}`);
 }
@@ -96,12 +96,14 @@ function health({ primary, problems, namespaces, saturated }) {
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
     if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
     if (/^master_(unreachable|recovering)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
+    if (kind === "no_failover") return "no master to spare";
     if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");
   });
   const bySubject = groupBy(problems, "subject");
+  const leader = problems.some(({ kind }) => /^master_|^no_failover$/.test(kind)) ? `. Primary ${primary}` : "";
   const serves = namespaces.some((disk) => isServing(disk, bySubject));
-  return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}`];
+  return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}${leader}`];
 }
 
 function headline(view) {
@@ -113,6 +115,11 @@ function headline(view) {
   return ["down", `No primary${awaited.length ? `: waiting for ${awaited.join(", ")}` : ""}`];
 }
 
+function describeTakeover({ primary, takeover }) {
+  const next = takeover.has_successor ? "another master will take over" : "the cache stops until a master returns";
+  return `${primary} took over from ${takeover.from} ${age(1000 * takeover.seconds_ago)} ago, and is serving. If it fails too, ${next}.`;
+}
+
 function drawHeader(view, live) {
   const [tone, text] = headline(view);
   if (byId("headline").textContent !== text) {
@@ -122,6 +129,9 @@ function drawHeader(view, live) {
   const problems = view?.status.problems.map(({ message }) => message) ?? [];
   const more = problems.length > MAX_PROBLEMS ? [`And ${count(problems.length - MAX_PROBLEMS)} more.`] : [];
   show("problems", ...[...problems.slice(0, MAX_PROBLEMS), ...more].map((message) => element("li", "", message)));
+  const tookOver = Boolean(live && view.status.takeover);
+  byId("takeover").hidden = !tookOver;
+  show("takeover", tookOver ? describeTakeover(view.status) : "");
   byId("stale").hidden = live;
   const how = lastLive ? `they are ${age(Date.now() - lastLive.time)} old` : "no primary has confirmed them";
   show("stale", live ? "" : `These figures are stale: ${how}.`);

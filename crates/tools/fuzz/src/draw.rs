@@ -96,7 +96,15 @@ impl Draw {
         let mark = Mark { epoch: Epoch(self.number() as u32), position: self.number(), nonce: self.number() };
         let (seen, replaces) = (self.0.random_bool(0.1).then_some(mark), self.0.random_bool(0.9).then_some(replaces));
         let problems = self.many(|_| Problem::new("lie", "", String::new()));
-        Mount { instance: self.id(3), replaces, disk, seen, path: self.of(&["", "/disk"]).into(), problems }
+        Mount {
+            instance: self.id(3),
+            replaces,
+            disk,
+            seen,
+            path: self.of(&["", "/disk"]).into(),
+            problems,
+            version: String::new(),
+        }
     }
 
     pub fn node_message(&mut self, mount: MountGeneration, tenants: &[TenantId], nowhere: &Address) -> NodeMessage {

@@ -208,6 +208,7 @@ impl Bench {
                 seen: None,
                 path: "disk".into(),
                 problems: Vec::new(),
+                version: String::new(),
             };
             bench.tell_as_node(id.into(), NodeMessage::Mount(mount));
         }

@@ -22,7 +22,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, Time,
+    Address, ClusterId, Time, VERSION,
     probe::{self, Guard},
 };
 use raft::Raft;
@@ -90,6 +90,7 @@ struct Peer {
     /// From its last `Hello`. Until the first, it may have been a voter in any term.
     unheard: BTreeSet<Address>,
     voter_since: Position,
+    version: Option<String>,
 }
 
 impl Peer {
@@ -105,6 +106,7 @@ impl Peer {
             hung_up: false,
             unheard,
             voter_since,
+            version: None,
         }
     }
 }
@@ -178,9 +180,10 @@ impl Consensus {
         let PeerMessage { term, sender, to_boot, body, .. } = message;
         let for_this_boot = to_boot == self.me.boot;
         match body {
-            Body::Hello { unheard, voter_since } => {
+            Body::Hello { unheard, version, voter_since } => {
                 let peer = self.peers.get_mut(from).expect("it was admitted");
                 (peer.unheard, peer.voter_since) = (unheard, voter_since);
+                peer.version = Some(version);
             }
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
@@ -283,6 +286,7 @@ impl Consensus {
         let since = self.log().position(self.membership_index()).unwrap_or(self.log().base());
         let hello = Body::Hello {
             unheard,
+            version: VERSION.into(),
             voter_since: if self.members.is_voter(&self.config.me) { since } else { Position::default() },
         };
         for who in self.peers() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kvkeep_protocol::{
-    Address, ClusterId,
+    Address, ClusterId, VERSION,
     admin::{MasterStatus, Problem, Role},
 };
 
@@ -88,6 +88,7 @@ impl Consensus {
             address: who.clone(),
             role: self.role(who),
             voter: self.members.is_voter(who),
+            version: self.version(who),
         };
         let recovered = |who: &Address| self.standing(who).is_some_and(|standing| !standing.recovering);
         let stuck = self.primary().is_none() && !self.members.has_quorum(recovered);
@@ -135,6 +136,13 @@ impl Consensus {
         self.is_reachable(who).then_some(standing)
     }
 
+    fn version(&self, who: &Address) -> Option<String> {
+        if *who == self.config.me {
+            return Some(VERSION.into());
+        }
+        self.peers.get(who).filter(|_| self.is_reachable(who))?.version.clone()
+    }
+
     fn role(&self, who: &Address) -> Role {
         match self.standing(who) {
             None => Role::Unreachable,
@@ -169,7 +177,7 @@ impl Consensus {
             }
         };
         Some(format!(
-            "the group could not fail over: {}",
+            "If the primary fails now, no other master can take over, and the cache stops until one returns: {}.",
             Vec::from_iter(standbys.iter().filter_map(trouble)).join(", ")
         ))
     }

@@ -343,7 +343,11 @@ fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
     assert_eq!(world.consensus(primary).status().problems, []);
     world.cut.insert((one, other));
     world.run(1000);
-    let expected = format!("the group could not fail over: {} does not hear {}", address(other), address(one));
+    let expected = format!(
+        "If the primary fails now, no other master can take over, and the cache stops until one returns: {} does not hear {}.",
+        address(other),
+        address(one)
+    );
     assert_eq!(world.consensus(primary).status().problems[0].message, expected);
 }
 

@@ -579,6 +579,7 @@ impl Primary {
     pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
         let namespace = &self.namespaces[number];
         status.state = namespace.state();
+        status.version = namespace.link.and_then(|link| self.mounts.version(link));
         status.silent = namespace.silent || namespace.health.is_down();
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
         status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };

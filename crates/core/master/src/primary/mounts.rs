@@ -12,6 +12,7 @@ use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
     admin::Problem,
     data::GrantKey,
+    limits::MAX_VERSION_BYTES,
     mount::{Mount, MountRefusal, NodeOrder},
     probe::{self, Guard},
 };
@@ -57,13 +58,15 @@ pub(super) struct Mounts {
     ahead: BTreeMap<NamespaceId, MountRequest>,
     /// What each node says is wrong with its other disks.
     node_problems: BTreeMap<ConnectionId, Vec<Problem>>,
+    /// The release of each node and lender that has mounted.
+    versions: BTreeMap<ConnectionId, String>,
     secret: [u8; 32],
 }
 
 impl Mounts {
     pub fn new(secret: [u8; 32]) -> Self {
         let (undecided, contenders, in_log, ahead, node_problems) = Default::default();
-        Self { undecided, contenders, in_log, ahead, node_problems, secret }
+        Self { undecided, contenders, in_log, ahead, node_problems, versions: BTreeMap::new(), secret }
     }
 
     pub fn grant_key(&self, mounted: &Mounted) -> GrantKey {
@@ -199,6 +202,7 @@ impl Mounts {
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
         }
+        self.versions.insert(connection, request.mount.version);
         namespaces.link(cx.now, number, connection);
         let fence = NodeOrder::Fence { mark: cx.catalog.mark(), mount: mounted.mount, key: self.grant_key(mounted) };
         cx.out.order(connection, id, fence);
@@ -215,9 +219,14 @@ impl Mounts {
     pub fn closed(&mut self, closed: &BTreeSet<ConnectionId>) {
         self.undecided.retain(|(connection, _)| !closed.contains(connection));
         self.contenders.retain(|contender| !closed.contains(&contender.request.connection));
+        self.versions.retain(|connection, _| !closed.contains(connection));
         self.node_problems.retain(|connection, _| !closed.contains(connection));
         // That a node's disk is ahead stays true after the node has gone.
         self.ahead.retain(|_, ahead| ahead.owner.is_none() || !closed.contains(&ahead.connection));
+    }
+
+    pub fn version(&self, link: ConnectionId) -> Option<String> {
+        self.versions.get(&link).cloned()
     }
 
     pub fn is_ahead(&self, id: NamespaceId) -> bool {
@@ -245,6 +254,7 @@ fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> 
     }
     if !disk.geometry.is_valid()
         || disk.host.len().max(disk.address.as_str().len()) > MAX_LABEL_BYTES
+        || request.mount.version.len() > MAX_VERSION_BYTES
         || path.len() > MAX_TEXT_BYTES
         || problems.len() > Problem::MOST_PER_NODE
         || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)

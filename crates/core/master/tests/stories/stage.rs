@@ -142,6 +142,7 @@ impl Stage {
             seen: None,
             path: "disk".into(),
             problems: Vec::new(),
+            version: String::new(),
         };
         let link = ConnectionId(0);
         self.nodes.insert(

@@ -26,7 +26,15 @@ impl Disk {
         let host = format!("node-{number}");
         let disk = mount::Disk { address: format!("{host}:1").as_str().into(), host, geometry, write_budget: None };
         let instance = InstanceId::new(1 + number as u64, 0);
-        let mount = Mount { instance, replaces: None, disk, seen: None, path: "/disk".into(), problems: Vec::new() };
+        let mount = Mount {
+            instance,
+            replaces: None,
+            disk,
+            seen: None,
+            path: "/disk".into(),
+            problems: Vec::new(),
+            version: String::new(),
+        };
         Self {
             id: number.into(),
             principal,
