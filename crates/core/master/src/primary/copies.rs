@@ -170,6 +170,11 @@ impl Copies {
     ) -> Result<(), Reserved> {
         let (catalog, tenant) = (cx.catalog, name.tenant);
         let Some(record) = catalog.holder(name) else { return Ok(()) };
+        if catalog.doubts().is_lost_for(tenant) {
+            // By its own lender's word, none of this tenant's objects may be served or copied. They must not hold up a drain.
+            draining_copy(cx, name).into_iter().for_each(|slot| propose_drop(cx, name, slot, Cause::Evicted));
+            return Ok(());
+        }
         let (required, bytes) = (usize::from(record.terms().copies), record.footprint());
         let mut found = Found::of(catalog, namespaces, name);
         drop_surplus(cx, name, &mut found.readable, required);
@@ -312,7 +317,7 @@ impl Copies {
 /// An object's copies.
 #[derive(Default)]
 struct Found {
-    /// The disks that hold one, and are neither dormant nor draining.
+    /// The disks that hold one, and are neither dormant nor draining. Only one of each host counts.
     lasting: Vec<NamespaceNumber>,
     readable: Vec<Slot>,
     /// Where those can be read.
@@ -325,7 +330,8 @@ impl Found {
         for slot in catalog.copies(name) {
             let home = catalog.namespace_of(slot);
             let mounted = &catalog.namespace(home).mounted;
-            if !mounted.is_dormant() && !mounted.draining {
+            let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
+            if !mounted.is_dormant() && !mounted.draining && !found.lasting.iter().any(has_same_host) {
                 found.lasting.push(home);
             }
             if let Visibility::Visible(serving) = namespaces[home].visibility() {
@@ -379,7 +385,11 @@ fn drop_surplus(cx: &mut Context, name: Name, readable: &mut [Slot], required: u
 
 pub(super) fn propose_surplus(cx: &mut Context, name: Name, slot: Slot) {
     probe::reached("master: dropped a surplus copy");
+    propose_drop(cx, name, slot, Cause::Surplus);
+}
+
+fn propose_drop(cx: &mut Context, name: Name, slot: Slot, cause: Cause) {
     let namespace = cx.catalog.namespace(cx.catalog.namespace_of(slot)).mounted.id;
     let copies = vec![CopyName { name, copy: cx.catalog.record(slot).copy_id() }];
-    cx.out.propose(&Command::Drop { namespace, cause: Cause::Surplus, copies });
+    cx.out.propose(&Command::Drop { namespace, cause, copies });
 }

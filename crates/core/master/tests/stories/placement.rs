@@ -341,3 +341,23 @@ fn a_put_may_be_declined_after_the_disk_that_was_making_room_for_it_is_forgotten
     waiting.own_disk = None;
     assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Declined);
 }
+
+#[test]
+fn a_drain_ends_though_an_objects_other_two_copies_share_a_host() {
+    let mut stage = Stage::with_nodes(2);
+    let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &twice);
+    // While disk 0 is away, its copy is made again on another disk of the same host.
+    stage.add_node(2.into());
+    stage.node(2).mount.disk.host = stage.node(0).mount.disk.host.clone();
+    stage.restart_node(2.into());
+    stage.node(0).beating = false;
+    stage.pass_ms(12_000);
+    stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
+    stage.node(0).beating = true;
+    stage.restart_node(0.into());
+    stage.add_node(3.into());
+    stage.pass_ms(10_000);
+    let objects = [0, 1, 2, 3].map(|disk| stage.namespace(disk).objects);
+    assert!(matches!(objects, [1, 0, 0, 1] | [0, 0, 1, 1]), "{objects:?}");
+}

@@ -160,7 +160,11 @@ impl Judge {
             Cause::Evicted => {
                 // The eviction of one copy takes the others, and one of those may be on a lent disk.
                 let may_be_lent = record.terms().copies > 1 || disk.is_none_or(|disk| disk.owner.is_some());
-                !self.has_room || heir.is_some() || may_be_lent || self.with_quota.contains(&name.tenant)
+                !self.has_room
+                    || heir.is_some()
+                    || may_be_lent
+                    || self.with_quota.contains(&name.tenant)
+                    || self.catalog.doubts().is_lost_for(name.tenant)
             }
             // A liar commits what it never wrote, and may shrink the disk that it lends.
             Cause::Lost(_) | Cause::Corrupt => is_tampered || name.tenant == LIAR,

@@ -96,7 +96,12 @@ fn begin(draw: &mut Draw) -> World {
         let small = draw.of(&[64 << 10, 8 << 20, 200 << 20]);
         let bytes = if has_room && number < LARGE_DISKS { 8 << 40 } else { small };
         let max_extents = if has_room { 1 << 20 } else { draw.of(&[8, 1 << 20]) };
-        Disk::new(number as u128, principal, bytes, max_extents)
+        let mut disk = Disk::new(number as u128, principal, bytes, max_extents);
+        if number == LARGE_DISKS {
+            // One host has two disks.
+            disk.mount.disk.host = "node-0".into();
+        }
+        disk
     };
     let disks = (0..=LYING_NODE).map(disk).collect();
     let mut judge = Judge::new(has_room);
@@ -140,6 +145,25 @@ fn check_recovery(world: &mut World) {
         assert!(nodes.all(|disk| disk.state == NamespaceState::Open), "a disk stays shut: {status:?}");
         check_a_put_is_saved(world);
     }
+    if world.judge.has_room {
+        check_a_drain_ends(world);
+    }
+}
+
+fn check_a_drain_ends(world: &mut World) {
+    let namespace = world.disks[LENT_DISK - 1].id;
+    world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Drain { namespace, on: true }));
+    // An expired object is not moved. It waits for the next sweep.
+    let is_empty = |world: &World| {
+        world.host.master.status().namespaces.iter().all(|disk| disk.id != namespace || disk.is_empty())
+    };
+    for _ in 0..15 {
+        if is_empty(world) {
+            return;
+        }
+        world.pass(Duration::from_secs(1));
+    }
+    panic!("a drain never ends: {:?}", world.host.master.status());
 }
 
 fn check_a_put_is_saved(world: &mut World) {
