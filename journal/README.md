@@ -12,6 +12,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Importing occupancy](importing-occupancy.md) | How does a new primary know which space is free? |
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
+| | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |
@@ -50,6 +51,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
 | | [Hit rate](hit-rate.md) | How does a prompt count once? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
+| | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
 | | [Audit](audit.md) | Do recorded histories bear the promises out? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |

@@ -68,3 +68,5 @@ first, which protects two containers that share both. The address is no evidence
 A disk was forgotten once a new one came up at its host and path. A node whose drive had failed to mount made its file in the
 empty mount point, at that very path, so the drive came back to no records. We first only warned of it in the docs. A disk's
 path now marks its mount point, which must match too. Test: `a_file_in_an_empty_mount_point_does_not_replace_its_drive`.
+
+That was not enough, and neither was a shared address or path as proof of a holder's death. [No guess drops data](no-guess-drops-data.md) replaces both rules.

@@ -112,8 +112,8 @@ fn a_voter_whose_release_came_inside_a_snapshot_is_offered_a_rejoin() {
     (0..3).for_each(|master| world.kill(master));
     world.masters[2].folder = MemoryFolder::default();
     (0..3).for_each(|master| world.start(master));
-    // Only an append is this long.
-    world.wait_until("a winner", |world| world.in_flight().any(|(_, to, bytes)| to == 2 && bytes.len() > 90));
+    let is_append = |bytes: &[u8]| format!("{:?}", borsh::from_slice::<PeerMessage>(bytes)).contains("body: Append {");
+    world.wait_until("a winner", |world| world.in_flight().any(|(_, to, bytes)| to == 2 && is_append(bytes)));
     world.masters[2].frozen = true;
     world.wait_until("a primary", |world| world.primary().is_some());
     world.consensus(world.primary().unwrap()).snapshot_now();
