@@ -54,6 +54,8 @@ pub(crate) const RARE_ON_MASTERS: &[Rare] = &[
     ("kvkeep_consensus_snapshots_failed_total", "", &[]),
     ("kvkeep_master_promotions_total", "", &[]),
     ("kvkeep_master_refused_connections_total", "", &[]),
+    ("kvkeep_master_relayed_requests_total", "", &[]),
+    ("kvkeep_master_repeated_heartbeats_total", "", &[]),
     ("kvkeep_master_shed_requests_total", "", &[]),
 ];
 pub(crate) const RARE_ON_NODES: &[Rare] = &[
