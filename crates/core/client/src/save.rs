@@ -162,10 +162,7 @@ impl Save {
         probe::reached("client: a put started over");
         metrics::counter!("kvkeep_client_restarted_puts_total").increment(1);
         self.abort(cx, index);
-        if let Some(namespace) = avoid.filter(|namespace| !self.avoid.contains(namespace)) {
-            self.avoid.insert(0, namespace);
-            self.avoid.truncate(MAX_AVOIDED);
-        }
+        self.keep_off(avoid);
         self.retry(cx.now, index, obstacle);
     }
 
@@ -197,6 +194,13 @@ impl Save {
         self.reserve = Some((id, indexes));
     }
 
+    fn keep_off(&mut self, disk: Option<NamespaceId>) {
+        if let Some(namespace) = disk.filter(|namespace| !self.avoid.contains(namespace)) {
+            self.avoid.insert(0, namespace);
+            self.avoid.truncate(MAX_AVOIDED);
+        }
+    }
+
     fn reserved(&mut self, cx: &mut Context, indexes: Vec<usize>, answers: Vec<Reserved>) {
         let mut is_cornered = false;
         for (index, answer) in indexes.into_iter().zip(answers) {
@@ -213,6 +217,11 @@ impl Save {
                 Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks) if !self.avoid.is_empty() => {
                     is_cornered = true;
                     self.retry(cx.now, index, self.blocks[index].obstacle.unwrap_or(Cause::NotReady));
+                }
+                // The lent file is another tenant's, so its mount is about to be refused too.
+                Reserved::Refused(why @ NoRoom::AnothersDisk) => {
+                    self.keep_off(cx.own_disk);
+                    self.retry(cx.now, index, Cause::NoRoom(why));
                 }
                 Reserved::Refused(why) => self.settle(index, Cause::NoRoom(why)),
             }

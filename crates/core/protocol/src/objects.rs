@@ -207,6 +207,8 @@ pub enum NoRoom {
     Pinned,
     #[error("the masters have lost history, and wait for `kvkeep recover`")]
     HistoryLost,
+    #[error("the tenant does not lend the disk that the client calls its own")]
+    AnothersDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

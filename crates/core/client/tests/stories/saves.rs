@@ -163,3 +163,15 @@ fn a_resent_reserve_is_written_and_its_commit_names_the_grant() {
     assert_eq!(stage.answer(Reply::Committed(vec![Committed::Saved])), Request::Commit(vec![written]));
     assert_eq!(stage.statuses(call), [Saved]);
 }
+
+#[test]
+fn a_put_goes_elsewhere_if_the_lent_disk_is_anothers() {
+    let mut stage = Stage::new();
+    stage.machine.set_own_disk(Some(2.into()));
+    stage.put(&[100]);
+    stage.answer(Reply::Reserved(vec![Reserved::Refused(NoRoom::AnothersDisk)]));
+    stage.wait_ms(1);
+    let again = stage.answer(Reply::Reserved(vec![granted(1, &[1])]));
+    assert!(matches!(again, Request::Reserve(reserve) if reserve.avoid == [2.into()]));
+    assert_eq!(stage.running.len(), 1);
+}

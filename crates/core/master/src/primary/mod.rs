@@ -216,11 +216,6 @@ impl Primary {
     /// It is `confirmed` if this master is known to have led since the request came.
     fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
         let Reserving { caller, tenant, ref request } = asked;
-        if claims_anothers_disk(cx.catalog, tenant, request) {
-            return cx
-                .out
-                .reply(caller, Reply::Invalid("this tenant does not lend the disk that it calls its own".into()));
-        }
         let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if !held.all().is_empty() && !confirmed {
@@ -232,7 +227,7 @@ impl Primary {
         let own_disk = match cx.now < self.handover.no_grants_until {
             _ if cx.catalog.doubts().is_lost_for(tenant) => Err(Reserved::Refused(NoRoom::HistoryLost)),
             true => Err(Reserved::Later),
-            false => self.own_disk(cx.catalog, request),
+            false => self.own_disk(cx.catalog, tenant, request),
         };
         let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
         let writer = caller.connection;
@@ -258,10 +253,19 @@ impl Primary {
     }
 
     /// A put waits for the disk that its client lends, unless that has failed.
-    fn own_disk(&self, catalog: &Catalog, request: &Reserve) -> Result<Option<NamespaceNumber>, Reserved> {
+    fn own_disk(
+        &self,
+        catalog: &Catalog,
+        tenant: TenantId,
+        request: &Reserve,
+    ) -> Result<Option<NamespaceNumber>, Reserved> {
         let usable = |id: &NamespaceId| !request.avoid.contains(id) && !self.mounts.is_ahead(*id);
         let Some(id) = request.own_disk.filter(usable) else { return Ok(None) };
         let number = catalog.namespace_number(id).ok_or(Reserved::Later)?;
+        // It evicts for its lender whatever room the others have, so it must hold only that tenant's objects.
+        if catalog.namespace(number).mounted.owner != Some(tenant) {
+            return Err(Reserved::Refused(NoRoom::AnothersDisk));
+        }
         let namespace = &self.namespaces[number];
         let is_mounting = (namespace.silent || namespace.serving().is_none()) && namespace.health == Health::Good;
         if is_mounting { Err(Reserved::Later) } else { Ok(Some(number)) }
@@ -611,12 +615,6 @@ impl Primary {
         self.openings.problems(self.last_round, &self.namespaces, problems);
         self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
     }
-}
-
-/// A client's own disk evicts for it whatever room the others have, so it must hold only that tenant's objects.
-fn claims_anothers_disk(catalog: &Catalog, tenant: TenantId, request: &Reserve) -> bool {
-    let named = request.own_disk.and_then(|id| catalog.namespace_number(id));
-    named.is_some_and(|number| catalog.namespace(number).mounted.owner != Some(tenant))
 }
 
 fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {

@@ -313,7 +313,7 @@ fn a_client_that_names_a_disk_it_does_not_lend_is_refused_and_evicts_nothing() {
     stage.add_node(4.into());
     for (client, disk) in [(rival, 0), (CLIENT, 0), (rival, 4)] {
         let reserve = Reserve { own_disk: Some(disk.into()), ..stage.wanted(100, 30 * SMALL) };
-        assert!(matches!(stage.try_ask(client, Request::Reserve(reserve)), Some(Reply::Invalid(_))));
+        assert_eq!(stage.reserve(client, &reserve), Reserved::Refused(NoRoom::AnothersDisk));
     }
     assert_eq!(stage.hits(0..60), 60);
 }
