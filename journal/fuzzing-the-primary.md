@@ -33,6 +33,9 @@ The first version passed with the check of a client's own disk removed, which wa
 huge disks, so that no eviction could be justified. Placement then sent nearly everything there, and the small disks held nothing to evict. Now
 half of the saves avoid the huge disks, and 12 of 1,000 scripts notice. With the check of a message's link removed, 403 do.
 
+The simulator now saves prefixes of up to 20 blocks, which go on to a second node some 500 times in 300 seeds. The first such run found a
+client of an idle cluster holding its lookups back past their deadlines.
+
 ## What it excuses
 
 - A node may mount any node's disk, since drives move between machines. A node's word that history was lost is believed.

@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     data::{Begin, ChunkHeader, DataRequest, FromNode, Read, ToNode, TransferId, Write},
     limits::{BLOCK_BYTES, CHUNK_BYTES},
     mount::{CopyId, NodeMessage, NodeOrder},
-    objects::{Reply, Request, Reserved, Written},
+    objects::{Link, Reply, Request, Reserve, Reserved, Wanted, Written},
     *,
 };
 use kvkeep_test_peer::Peer;
@@ -163,5 +163,48 @@ fn nonsense_on_the_data_path_harms_no_node() {
     }
     assert!(durable > 100 && chunks > 100, "it got only {durable} writes and {chunks} reads through");
     eventually("its transfers to end", || metric(&node, "kvkeep_node_transfers") == 0);
+    assert_unharmed(&mut site);
+}
+
+#[test]
+fn a_prefix_goes_on_from_a_block_that_is_reserved_on_a_disk_since_forgotten() {
+    let mut site = site(3);
+    let rival = RawTenant::new(&site, "rival");
+    let reserve = |depths: std::ops::Range<u16>| {
+        let identity = |depth: u16| rival.identity(&depth.to_string(), 1);
+        let block = |depth: u16| {
+            let link = Link { parent: depth.checked_sub(1).map(|before| identity(before).key), depth, is_last: false };
+            Wanted { identity: identity(depth), footprint: footprint(SIZE as u64), link: Some(link) }
+        };
+        let request =
+            Reserve { objects: depths.map(block).collect(), ..reservation(identity(0), Duration::from_secs(60)) };
+        let Reply::Reserved(answers) = rival.ask(Request::Reserve(request)) else { panic!() };
+        answers
+    };
+    let Reserved::Granted(grants) = reserve(0..1).remove(0) else { panic!() };
+    let gone = &grants[0];
+    site.cluster.nodes.iter_mut().find(|node| node.address == gone.address).unwrap().kill();
+    site.cluster.wait_for("the node to be missed", |status| status.namespaces.iter().any(|disk| disk.silent)).unwrap();
+    site.run(&["forget", &gone.namespace.to_string()]).succeeds();
+
+    // Enough blocks to go on to another node.
+    for answer in reserve(1..20) {
+        assert!(matches!(&answer, Reserved::Granted(grants) if grants[0].namespace != gone.namespace), "{answer:?}");
+    }
+    site.cluster.check_alive().unwrap();
+}
+
+#[test]
+fn a_client_that_calls_a_nodes_disk_its_own_evicts_nothing_there() {
+    let mut site = site(1);
+    site.run(&["quota", "rival", "1GB"]).succeeds();
+    let (rival, disk) = (RawTenant::new(&site, "rival"), site.cluster.status().unwrap().namespaces.remove(0));
+    let size = disk.capacity - disk.used / 2;
+    let request = reservation(Identity { size, ..rival.identity("large", 1) }, Duration::from_secs(1));
+    let reply = rival.ask(Request::Reserve(Reserve { own_disk: Some(disk.id), ..request }));
+    assert!(
+        !matches!(&reply, Reply::Reserved(answers) if matches!(answers[0], Reserved::Granted(_) | Reserved::Later)),
+        "{reply:?}"
+    );
     assert_unharmed(&mut site);
 }

@@ -4,6 +4,8 @@
 //! so each node is another way to lose most of it. It therefore begins on one node, gains others as it grows, and stops
 //! at the square root of their number. On 16 nodes that is `AAAA BBBB CCCC DDDD ABCD ABCD ...`.
 
+use kvkeep_protocol::probe;
+
 /// About the length at which a prefix reaches its full width. Most prompts are shorter, and need less.
 const WIDENING_BLOCKS: usize = 16;
 
@@ -50,6 +52,9 @@ impl<Node: Copy + PartialEq> Stripe<Node> {
         } else if let Some(&longest_ago) = self.nodes.get(self.width - 1) {
             Next::On(longest_ago)
         } else {
+            if !self.nodes.is_empty() {
+                probe::reached("master: a prefix went on to another node");
+            }
             Next::Apart(&self.nodes)
         }
     }

@@ -124,8 +124,10 @@ impl World {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);
         let first = self.rng.random_range(0..popular);
+        // A long prefix goes on to a second node.
+        let longest = if self.rng.random_ratio(1, 16) { 20 } else { 3 };
         let keys: Vec<KeyDigest> =
-            (first..first + self.rng.random_range(1..=3)).map(|key| (key as u128).into()).collect();
+            (first..first + self.rng.random_range(1..=longest)).map(|key| (key as u128).into()).collect();
         let (sizes, prefix) = (keys.iter().map(|&key| self.size_of(key)).collect(), self.rng.random());
         match (self.rng.random_range(0..20), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {

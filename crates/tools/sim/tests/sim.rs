@@ -22,7 +22,11 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
     ] {
         assert!(count(path) > 10_000, "{path}: {}", count(path));
     }
-    for path in ["master: a saturated disk shed an object", "client: left a queue for a shorter one"] {
+    for path in [
+        "master: a saturated disk shed an object",
+        "client: left a queue for a shorter one",
+        "master: a prefix went on to another node",
+    ] {
         assert!(count(path) > 100, "{path}: {}", count(path));
     }
     let struck: std::collections::BTreeSet<_> = reports.iter().flat_map(|report| report.reached.keys()).collect();
