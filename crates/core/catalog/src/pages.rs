@@ -173,6 +173,23 @@ impl Pages {
         prefetch(&self.pages[slot.page()]);
     }
 
+    /// Reads ahead for removing the record.
+    #[inline]
+    pub fn prefetch_removal(&self, slot: Slot) {
+        prefetch_whole(&self.live[slot.page()]);
+    }
+
+    /// Reads ahead for an insert into each list.
+    pub fn prefetch_inserts<'a>(&self, lists: impl Iterator<Item = &'a PageList> + Clone) {
+        let filling = lists.filter_map(|list| list.pages.get(list.filling));
+        filling.clone().for_each(prefetch);
+        for &page in filling.clone() {
+            prefetch(&self.pages[page]);
+            prefetch_whole(&self.live[page]);
+        }
+        filling.for_each(|&page| self.pages[page].rows.prefetch_vacancy(&self.live[page]));
+    }
+
     #[inline]
     pub fn is_occupied(&self, slot: Slot) -> bool {
         self.live.get(slot.page()).is_some_and(|live| live.has(slot.row()))

@@ -3,7 +3,7 @@
 //! In a large catalog nearly every step from a key to its record misses the CPU's cache. Taken one key at a time each
 //! miss waits for the last, at some 300 ns. Taken one step at a time for many keys they overlap, at some 15 ns.
 
-use kvkeep_protocol::Extent;
+use kvkeep_protocol::{Extent, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
@@ -14,7 +14,8 @@ use crate::{Catalog, Command, Name, NamespaceNumber, Place, Slot, TenantNumber};
 pub struct Prefetch {
     /// The ranges that the commands are about to free.
     pub leaving: Vec<(NamespaceNumber, Extent)>,
-    arriving: Vec<(NamespaceNumber, Extent)>,
+    /// Those that they are about to occupy.
+    pub arriving: Vec<(NamespaceNumber, Extent)>,
     saved: Vec<u64>,
     removed: Vec<u64>,
     slots: Vec<Slot>,
@@ -71,6 +72,18 @@ impl Catalog {
         slots.for_each(|slot| self.record(slot).prefetch());
     }
 
+    /// Reads ahead for keys that are probably absent.
+    pub fn prefetch_index(&self, names: impl Iterator<Item = Name>) {
+        let hashes: SmallVec<[_; 64]> =
+            names.filter_map(|name| Some(self.hash(self.tenant_number(name.tenant)?, name.key))).collect();
+        self.index.prefetch(&hashes);
+    }
+
+    #[inline]
+    pub fn prefetch_namespace(&self, number: NamespaceNumber) {
+        self.namespaces.get(number.0 as usize).into_iter().for_each(prefetch_whole);
+    }
+
     /// For commands that are about to be applied.
     pub fn prefetch_for(&self, commands: &[Command], room: &mut Prefetch) {
         let Prefetch { leaving, arriving, saved, removed, slots } = room;
@@ -89,8 +102,13 @@ impl Catalog {
         self.index.prefetch(saved);
         slots.clear();
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
+        arriving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));
+        self.prefetch_records(slots.iter().copied());
+        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
+        self.pages.prefetch_inserts(arriving.iter().map(|&(home, _)| &self.namespace(home).list));
         leaving.clear();
         leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
+        leaving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));
         let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
         Occupied::prefetch(ranges);
     }

@@ -120,6 +120,12 @@ impl Rows {
         FrozenRows { cells: self.cells.clone(), live }
     }
 
+    /// Asks for the row that a write will take, unless a view reads it.
+    pub fn prefetch_vacancy(&self, live: &RowSet) {
+        prefetch(&*self.cells);
+        live.first_absent().and_then(|row| self.cells.get(row)).into_iter().for_each(prefetch_whole);
+    }
+
     /// Asks for what a freeze or a write looks at first. The reference count lies just before the cells.
     pub fn prefetch(&self) {
         prefetch(&*self.cells);

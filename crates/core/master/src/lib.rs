@@ -68,6 +68,7 @@ pub struct Master {
     news: bool,
     /// On a primary, the latest purge that the connections have been told of.
     notified_purge: Option<ExtentGeneration>,
+    group: requests::Group,
     /// Room for applying an entry.
     commands: Vec<Command>,
     prefetch: Prefetch,
@@ -109,6 +110,7 @@ impl Master {
             briefed: None,
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
+            group: Default::default(),
             commands: Vec::new(),
             prefetch: Prefetch::default(),
             changes: Vec::new(),
@@ -225,6 +227,7 @@ impl Master {
             let hits = self.lookups.take_hits();
             self.as_primary(now, |primary, cx| primary.used(cx, &hits));
         }
+        self.serve_group(now);
         self.drain_consensus(now, watch)?;
         if self.as_primary(now, |primary, cx| primary.flush(cx)).is_none() {
             self.ranking.begin_turn(now, self.config.least_policy_turn, &mut self.out.effects);

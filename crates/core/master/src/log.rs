@@ -83,7 +83,7 @@ impl Master {
             if weight >= PREFETCHED_KEYS || commands.peek().is_none() {
                 catalog.prefetch_for(&group, &mut self.prefetch);
                 match &self.role {
-                    Role::Primary(primary) => primary.prefetch(&group, &self.prefetch.leaving),
+                    Role::Primary(primary) => primary.prefetch_commands(&group, &self.prefetch),
                     _ => self.ranking.prefetch_told(catalog, &group),
                 }
                 group.drain(..).for_each(|command| self.apply(now, catalog, position, &command));

@@ -1,6 +1,6 @@
 //! Who may ask for what. Each message is judged by its connection's principal, never by what it says of itself.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use kvkeep_catalog::Command;
 use kvkeep_consensus::Refused;
@@ -14,6 +14,24 @@ use kvkeep_protocol::{
 };
 
 use crate::{Master, context::Caller, primary::Primary, role::Role};
+
+/// Requests are served once they name this many keys, or at the next flush. That is enough for their cache misses to
+/// overlap, and few enough for what was fetched to stay cached.
+const GROUPED_KEYS: usize = 64;
+
+/// A tenant's request, other than a lookup.
+pub(crate) struct Asked {
+    pub caller: Caller,
+    pub tenant: TenantId,
+    pub request: Request,
+}
+
+/// Requests that have yet to be served, in order.
+#[derive(Default)]
+pub(crate) struct Group {
+    requests: Vec<Asked>,
+    keys: usize,
+}
 
 impl Master {
     pub fn receive(&mut self, now: Time, connection: ConnectionId, message: ToMaster) {
@@ -77,17 +95,35 @@ impl Master {
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read(), tenant, reads);
             }
-            let answered = !matches!(
-                request,
-                Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_) | Request::Unsaved(_)
-            );
-            if self.as_primary(now, |primary, cx| primary.request(cx, caller, tenant, request)).is_none() && answered {
-                self.out.reply(caller, Reply::NotPrimary);
+            self.group.keys += request.batch_len().max(1);
+            self.group.requests.push(Asked { caller, tenant, request });
+            if self.group.keys >= GROUPED_KEYS {
+                self.serve_group(now);
             }
         }
     }
 
+    pub(crate) fn serve_group(&mut self, now: Time) {
+        if self.group.requests.is_empty() {
+            return;
+        }
+        let mut requests = mem::take(&mut self.group).requests;
+        self.as_primary(now, |primary, cx| {
+            primary.prefetch_requests(cx, &requests);
+            requests.drain(..).for_each(|asked| primary.request(cx, asked));
+        });
+        // Any that are left came to a standby.
+        for Asked { caller, request, .. } in requests.drain(..) {
+            if !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_) | Request::Unsaved(_))
+            {
+                self.out.reply(caller, Reply::NotPrimary);
+            }
+        }
+        self.group.requests = requests;
+    }
+
     fn admin(&mut self, now: Time, connection: ConnectionId, request: RequestId, body: AdminRequest) {
+        self.serve_group(now);
         let caller = Caller { connection, request };
         let begun = match (body, &self.role) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),

@@ -26,6 +26,10 @@ impl Releases {
         self.queued.len() == self.batch
     }
 
+    pub fn prefetch(&self) {
+        self.queued.last().into_iter().for_each(kvkeep_protocol::prefetch);
+    }
+
     pub fn append(&mut self, mut copies: Vec<ExtentGeneration>) {
         copies.append(&mut self.queued);
         self.queued = copies;

@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     data::{Grant, GrantKey},
     limits::MAX_EXTENTS,
     objects::CopyAt,
+    prefetch,
     probe::{self, Guard},
 };
 use kvkeep_space::FreeMap;
@@ -55,6 +56,11 @@ impl Serving {
 
     pub fn free_bytes(&self) -> u64 {
         self.free.free_bytes()
+    }
+
+    /// Asks for what a grant touches when it begins or ends, beside the free map.
+    pub(crate) fn prefetch_grants(&self) {
+        self.grants.back().into_iter().for_each(prefetch);
     }
 
     pub fn live_grants(&self) -> usize {

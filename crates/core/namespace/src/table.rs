@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use kvkeep_catalog::{Catalog, Confirmed, CopyName, Mounted, NamespaceNumber, Removal, Verdict};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, NamespaceId, Time,
+    ConnectionId, Extent, ExtentGeneration, NamespaceId, Time,
     data::GrantKey,
     limits::SILENT_AFTER,
     mount::{Health, NodeOrder},
+    prefetch_whole,
 };
+use kvkeep_space::FreeMap;
 
 use crate::{
     Directory, Hold, Namespace, Proposed, Rebuild, Rebuilt, Serving,
@@ -68,6 +70,27 @@ impl Namespaces {
 
     pub fn get(&self, number: NamespaceNumber) -> Option<&Namespace> {
         self.all.get(number.0 as usize)?.as_ref()
+    }
+
+    /// Reads ahead for granting these numbers of bytes, so that the cache misses overlap.
+    pub fn prefetch_grants(&self, grants: &[(NamespaceNumber, u64)]) {
+        self.prefetch_holds(grants.iter().map(|&(number, _)| number));
+        let take = |&(number, bytes): &_| Some((&self.get(number)?.serving()?.free, bytes));
+        FreeMap::prefetch_takes(&Vec::from_iter(grants.iter().filter_map(take)));
+    }
+
+    /// The same for beginning or ending a hold on each of these.
+    pub fn prefetch_holds(&self, numbers: impl Iterator<Item = NamespaceNumber> + Clone) {
+        numbers.clone().filter_map(|number| self.all.get(number.0 as usize)).for_each(prefetch_whole);
+        numbers.filter_map(|number| self.get(number)?.serving()).for_each(Serving::prefetch_grants);
+    }
+
+    /// The same for [`Self::free_record`].
+    pub fn prefetch_releases(&self, ranges: &[(NamespaceNumber, Extent)]) {
+        ranges.iter().filter_map(|(number, _)| self.all.get(number.0 as usize)).for_each(prefetch_whole);
+        ranges.iter().filter_map(|&(number, _)| self.get(number)).for_each(|namespace| namespace.releases.prefetch());
+        let release = |&(number, extent): &_| Some((&self.get(number)?.serving()?.free, extent));
+        FreeMap::prefetch_releases(&Vec::from_iter(ranges.iter().filter_map(release)));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NamespaceNumber, &Namespace)> {

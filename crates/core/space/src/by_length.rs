@@ -49,6 +49,17 @@ impl ByLength {
         self.listed.iter_from(0).map(hole_of)
     }
 
+    /// The hole that [`Self::remove_fit`] would give, if any is long enough.
+    pub fn best_fit(&self, length: u32) -> Option<Run> {
+        self.listed.last_up_to(key(length, 0)).map(hole_of)
+    }
+
+    /// Reads ahead for adding or removing each of these holes, or one about as long.
+    pub fn prefetch<'a>(holes: impl Iterator<Item = (&'a Self, Run)>) {
+        let listed = holes.filter(|(this, hole)| this.lists(*hole));
+        Tree::prefetch(listed.map(|(this, hole)| (&this.listed, key(hole.length(), hole.start))));
+    }
+
     fn lists(&self, hole: Run) -> bool {
         hole.length() >= if hole.start < self.swept { self.floor } else { self.old_floor }
     }

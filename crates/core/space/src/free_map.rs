@@ -7,6 +7,7 @@ use kvkeep_protocol::{
     Extent, Few,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES, MAX_EXTENTS},
 };
+use smallvec::SmallVec;
 
 use crate::{
     by_length::ByLength,
@@ -199,9 +200,36 @@ impl FreeMap {
         self.follow(0);
     }
 
-    /// Reads ahead for these releases, so that their cache misses overlap.
-    pub fn prefetch_releases<'a>(releases: impl Iterator<Item = (&'a Self, Extent)>) {
-        Runs::prefetch(releases.map(|(map, extent)| (&map.holes, extent)));
+    /// Reads ahead for taking these numbers of bytes, so that their cache misses overlap.
+    pub fn prefetch_takes(takes: &[(&Self, u64)]) {
+        let blocks = |bytes: u64| bytes.div_ceil(BLOCK_BYTES) as u32;
+        ByLength::prefetch(takes.iter().map(|&(map, bytes)| (&map.by_length, Run { start: 0, end: blocks(bytes) })));
+        let fit = |&(map, bytes): &(&Self, u64)| {
+            let mut rest = map.by_length.best_fit(blocks(bytes))?;
+            Some((rest.cut(blocks(bytes)), rest))
+        };
+        let fits: SmallVec<[_; 64]> = takes.iter().filter_map(|take| Some((take.0, fit(take)?))).collect();
+        Runs::prefetch(fits.iter().map(|&(map, (taken, _))| (&map.holes, taken.extent())));
+        ByLength::prefetch(fits.iter().map(|&(map, (_, rest))| (&map.by_length, rest)));
+    }
+
+    /// The same for these releases.
+    pub fn prefetch_releases(releases: &[(&Self, Extent)]) {
+        Runs::prefetch(releases.iter().map(|&(map, extent)| (&map.holes, extent)));
+        let mut changed = SmallVec::<[_; 128]>::new();
+        let mut last_end = u64::MAX;
+        for &(map, extent) in releases {
+            // The blocks of a chain that lie side by side make one hole.
+            if std::mem::replace(&mut last_end, extent.end()) == extent.offset {
+                continue;
+            }
+            let freed = Run::of(extent);
+            let before = map.holes.last_before(freed.start).filter(|hole| hole.end == freed.start);
+            let after = map.holes.last_before(freed.end.saturating_add(1)).filter(|hole| hole.start == freed.end);
+            let joined = Run { start: before.unwrap_or(freed).start, end: after.unwrap_or(freed).end };
+            changed.extend([before, after, Some(joined)].into_iter().flatten().map(|hole| (&map.by_length, hole)));
+        }
+        ByLength::prefetch(changed.into_iter());
     }
 }
 

@@ -43,7 +43,7 @@ impl Disk {
 
     fn evict(&mut self) {
         let extent = self.held.swap_remove(self.rng.random_range(0..self.held.len()));
-        FreeMap::prefetch_releases([(&self.map, extent)].into_iter());
+        FreeMap::prefetch_releases(&[(&self.map, extent)]);
         self.map.release(extent);
         self.ends.remove(&extent.offset);
         self.held_bytes -= extent.length;
@@ -111,7 +111,7 @@ fn reading_ahead_accepts_nonsense() {
     let numbers = [0, 1, disk.held[0].offset, disk.held[0].end(), MAX_DISK_BYTES, u64::MAX];
     for (offset, length) in numbers.into_iter().flat_map(|offset| numbers.map(|length| (offset, length))) {
         Occupied::prefetch([(&occupied, Extent { offset, length }); 300].into_iter());
-        FreeMap::prefetch_releases([(&disk.map, Extent { offset, length }); 300].into_iter());
+        FreeMap::prefetch_releases(&[(&disk.map, Extent { offset, length }); 300]);
     }
     disk.churn(1, 90, 1, MIB);
 }

@@ -16,6 +16,7 @@ mod loads;
 mod mounts;
 mod opening;
 mod placement;
+mod prefetch;
 mod purges;
 mod reads;
 mod relief;
@@ -32,14 +33,13 @@ use kvkeep_catalog::{
 use kvkeep_consensus::ReadTicket;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Address, ConnectionId, Epoch, Extent, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
+    Address, ConnectionId, Epoch, KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
     limits::MAX_BATCH,
     mount::{Health, Load, NodeMessage},
     objects::{NoRoom, Removed, Reply, Request, Reserve, Reserved},
     probe::{self, Guard},
 };
-use kvkeep_space::FreeMap;
 
 use self::{
     admin::Admin,
@@ -68,6 +68,7 @@ use crate::{
     job::{Finished, Outcome},
     lookups::{Hits, Source},
     ranking::Advice,
+    requests::Asked,
     secrets::derive_word,
 };
 
@@ -183,7 +184,7 @@ impl Primary {
         self.closed.insert(connection);
     }
 
-    pub fn request(&mut self, cx: &mut Context, caller: Caller, tenant: TenantId, request: Request) {
+    pub fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
         match request {
             Request::Lookup(_) | Request::Report(_) => unreachable!("any master takes these"),
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
@@ -286,16 +287,6 @@ impl Primary {
     fn abandon(&mut self, reservation: Reservation) {
         self.declined.abandoned(&reservation);
         reservation.cancel(&mut self.namespaces, &mut self.evictions);
-    }
-
-    /// For commands that are about to be applied, and the ranges that they will free.
-    pub fn prefetch(&self, commands: &[Command], leaving: &[(NamespaceNumber, Extent)]) {
-        self.reservations.prefetch(commands.iter().filter_map(|command| match command {
-            Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
-            _ => None,
-        }));
-        let map = |&(number, extent): &_| Some((self.namespaces.get(number)?.serving()?.free_map(), extent));
-        FreeMap::prefetch_releases(leaving.iter().filter_map(map));
     }
 
     pub fn moved(&mut self, moves: &[Move]) {

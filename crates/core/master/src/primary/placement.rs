@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ConnectionId, NamespaceId, Time, objects::Reserved};
+use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, Time, objects::Reserved};
 use kvkeep_space::Next;
 
 pub(super) use self::{pools::NodeNumber, reachability::Reachability};
@@ -109,6 +109,11 @@ impl Placement {
     /// The node of a disk that existed at the last [`Self::refresh`].
     pub fn node_of(&self, disk: NamespaceNumber) -> NodeNumber {
         self.pools[disk].node
+    }
+
+    /// The disks that the tenant's next lone puts will probably go to.
+    pub fn next_in_turn(&self, tenant: TenantId) -> impl Iterator<Item = NamespaceNumber> {
+        self.pools.in_turn(tenant)
     }
 
     /// The disk for a copy. If none has room, one starts to evict. Follow a grant with [`Self::release_claim`].

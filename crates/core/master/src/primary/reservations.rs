@@ -148,7 +148,6 @@ impl Reservations {
         tenant: TenantId,
         objects: Vec<Written>,
     ) {
-        self.prefetch(objects.iter().map(|written| Name { tenant, key: written.key }));
         let mut in_log = false;
         let mut may_replace = false;
         for (at, written) in objects.iter().enumerate() {

@@ -1,0 +1,68 @@
+//! Reading ahead for a group of requests or commands. It changes nothing.
+//!
+//! A lone put visits some forty cache lines that no recent put has touched, most of them of its disk. Fetched for a
+//! group at once they overlap, whichever clients its requests came from.
+
+use kvkeep_catalog::{Command, Name, NamespaceNumber, Prefetch};
+use kvkeep_protocol::{
+    objects::{Request, Reserve},
+    prefetch,
+};
+
+use super::Primary;
+use crate::{context::Context, requests::Asked};
+
+impl Primary {
+    pub fn prefetch_requests(&self, cx: &Context, group: &[Asked]) {
+        // Another thread has just decoded them.
+        for asked in group {
+            match &asked.request {
+                Request::Reserve(reserve) => prefetch(&*reserve.objects),
+                Request::Commit(objects) => prefetch(&**objects),
+                _ => {}
+            }
+        }
+        let (mut wanted, mut written) = (Vec::new(), Vec::new());
+        for &Asked { tenant, ref request, .. } in group {
+            match request {
+                Request::Reserve(it) => {
+                    wanted.extend(it.objects.iter().map(|it| Name { tenant, key: it.identity.key }))
+                }
+                Request::Commit(objects) => written.extend(objects.iter().map(|it| Name { tenant, key: it.key })),
+                _ => {}
+            }
+        }
+        cx.catalog.prefetch_index(wanted.iter().copied());
+        wanted.iter().for_each(|name| cx.ranking.view.prefetch(&name.key));
+        self.reservations.prefetch(written.into_iter());
+
+        let grants = self.likely_grants(cx, group);
+        grants.iter().for_each(|&(home, _)| cx.catalog.prefetch_namespace(home));
+        self.namespaces.prefetch_grants(&grants);
+    }
+
+    /// The disk and the size of each block whose place can be guessed.
+    fn likely_grants(&self, cx: &Context, group: &[Asked]) -> Vec<(NamespaceNumber, u64)> {
+        let mut in_turn = self.placement.next_in_turn(group[0].tenant);
+        let mut grants = Vec::new();
+        for asked in group {
+            let Request::Reserve(Reserve { objects, own_disk, .. }) = &asked.request else { continue };
+            let own_disk = own_disk.and_then(|id| cx.catalog.namespace_number(id));
+            let is_lone = objects.len() == 1;
+            let home = own_disk.or_else(|| is_lone.then(|| in_turn.next()).flatten());
+            grants.extend(objects.iter().map_while(|wanted| Some((home?, wanted.footprint))));
+        }
+        grants.dedup();
+        grants
+    }
+
+    /// For commands that are about to be applied, and the ranges that the catalog has found them to touch.
+    pub fn prefetch_commands(&self, commands: &[Command], ranges: &Prefetch) {
+        self.reservations.prefetch(commands.iter().filter_map(|command| match command {
+            Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
+            _ => None,
+        }));
+        self.namespaces.prefetch_holds(ranges.arriving.iter().map(|&(home, _)| home));
+        self.namespaces.prefetch_releases(&ranges.leaving);
+    }
+}
