@@ -25,6 +25,9 @@ use crate::{
 
 /// Eviction keeps one part in this many of a disk's index free.
 const INDEX_HEADROOM: u64 = 32;
+/// A disk puts off evicting ahead until it owes some part of its bytes, drawn at random up to one in this many. Then one
+/// visit to its cold state serves many victims, and disks that fill in step don't all evict at once.
+const DEFERRED_PART: u64 = 256;
 /// The pools are looked over again once one part in this many of the largest has been written, if no round ends sooner.
 const REFRESHES_PER_FILL: u64 = 1000;
 
@@ -53,6 +56,8 @@ pub(super) struct Disk {
     pub budget: Option<WriteBudget>,
     /// By puts that wait for room here.
     pub claimed: u64,
+    /// What it owed at earlier flushes, and has put off evicting.
+    deferred: u64,
 }
 
 #[derive(Default)]
@@ -157,12 +162,17 @@ impl Pools {
             let Some(serving) = namespaces[number].writable(&logged.mounted) else { continue };
             let (geometry, freeing) = (logged.mounted.disk.geometry, evictions.freeing(Scope::Namespace(number)));
             let target = self[number].headroom.target_bytes(geometry.data.length) + self[number].claimed;
+            let most_bytes = most_bytes + mem::take(&mut self[number].deferred);
             let wanted = Amount {
                 bytes: target.saturating_sub(serving.free_bytes() + freeing.bytes).min(most_bytes),
                 extents: (geometry.max_extents / INDEX_HEADROOM)
                     .saturating_sub(serving.index_room(logged) + freeing.extents),
             };
-            evictions.evict_up_to(cx, Scope::Namespace(number), wanted, usize::MAX, Effort::Usual);
+            if wanted.extents == 0 && most_bytes < cx.out.rng.random_range(0..=logged.usage.bytes / DEFERRED_PART) {
+                self[number].deferred = most_bytes;
+            } else {
+                evictions.evict_up_to(cx, Scope::Namespace(number), wanted, usize::MAX, Effort::Usual);
+            }
         }
     }
 
