@@ -23,9 +23,9 @@ pub struct Prefetch {
 
 /// The copies of each of a batch of keys.
 pub struct Held {
-    slots: Vec<Slot>,
+    slots: SmallVec<[Slot; 4]>,
     /// Key `n` has the slots from `bounds[n]` to `bounds[n + 1]`.
-    bounds: Vec<usize>,
+    bounds: SmallVec<[usize; 4]>,
 }
 
 impl Held {
@@ -46,7 +46,7 @@ impl Catalog {
         let hashes: SmallVec<[_; 64]> =
             keys.iter().map(|&(tenant, key)| self.hash(tenant.unwrap_or(TenantNumber(0)), key)).collect();
         self.index.prefetch(&hashes);
-        let (mut slots, mut bounds) = (Vec::with_capacity(keys.len()), vec![0; keys.len() + 1]);
+        let (mut slots, mut bounds) = (SmallVec::with_capacity(keys.len()), SmallVec::from_elem(0, keys.len() + 1));
         for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
             slots.extend(self.index.candidates(hash));
             *end = slots.len();

@@ -75,20 +75,21 @@ impl Master {
     }
 
     fn apply_entry(&mut self, now: Time, catalog: &mut Catalog, position: u64, entry: &[u8]) -> io::Result<()> {
-        let (mut group, mut weight) = (mem::take(&mut self.commands), 0);
-        let mut commands = Command::read_entry(entry)?.peekable();
-        while let Some(command) = commands.next().transpose()? {
-            weight += command.weight();
-            group.push(command);
-            if weight >= PREFETCHED_KEYS || commands.peek().is_none() {
-                catalog.prefetch_for(&group, &mut self.prefetch);
-                match &self.role {
-                    Role::Primary(primary) => primary.prefetch_commands(&group, &self.prefetch),
-                    _ => self.ranking.prefetch_told(catalog, &group),
-                }
-                group.drain(..).for_each(|command| self.apply(now, catalog, position, &command));
-                weight = 0;
+        let mut commands = Command::read_entry(entry)?;
+        let mut group = mem::take(&mut self.commands);
+        loop {
+            let mut weight = 0;
+            while weight < PREFETCHED_KEYS
+                && let Some(command) = commands.next()
+            {
+                group.push(command?);
+                weight += group[group.len() - 1].weight();
             }
+            if group.is_empty() {
+                break;
+            }
+            self.apply_group(now, catalog, position, &group);
+            group.clear();
         }
         self.commands = group;
         while let Some(moves) = catalog.compact() {
@@ -98,6 +99,15 @@ impl Master {
             }
         }
         Ok(())
+    }
+
+    fn apply_group(&mut self, now: Time, catalog: &mut Catalog, position: u64, group: &[Command]) {
+        catalog.prefetch_for(group, &mut self.prefetch);
+        match &self.role {
+            Role::Primary(primary) => primary.prefetch_commands(group, &self.prefetch),
+            _ => self.ranking.prefetch_told(catalog, group),
+        }
+        group.iter().for_each(|command| self.apply(now, catalog, position, command));
     }
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {

@@ -218,7 +218,7 @@ impl FreeMap {
         Runs::prefetch(releases.iter().map(|&(map, extent)| (&map.holes, extent)));
         let mut changed = SmallVec::<[_; 128]>::new();
         let mut last_end = u64::MAX;
-        for &(map, extent) in releases {
+        for &(map, extent) in releases.iter().filter(|(map, extent)| extent.fits(map.bounds.extent())) {
             // The blocks of a chain that lie side by side make one hole.
             if std::mem::replace(&mut last_end, extent.end()) == extent.offset {
                 continue;

@@ -13,5 +13,5 @@ mod turns;
 pub use free_map::{Conflict, FreeMap};
 pub use headroom::{Headroom, is_full, outgrows};
 pub use occupied::Occupied;
-pub use stripe::{Next, Stripe};
+pub use stripe::{Next, Stripe, stripe_width};
 pub use turns::{Turns, weight};

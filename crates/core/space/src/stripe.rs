@@ -9,6 +9,11 @@ use kvkeep_protocol::probe;
 /// About the length at which a prefix reaches its full width. Most prompts are shorter, and need less.
 const WIDENING_BLOCKS: usize = 16;
 
+/// How many nodes a long prefix lies on.
+pub fn stripe_width(node_count: usize) -> usize {
+    node_count.isqrt().max(2)
+}
+
 /// A prefix, as far as it has been placed.
 #[derive(Debug)]
 pub struct Stripe<Node> {
@@ -30,7 +35,7 @@ pub enum Next<'a, Node> {
 impl<Node: Copy + PartialEq> Stripe<Node> {
     /// `earlier` gives the nodes of the prefix's blocks so far, from its last backwards. Only a few are looked at.
     pub fn new(node_count: usize, earlier: impl Iterator<Item = Node>) -> Self {
-        let mut stripe = Self { nodes: Vec::new(), width: node_count.isqrt().max(2), blocks: 0 };
+        let mut stripe = Self { nodes: Vec::new(), width: stripe_width(node_count), blocks: 0 };
         for node in earlier.take(stripe.width * stripe.first_run()) {
             stripe.blocks += 1;
             if stripe.nodes.len() < stripe.width && !stripe.nodes.contains(&node) {

@@ -49,6 +49,8 @@ struct Host {
     finder: PrimaryFinder,
     /// Where the disks were last mounted.
     primary: Option<(ConnectionId, Epoch)>,
+    /// To each master that has announced itself.
+    connections: BTreeSet<ConnectionId>,
     /// Each prefix under way, with its disk.
     saves: HashMap<RequestId, (usize, Vec<Identity>)>,
     begun: u64,
@@ -153,8 +155,14 @@ impl Host {
 
     fn hear(&mut self, links: &LinkSender, event: LinkEvent) {
         match event {
-            LinkEvent::Message(from, FromMaster::Announce(announce)) => self.finder.announced(from, announce),
-            LinkEvent::Down(connection) => self.finder.closed(connection),
+            LinkEvent::Message(from, FromMaster::Announce(announce)) => {
+                self.connections.insert(from);
+                self.finder.announced(from, announce);
+            }
+            LinkEvent::Down(connection) => {
+                self.connections.remove(&connection);
+                self.finder.closed(connection);
+            }
             LinkEvent::Message(_, FromMaster::Node(id, order)) => {
                 let answer = self.disks.iter_mut().find(|disk| disk.id == id).and_then(|disk| disk.obey(order));
                 answer.into_iter().for_each(|answer| self.send(links, ToMaster::Node(id, answer)));
@@ -181,11 +189,17 @@ impl Host {
 
     fn offer_lone(&mut self, links: &LinkSender, puts: u64, lookups: u64) {
         (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1));
+        // Like a client's, its lookups go to a standby if there is one.
+        let primary = self.primary.map(|(connection, _)| connection);
+        let standbys = Vec::from_iter(self.connections.iter().copied().filter(|&it| Some(it) != primary));
+        let Some(master) = standbys.get(rand::random_range(0..standbys.len().max(1))).copied().or(primary) else {
+            return;
+        };
         for _ in 0..lookups {
             let Some(&key) = self.recent.get(rand::random_range(0..self.recent.len().max(1))) else { return };
             let lookup =
                 Lookup { keys: vec![key], prefix: false, probe: false, asked: 1, wait_ms: 1000, yields: false };
-            self.send(links, ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
+            links.send(master, &ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
         }
     }
 

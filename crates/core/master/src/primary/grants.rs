@@ -68,6 +68,22 @@ struct Block<'a> {
     next: Option<KeyDigest>,
 }
 
+/// Why a block has no grant.
+enum NotGranted {
+    /// Room is being made for it, and can be made for the blocks after it too.
+    RoomIsComing,
+    /// No room can be made yet, for it or for the blocks after it.
+    Blocked,
+    /// Asking again would not help.
+    Final(Reserved),
+}
+
+impl From<Reserved> for NotGranted {
+    fn from(answer: Reserved) -> Self {
+        if answer == Reserved::Later { Self::Blocked } else { Self::Final(answer) }
+    }
+}
+
 /// What is wrong with a request, if anything.
 pub(super) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Option<String> {
     if !(1..=MAX_COPIES).contains(&request.copies.into()) {
@@ -99,7 +115,7 @@ pub(super) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
 
 /// One rank for each block of a chain, which is not empty.
 fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Vec<Rank> {
-    let keys: Vec<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
+    let keys: Few<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
     let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
     let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
     cx.ranking.view.assess(&kvkeep_eviction::Save { keys: &keys, parent, depth: depth(&blocks[0]), ends_chain, pinned })
@@ -154,10 +170,15 @@ impl Granting<'_> {
                 Err(_) if self.is_busy(wanted) => Reserved::Busy,
                 Err(_) if is_cut => Reserved::Declined,
                 Err(_) if is_blocked => Reserved::Later,
-                Err(_) => self.grant(cx, &mut chain, &block).unwrap_or_else(|answer| {
-                    is_blocked = answer == Reserved::Later;
-                    answer
-                }),
+                Err(_) => match self.grant(cx, &mut chain, &block) {
+                    Ok(grants) => Reserved::Granted(grants),
+                    Err(NotGranted::RoomIsComing) => Reserved::Later,
+                    Err(NotGranted::Blocked) => {
+                        is_blocked = true;
+                        Reserved::Later
+                    }
+                    Err(NotGranted::Final(answer)) => answer,
+                },
             };
             if answer == Reserved::Declined {
                 is_cut = true;
@@ -190,8 +211,7 @@ impl Granting<'_> {
         }
     }
 
-    /// Gives the grants, or `Later` if room is being made for the block. After an error of `Later`, none can be made yet.
-    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Reserved, Reserved> {
+    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Few<Grant>, NotGranted> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
@@ -199,7 +219,7 @@ impl Granting<'_> {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
         let charged = match self.evictions.quota_room(cx, name.tenant, bytes * u64::from(request.copies)) {
-            Err(Reserved::Later) => return Ok(Reserved::Later),
+            Err(Reserved::Later) => return Err(NotGranted::RoomIsComing),
             other => other?,
         };
 
@@ -219,10 +239,10 @@ impl Granting<'_> {
         }
         chain.went_to(block.wanted, self.placement.node_of(homes[0]));
         if !is_ready {
-            return Ok(Reserved::Later);
+            return Err(NotGranted::RoomIsComing);
         }
         if !homes.iter().all(|&home| self.placement.spend(cx.now, home, block.standing, bytes)) {
-            return Err(Reserved::Declined);
+            return Err(NotGranted::Final(Reserved::Declined));
         }
 
         let (mut holds, mut grants) = (Few::new(), Few::new());
@@ -252,7 +272,7 @@ impl Granting<'_> {
             deadline,
             next: block.next,
         });
-        Ok(Reserved::Granted(grants))
+        Ok(grants)
     }
 }
 

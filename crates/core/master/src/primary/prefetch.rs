@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     objects::{Request, Reserve},
     prefetch,
 };
+use smallvec::SmallVec;
 
 use super::Primary;
 use crate::{context::Context, requests::Asked};
@@ -41,16 +42,19 @@ impl Primary {
         self.namespaces.prefetch_grants(&grants);
     }
 
-    /// The disk and the size of each block whose place can be guessed.
+    /// A guess at the disk of each block, with its footprint.
     fn likely_grants(&self, cx: &Context, group: &[Asked]) -> Vec<(NamespaceNumber, u64)> {
         let mut in_turn = self.placement.next_in_turn(group[0].tenant);
+        let width = kvkeep_space::stripe_width(self.placement.node_count());
         let mut grants = Vec::new();
         for asked in group {
             let Request::Reserve(Reserve { objects, own_disk, .. }) = &asked.request else { continue };
-            let own_disk = own_disk.and_then(|id| cx.catalog.namespace_number(id));
-            let is_lone = objects.len() == 1;
-            let home = own_disk.or_else(|| is_lone.then(|| in_turn.next()).flatten());
-            grants.extend(objects.iter().map_while(|wanted| Some((home?, wanted.footprint))));
+            // Each block of a new prefix goes to the next disk of its stripe.
+            let homes: SmallVec<[_; 32]> = match own_disk {
+                Some(id) => cx.catalog.namespace_number(*id).into_iter().collect(),
+                None => in_turn.by_ref().take(objects.len().min(width)).collect(),
+            };
+            grants.extend(homes.iter().cycle().zip(objects).map(|(&home, wanted)| (home, wanted.footprint)));
         }
         grants.dedup();
         grants

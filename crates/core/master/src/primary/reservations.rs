@@ -89,9 +89,10 @@ impl Reservation {
     }
 
     /// Ends it as the log has decided.
-    pub fn settle(self, namespaces: &mut Namespaces, evictions: &mut Evictions, verdict: &Verdict) {
+    // In its box, since moving it out would copy 500 bytes for each put.
+    pub fn settle(mut self: Box<Self>, namespaces: &mut Namespaces, evictions: &mut Evictions, verdict: &Verdict) {
         self.refund(evictions);
-        self.proposed.into_iter().for_each(|proposed| namespaces.settle(proposed, verdict));
+        self.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
     }
 
     fn refund(&self, evictions: &mut Evictions) {
