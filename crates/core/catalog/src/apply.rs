@@ -326,7 +326,7 @@ impl Catalog {
     }
 
     /// The namespace, if this grant is of the present epoch and mount, and its range is vacant.
-    pub(crate) fn admit(&self, tenant: TenantId, identity: Identity, place: &Place) -> Option<NamespaceNumber> {
+    fn admit(&self, tenant: TenantId, identity: Identity, place: &Place) -> Option<NamespaceNumber> {
         let number = self.namespace_number(place.namespace)?;
         let Namespace { mounted, occupied, .. } = self.namespace(number);
         let is_purged = self.tenant_number(tenant).is_some_and(|it| place.generation < self.tenant(it).purged_below);
@@ -395,7 +395,7 @@ impl Catalog {
     }
 
     /// Stores and counts a record. The caller indexes it and marks its range.
-    pub(crate) fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
+    fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("the number was just looked up");
         let slot = self.pages.insert(&mut namespace.list, home, record, extents);
         let record = self.pages.record(slot);
@@ -437,22 +437,16 @@ impl Catalog {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
-        let occupied = &mut self.namespace_mut(home).occupied;
-        extents.iter().for_each(|&extent| occupied.subtract(extent));
-        self.unstore(home, slot, &record);
-        changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
-        self.finish_forgetting(home, changes);
-    }
-
-    /// The reverse of [`Self::store`].
-    pub(crate) fn unstore(&mut self, home: NamespaceNumber, slot: Slot, record: &Record) {
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
         self.pages.remove(&mut namespace.list, slot);
         if namespace.list.is_sparse() {
             self.sparse.insert(home);
         }
-        namespace.usage.count(record, |sum, less| sum - less);
-        self.tenants[usize::from(record.tenant.0)].count(record, |sum, less| sum - less);
+        extents.iter().for_each(|&extent| namespace.occupied.subtract(extent));
+        namespace.usage.count(&record, |sum, less| sum - less);
+        self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
+        changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
+        self.finish_forgetting(home, changes);
     }
 }

@@ -161,37 +161,7 @@ impl Index {
     }
 
     pub fn insert(&mut self, hash: u64, slot: Slot) {
-        IndexShare { first: 0, shards: &mut self.shards }.insert(hash, slot);
-    }
-
-    pub fn remove(&mut self, hash: u64, slot: Slot) {
-        IndexShare { first: 0, shards: &mut self.shards }.remove(hash, slot);
-    }
-
-    pub fn shares(&mut self, count: usize) -> impl Iterator<Item = IndexShare<'_>> {
-        let each = SHARDS.div_ceil(count);
-        self.shards.chunks_mut(each).enumerate().map(move |(nth, shards)| IndexShare { first: nth * each, shards })
-    }
-}
-
-/// Some of the shards, for one thread to change.
-pub(crate) struct IndexShare<'a> {
-    first: usize,
-    shards: &'a mut [Shard],
-}
-
-impl IndexShare<'_> {
-    pub fn holds(&self, hash: u64) -> bool {
-        (hash as usize % SHARDS).wrapping_sub(self.first) < self.shards.len()
-    }
-
-    pub fn prefetch(&self, hash: u64) {
-        let shard = &self.shards[hash as usize % SHARDS - self.first];
-        shard.words[shard.home(hash)..].first_chunk::<WINDOW>().into_iter().for_each(prefetch_whole);
-    }
-
-    pub fn insert(&mut self, hash: u64, slot: Slot) {
-        let shard = &mut self.shards[hash as usize % SHARDS - self.first];
+        let shard = &mut self.shards[hash as usize % SHARDS];
         if shard.len * 4 >= shard.homes * 3 {
             let words = shard.words.iter().copied().filter(|&word| word != VACANT);
             *shard = Shard::of(words, shard.len, homes(hash as usize % SHARDS, shard.len));
@@ -200,7 +170,7 @@ impl IndexShare<'_> {
     }
 
     pub fn remove(&mut self, hash: u64, slot: Slot) {
-        let shard = &mut self.shards[hash as usize % SHARDS - self.first];
+        let shard = &mut self.shards[hash as usize % SHARDS];
         let mut hole = shard.position(word(hash, slot));
         assert_eq!(shard.words[hole], word(hash, slot), "every record is indexed");
         while shard.words[hole + 1] != VACANT && shard.home(shard.words[hole + 1]) <= hole {

@@ -4,7 +4,6 @@
 //! who is alive. Whatever the log asks, no two of its records overlap, and a key's records are all of one object.
 
 mod apply;
-mod batch;
 mod command;
 mod compact;
 mod doubts;

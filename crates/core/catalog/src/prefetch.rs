@@ -86,15 +86,6 @@ impl Catalog {
 
     /// For commands that are about to be applied.
     pub fn prefetch_for(&self, commands: &[Command], room: &mut Prefetch) {
-        self.prefetch_checks(commands, room);
-        let Prefetch { leaving, arriving, slots, .. } = room;
-        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
-        self.pages.prefetch_inserts(arriving.iter().map(|&(home, _)| &self.namespace(home).list));
-        Occupied::prefetch(leaving.iter().map(|&(home, extent)| (&self.namespace(home).occupied, extent)));
-    }
-
-    /// Only what it takes to check them.
-    pub(crate) fn prefetch_checks(&self, commands: &[Command], room: &mut Prefetch) {
         let Prefetch { leaving, arriving, saved, removed, slots } = room;
         arriving.clear();
         saved.clear();
@@ -113,10 +104,12 @@ impl Catalog {
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
         arriving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));
         self.prefetch_records(slots.iter().copied());
+        slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
+        self.pages.prefetch_inserts(arriving.iter().map(|&(home, _)| &self.namespace(home).list));
         leaving.clear();
         leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
         leaving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));
-        let ranges = arriving.iter().map(|&(home, extent)| (&self.namespace(home).occupied, extent));
+        let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
         Occupied::prefetch(ranges);
     }
 }

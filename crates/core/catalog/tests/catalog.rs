@@ -276,33 +276,3 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
     assert_eq!((usage(&loaded), loaded.tenants()), (usage(&catalog), catalog.tenants()));
     assert!(bytes.len() < 48 * KEYS as usize, "{} bytes", bytes.len());
 }
-
-proptest::proptest! {
-    /// Few keys and few blocks, so that many commands conflict.
-    #[test]
-    fn batches_agree_with_one_command_at_a_time(steps in proptest::collection::vec((0..8u8, 1..40u128, 1..200u64), 0..200)) {
-        let command = |&(kind, key, block): &(u8, u128, u64)| {
-            let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), key as u64), object: (key + 1000).into() };
-            match kind {
-                0..4 => Command::Save(save(key, &[block, block + 2][..1 + usize::from(kind == 0)])),
-                4..6 => Command::Drop { namespace: 1.into(), cause: Cause::Evicted, copies: vec![CopyName { name: name(key), copy }] },
-                6 => Command::Barrier(block),
-                _ => Command::Remove { name: name(key), object: copy.object },
-            }
-        };
-        let commands = Vec::from_iter(steps.iter().map(command));
-        let (mut serial, mut expected) = (after([]), Vec::new());
-        commands.iter().for_each(|command| serial.apply(9, command, &mut expected));
-        let (mut batched, mut changes) = (after([]), Vec::new());
-        for mut rest in commands.chunks(12) {
-            while !rest.is_empty() {
-                rest = &rest[batched.apply_batch(9, rest, run_backwards, &mut changes)..];
-                rest.split_off_first().into_iter().for_each(|command| batched.apply(9, command, &mut changes));
-            }
-        }
-        proptest::prop_assert_eq!(format!("{changes:?}"), format!("{expected:?}"));
-        proptest::prop_assert_eq!(snapshot(&batched), snapshot(&serial));
-        let slots = |catalog: &Catalog| Vec::from_iter((1..40).flat_map(|key| catalog.copies(name(key))));
-        proptest::prop_assert_eq!(slots(&batched), slots(&serial));
-    }
-}

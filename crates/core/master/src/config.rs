@@ -20,8 +20,6 @@ pub struct Config {
     pub least_policy_turn: usize,
     /// A primary with more connections than this sends its clients to the standbys. That costs each put two more hops.
     pub direct_connections: usize,
-    /// An entry of this many bytes or more is applied in parallel phases.
-    pub least_parallel_entry: usize,
     /// For freezing the records, and for writing and loading snapshots.
     pub run_all: RunAll,
 }
@@ -37,7 +35,6 @@ impl Config {
             // Some 20 µs of work, which is what waking another thread and hearing back costs.
             least_policy_turn: 64,
             direct_connections: 128,
-            least_parallel_entry: usize::MAX,
             run_all: run_in_turn,
         }
     }

@@ -76,10 +76,6 @@ impl Master {
 
     fn apply_entry(&mut self, now: Time, catalog: &mut Catalog, position: u64, entry: &[u8]) -> io::Result<()> {
         let mut commands = Command::read_entry(entry)?;
-        if entry.len() >= self.config.least_parallel_entry {
-            let all: Vec<_> = commands.by_ref().collect::<io::Result<_>>()?;
-            self.apply_in_batches(now, catalog, position, &all);
-        }
         let mut group = mem::take(&mut self.commands);
         loop {
             let mut weight = 0;
@@ -112,55 +108,6 @@ impl Master {
             _ => self.ranking.prefetch_told(catalog, group),
         }
         group.iter().for_each(|command| self.apply(now, catalog, position, command));
-    }
-
-    fn apply_in_batches(&mut self, now: Time, catalog: &mut Catalog, position: u64, mut commands: &[Command]) {
-        /// Each split checks the rest again, so after this many the rest is applied one command at a time.
-        const MAX_SPLITS: usize = 4;
-        for _ in 0..MAX_SPLITS {
-            let mut changes = mem::take(&mut self.changes);
-            let count = catalog.apply_batch(position, commands, self.config.run_all, &mut changes);
-            self.observe_batch(now, catalog, &commands[..count], &changes);
-            changes.clear();
-            self.changes = changes;
-            let Some((unusual, rest)) = commands[count..].split_first() else { return };
-            self.apply(now, catalog, position, unusual);
-            commands = rest;
-        }
-        commands.iter().for_each(|command| self.apply(now, catalog, position, command));
-    }
-
-    fn observe_batch(&mut self, now: Time, catalog: &Catalog, commands: &[Command], changes: &[Change]) {
-        let Self { time, config, ranking, out, role, .. } = self;
-        let mut removals = Vec::new();
-        for group in changes.chunks(2 * PREFETCHED_KEYS) {
-            if let Role::Primary(primary) = role {
-                primary.prefetch_changes(catalog, group);
-            }
-            for change in group {
-                ranking.observe(catalog, change);
-                match (change, &mut *role) {
-                    (Change::Removed(removal), _) => {
-                        out.count_drop(removal.cause);
-                        removals.push(removal);
-                    }
-                    (Change::Inserted { .. }, _) => {}
-                    (change, Role::Primary(primary)) => {
-                        primary
-                            .observe(&mut Context { now, unix_s: time.unix_s, config, catalog, ranking, out }, change);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        if let Role::Primary(primary) = role {
-            return primary.evicted(&removals, config.run_all);
-        }
-        for command in commands {
-            if let &Command::Used { tenant, ref chain, pin } = command {
-                ranking.told(catalog, tenant, chain, pin);
-            }
-        }
     }
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {

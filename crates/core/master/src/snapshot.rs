@@ -35,11 +35,6 @@ pub struct SnapshotWritten {
 }
 
 impl SnapshotJob {
-    /// Keeps off the threads that apply the log.
-    pub fn in_turn(self) -> Self {
-        Self { run_all: run_in_turn, ..self }
-    }
-
     pub fn run(self, store: &SnapshotStore) -> SnapshotWritten {
         let size_bytes = store.create(&self.meta).and_then(|mut writer| {
             self.image.write_with(&mut writer, self.run_all, |slot| self.ranks.rank(slot).0)?;

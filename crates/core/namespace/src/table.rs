@@ -9,7 +9,6 @@ use kvkeep_protocol::{
     limits::SILENT_AFTER,
     mount::{Health, NodeOrder},
     prefetch_whole,
-    tasks::{RunAll, map_all},
 };
 use kvkeep_space::FreeMap;
 
@@ -199,33 +198,6 @@ impl Namespaces {
             State::Quarantined(None) | State::Dormant => {}
         }
         self.release(removal.namespace, removal.record.generation);
-    }
-
-    /// [`Self::free_record`] for each, with a task for each share of the disks.
-    pub fn free_records(&mut self, removals: &[&Removal], run_all: RunAll) {
-        const TASKS: usize = 4;
-        let per_task = self.all.len().div_ceil(TASKS).max(1);
-        let free_share = |(nth, share): (usize, &mut [Option<Namespace>])| {
-            let place = |removal: &Removal| (removal.namespace.0 as usize).wrapping_sub(nth * per_task);
-            let (ours, mut due) = (Vec::from_iter(removals.iter().filter(|it| place(it) < share.len())), Vec::new());
-            for group in ours.chunks(64) {
-                let release = |it: &&&Removal| Some((&share[place(it)].as_ref()?.serving()?.free, it.extents[0]));
-                FreeMap::prefetch_releases(&Vec::from_iter(group.iter().filter_map(release)));
-                for removal in group {
-                    let namespace = share[place(removal)].as_mut().expect("the table has every namespace");
-                    match &mut namespace.state {
-                        State::Serving(serving) => removal.extents.iter().for_each(|&it| serving.free.release(it)),
-                        State::Quarantined(Some(occupancy)) => occupancy.freed.extend(&removal.extents),
-                        State::Quarantined(None) => {}
-                        State::Dormant => continue,
-                    }
-                    due.extend(namespace.releases.push(removal.record.generation).then_some(removal.namespace));
-                }
-            }
-            due
-        };
-        let due = map_all(run_all, self.all.chunks_mut(per_task).enumerate(), free_share);
-        self.releases_due.extend(due.into_iter().flatten());
     }
 
     /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.

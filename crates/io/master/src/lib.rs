@@ -72,8 +72,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let least_parallel_entry = if std::env::var_os("KVKEEP_PARALLEL_APPLY").is_some() { 4096 } else { usize::MAX };
-    let config = Config { run_all: background::run_all, least_parallel_entry, ..args.config()? };
+    let config = Config { run_all: background::run_all, ..args.config()? };
     let cores = thread::available_parallelism()?.get();
     let share = |eighths: usize| (cores * eighths / 8).clamp(1, 2 * eighths);
     // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.

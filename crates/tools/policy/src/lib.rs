@@ -67,9 +67,6 @@ pub struct Args {
     #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=500_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
     puts: Option<u32>,
-    /// Apply the log in parallel phases, on this many threads
-    #[arg(long, requires = "puts", default_value_t = 0)]
-    apply_threads: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -90,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
     }
     if let Some(records) = args.puts {
-        return print(out, args.json, &puts::measure(records, args.seed, args.apply_threads)?, puts::print);
+        return print(out, args.json, &puts::measure(records, args.seed)?, puts::print);
     }
     let requests = match &args.trace {
         // Only a write budget goes by the clock.

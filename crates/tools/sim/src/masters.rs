@@ -68,8 +68,6 @@ impl World {
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
-            least_parallel_entry: if self.plan.seed.is_multiple_of(2) { 0 } else { usize::MAX },
-            run_all: run_shuffled,
             least_policy_turn: self.plan.least_policy_turn,
             direct_connections: if self.plan.crowded { 0 } else { usize::MAX },
             report_page: self.plan.report_page,
@@ -316,11 +314,4 @@ fn mount_of(master: &Master, id: NamespaceId) -> (u64, MountGeneration) {
 
 pub fn is_open(master: &Master, id: NamespaceId) -> bool {
     master.status().namespaces.iter().any(|namespace| namespace.id == id && namespace.state == NamespaceState::Open)
-}
-
-/// Runs the tasks in an order that depends only on how many there are.
-fn run_shuffled(tasks: &mut [kvkeep_master::Task]) {
-    use rand::{SeedableRng, seq::SliceRandom};
-    tasks.shuffle(&mut rand::rngs::SmallRng::seed_from_u64(tasks.len() as u64));
-    tasks.iter_mut().for_each(|task| task());
 }

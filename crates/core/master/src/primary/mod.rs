@@ -526,13 +526,6 @@ impl Primary {
         }
     }
 
-    /// Takes the place of [`Self::observe`] for the evictions of a batch.
-    pub fn evicted(&mut self, removals: &[&Removal], run_all: kvkeep_catalog::RunAll) {
-        let is_taken = |removal: &&Removal| !(self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit));
-        let taken = Vec::from_iter(removals.iter().copied().filter(is_taken));
-        self.namespaces.free_records(&taken, run_all);
-    }
-
     fn removed(&mut self, cx: &mut Context, removal: &Removal) {
         let freed_early = self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit);
         if !freed_early {

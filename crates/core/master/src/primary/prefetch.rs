@@ -3,7 +3,7 @@
 //! A lone put visits some forty cache lines that no recent put has touched, most of them of its disk. Fetched for a
 //! group at once they overlap, whichever clients its requests came from.
 
-use kvkeep_catalog::{Catalog, Change, Command, Name, NamespaceNumber, Prefetch};
+use kvkeep_catalog::{Command, Name, NamespaceNumber, Prefetch};
 use kvkeep_protocol::{
     objects::{Request, Reserve},
     prefetch,
@@ -58,22 +58,6 @@ impl Primary {
         }
         grants.dedup();
         grants
-    }
-
-    /// For the changes of a batch, whose ranges have been freed already.
-    pub fn prefetch_changes(&self, catalog: &Catalog, changes: &[Change]) {
-        self.reservations.prefetch(changes.iter().filter_map(|change| match change {
-            Change::Stored(verdict) => Some(verdict.name),
-            _ => None,
-        }));
-        catalog.prefetch_index(changes.iter().filter_map(|change| match change {
-            Change::Stored(verdict) => Some(verdict.name),
-            _ => None,
-        }));
-        self.namespaces.prefetch_holds(changes.iter().filter_map(|change| match *change {
-            Change::Inserted { slot, .. } => Some(catalog.namespace_of(slot)),
-            _ => None,
-        }));
     }
 
     /// For commands that are about to be applied, and the ranges that the catalog has found them to touch.
