@@ -225,10 +225,12 @@ impl Primary {
         if request.ttl_s > 0 {
             self.sweeps.log_clock(cx);
         }
-        let own_disk = match cx.now < self.handover.no_grants_until {
-            _ if cx.catalog.doubts().is_lost_for(tenant) => Err(Reserved::Refused(NoRoom::HistoryLost)),
-            true => Err(Reserved::Later),
-            false => self.own_disk(cx.catalog, tenant, request),
+        let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
+            Err(Reserved::Refused(NoRoom::HistoryLost))
+        } else if cx.now < self.handover.no_grants_until || self.evictions.is_overdrawn(cx, self.reservations.len()) {
+            Err(Reserved::Later)
+        } else {
+            self.own_disk(cx.catalog, tenant, request)
         };
         let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
         let writer = caller.connection;

@@ -2,6 +2,7 @@
 
 mod crowd;
 mod eviction;
+mod lagging_policy;
 mod mounts;
 mod placement;
 mod puts;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
-use kvkeep_master::{Config, Effect, Job, Master, SnapshotJob};
+use kvkeep_master::{Config, Effect, Job, Master, PolicyTurn, SnapshotJob};
 use kvkeep_protocol::{admin::*, control::*, data::Grant, mount::*, objects::*, *};
 
 pub const CLIENT: ConnectionId = ConnectionId(1);
@@ -53,6 +53,8 @@ pub struct Stage {
     pub hold_log: bool,
     /// While `Some`, a snapshot waits here, as it would for a slow disk.
     pub slow_snapshots: Option<Vec<SnapshotJob>>,
+    /// While `Some`, the eviction policy's turn waits here, as it would for a starved thread.
+    pub slow_policy: Option<Vec<PolicyTurn>>,
     pub configure: fn(&mut Config),
     pub now: Duration,
     /// How far the wall clock is ahead.
@@ -94,6 +96,7 @@ impl Stage {
             unobeyed: Vec::new(),
             hold_log: false,
             slow_snapshots: None,
+            slow_policy: None,
             configure,
             now,
             wall_skew_s: 0,
@@ -212,6 +215,14 @@ impl Stage {
         self.settle();
     }
 
+    /// Ends the policy's turn that is waiting. The next one waits too.
+    pub fn end_policy_turn(&mut self) {
+        for turn in self.slow_policy.replace(Vec::new()).unwrap_or_default() {
+            self.master.policy_ran(Time(self.now), turn.run());
+        }
+        self.settle();
+    }
+
     pub fn write_snapshot(&mut self, job: SnapshotJob) {
         self.master.snapshot_written(job.run(&self.snapshots));
     }
@@ -234,7 +245,10 @@ impl Stage {
                 Effect::Store(batch) => self.unstored.push(batch),
                 Effect::Run(job) if self.hold_jobs => self.held.push(job),
                 Effect::Run(job) => self.master.finished(now, job.run()),
-                Effect::RunPolicy(turn) => self.master.policy_ran(now, turn.run()),
+                Effect::RunPolicy(turn) => match &mut self.slow_policy {
+                    Some(waiting) => waiting.push(turn),
+                    None => self.master.policy_ran(now, turn.run()),
+                },
                 Effect::WriteSnapshot(job) => match &mut self.slow_snapshots {
                     Some(waiting) => waiting.push(job),
                     None => self.write_snapshot(job),

@@ -22,6 +22,8 @@ const QUOTA_HEADROOM: u64 = 32;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
+/// Puts wait while the policy owes more victims than one part in this many of the record limit.
+const RECORD_OVERDRAFT: u64 = 16;
 /// A batch is about a chain long, but a negligible part of the records.
 const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
@@ -104,6 +106,11 @@ impl Evictions {
         if !self.found_no_victim {
             self.keep_to_record_limit(cx, reserved, most);
         }
+    }
+
+    /// Whether further puts could commit so far ahead of their victims that the records would run well past the limit.
+    pub fn is_overdrawn(&self, cx: &Context, reserved: usize) -> bool {
+        self.records_over_limit(cx, reserved) > cx.config.max_records / RECORD_OVERDRAFT
     }
 
     /// How many more victims it takes for the puts under way to fit the record limit.
