@@ -7,8 +7,9 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Catalog, Cause, Command, CopyName, Doubts, Frozen, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber, Place,
-    PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Trust, Usage, command::well_formed, history::RECOVERY,
+    Allocation, Catalog, Cause, Command, CopyName, Doubts, Frozen, MAX_TENANTS, Mounted, Name, Namespace,
+    NamespaceNumber, PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Trust, Usage, command::well_formed,
+    history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -326,7 +327,7 @@ impl Catalog {
     }
 
     /// The namespace, if this grant is of the present epoch and mount, and its range is vacant.
-    fn admit(&self, tenant: TenantId, identity: Identity, place: &Place) -> Option<NamespaceNumber> {
+    fn admit(&self, tenant: TenantId, identity: Identity, place: &Allocation) -> Option<NamespaceNumber> {
         let number = self.namespace_number(place.namespace)?;
         let Namespace { mounted, occupied, .. } = self.namespace(number);
         let is_purged = self.tenant_number(tenant).is_some_and(|it| place.generation < self.tenant(it).purged_below);
@@ -371,7 +372,7 @@ impl Catalog {
         Some(())
     }
 
-    fn add_copy(&mut self, name: Name, object: ObjectId, place: &Place, changes: &mut Vec<Change>) -> Option<()> {
+    fn add_copy(&mut self, name: Name, object: ObjectId, place: &Allocation, changes: &mut Vec<Change>) -> Option<()> {
         let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
         // The new copy would pass for a record from after the doubt.
         if self.copies(name).any(|slot| self.trust(slot) != Trust::Trusted) {
@@ -386,7 +387,7 @@ impl Catalog {
         Some(())
     }
 
-    fn occupy(&mut self, home: NamespaceNumber, record: Record, place: &Place) -> Slot {
+    fn occupy(&mut self, home: NamespaceNumber, record: Record, place: &Allocation) -> Slot {
         let occupied = &mut self.namespace_mut(home).occupied;
         place.extents.iter().for_each(|&extent| occupied.add(extent));
         let slot = self.store(home, record, &place.extents);

@@ -60,7 +60,7 @@ pub enum Command {
     AddCopy {
         name: Name,
         object: ObjectId,
-        place: Place,
+        place: Allocation,
     },
     Remove {
         name: Name,
@@ -140,9 +140,9 @@ pub struct Save {
     /// The hidden or expired object that this one may replace.
     pub replaces: Option<ObjectId>,
     #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
-    pub places: Few<Place>,
+    pub places: Few<Allocation>,
     pub hint: PolicyHint,
-    pub terms: Terms,
+    pub terms: StorageOptions,
 }
 
 /// What the eviction policy should know of a new object. The catalog only passes it on.
@@ -155,14 +155,14 @@ pub struct PolicyHint {
 
 /// What the writer asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
+pub struct StorageOptions {
     /// Zero for never.
     pub expires_unix_s: u32,
     pub copies: u8,
     pub pinned: bool,
 }
 
-impl Terms {
+impl StorageOptions {
     pub fn expired(self, unix_s: u32) -> bool {
         self.expires_unix_s != 0 && self.expires_unix_s <= unix_s
     }
@@ -170,7 +170,7 @@ impl Terms {
 
 /// Where one copy was granted.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Place {
+pub struct Allocation {
     pub namespace: NamespaceId,
     pub mount: MountGeneration,
     pub generation: ExtentGeneration,
@@ -178,7 +178,7 @@ pub struct Place {
     pub extents: Few<Extent>,
 }
 
-impl Place {
+impl Allocation {
     pub fn footprint(&self) -> u64 {
         total_length(&self.extents)
     }
@@ -249,7 +249,7 @@ impl Save {
 
     /// Bytes of disk for each copy.
     pub fn footprint(&self) -> u64 {
-        self.places.first().map_or(0, Place::footprint)
+        self.places.first().map_or(0, Allocation::footprint)
     }
 
     /// Appends a [`Command::Save`] of this to a log entry, without a copy.

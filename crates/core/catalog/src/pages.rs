@@ -355,7 +355,7 @@ mod tests {
     use kvkeep_protocol::{ExtentGeneration, Identity};
 
     use super::*;
-    use crate::{TenantNumber, Terms};
+    use crate::{StorageOptions, TenantNumber};
 
     type Contents = BTreeMap<Slot, (u64, Vec<Extent>)>;
 
@@ -377,7 +377,7 @@ mod tests {
                 .map(|at| Extent { offset: (number + at) * BLOCK_BYTES, length: BLOCK_BYTES })
                 .collect();
             let identity = Identity { key: 0.into(), object: 0.into(), size: extents.len() as u64 * BLOCK_BYTES - 8 };
-            let terms = Terms { expires_unix_s: 0, copies: 1, pinned: false };
+            let terms = StorageOptions { expires_unix_s: 0, copies: 1, pinned: false };
             let record = Record::new(TenantNumber(0), identity, ExtentGeneration(number), terms);
             let slot = pages.insert(&mut list, NamespaceNumber(0), record, &extents);
             assert!(model.insert(slot, (number, extents)).is_none());

@@ -7,7 +7,7 @@ use kvkeep_protocol::{Extent, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Catalog, Command, Name, NamespaceNumber, Place, Slot, TenantNumber};
+use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, Slot, TenantNumber};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -94,7 +94,8 @@ impl Catalog {
             let hashes = if let Command::Save(_) = command { &mut *saved } else { &mut *removed };
             command.names(|name| hashes.extend(self.tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
             if let Command::Save(save) = command {
-                let first = |place: &Place| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
+                let first =
+                    |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
                 arriving.extend(save.places.iter().filter_map(first));
             }
         }

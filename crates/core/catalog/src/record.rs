@@ -2,7 +2,7 @@
 
 use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, mount::CopyId, prefetch_whole};
 
-use crate::Terms;
+use crate::StorageOptions;
 
 /// Where a record is in this master's memory. Dense, reused, and different on each master.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,7 +36,12 @@ const _: () = assert!(size_of::<Record>() == 64);
 const PINNED: u8 = 0x80;
 
 impl Record {
-    pub(crate) fn new(tenant: TenantNumber, identity: Identity, generation: ExtentGeneration, terms: Terms) -> Self {
+    pub(crate) fn new(
+        tenant: TenantNumber,
+        identity: Identity,
+        generation: ExtentGeneration,
+        terms: StorageOptions,
+    ) -> Self {
         Self {
             key: identity.key,
             object: identity.object,
@@ -72,8 +77,8 @@ impl Record {
         CopyId { generation: self.generation, object: self.object }
     }
 
-    pub fn terms(&self) -> Terms {
-        Terms {
+    pub fn terms(&self) -> StorageOptions {
+        StorageOptions {
             expires_unix_s: self.expires_unix_s,
             copies: self.copies_and_pin & !PINNED,
             pinned: self.copies_and_pin & PINNED != 0,

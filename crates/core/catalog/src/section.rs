@@ -9,13 +9,13 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, few, limits::BLOCK_BYTES};
 
-use crate::{Slot, Terms, pages::FrozenPage};
+use crate::{Slot, StorageOptions, pages::FrozenPage};
 
 /// A section has the rows of this many pages at most: about 1.5 MB, and a millisecond of work.
 pub(crate) const SECTION_PAGES: usize = 64;
 
 // The flags, in the order of the fields that they add.
-/// The tenant's number in 16 bits, and the [`Terms`].
+/// The tenant's number in 16 bits, and the [`StorageOptions`].
 const NEW_TERMS: u8 = 1;
 const NEW_SIZE: u8 = 1 << 1;
 const NEW_RANK: u8 = 1 << 2;
@@ -36,7 +36,7 @@ pub(crate) struct Row {
     pub tenant: u16,
     pub identity: Identity,
     pub generation: ExtentGeneration,
-    pub terms: Terms,
+    pub terms: StorageOptions,
     pub rank: u32,
     #[borsh(deserialize_with = "few::read")]
     pub extents: Few<Extent>,
@@ -45,7 +45,7 @@ pub(crate) struct Row {
 /// The fields of the last row, which the next may leave out.
 #[derive(Default)]
 struct Previous {
-    owner_and_terms: (u16, Terms),
+    owner_and_terms: (u16, StorageOptions),
     size: u32,
     rank: u32,
     epoch: u32,

@@ -29,9 +29,9 @@ fn save(key: u128, blocks: &[u64]) -> Save {
         tenant: TenantId::of("acme"),
         identity: Identity { key: key.into(), object: (key + 1000).into(), size: blocks.len() as u64 * 4096 - 8 },
         replaces: None,
-        places: vec![Place { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
+        places: vec![Allocation { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
         hint: PolicyHint::default(),
-        terms: Terms { expires_unix_s: 0, copies: 1, pinned: false },
+        terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
     }
 }
 
@@ -107,7 +107,8 @@ fn a_late_mount_expiry_or_loss_changes_nothing() {
 fn with_second_copy(commands: impl IntoIterator<Item = Command>) -> Catalog {
     let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
     let (namespace, mount, object) = (2.into(), MountGeneration(2), save(1, &[5]));
-    let place = Place { namespace, mount, generation: ExtentGeneration::new(Epoch(1), 50), ..object.places[0].clone() };
+    let place =
+        Allocation { namespace, mount, generation: ExtentGeneration::new(Epoch(1), 50), ..object.places[0].clone() };
     let add = Command::AddCopy { name: name(1), object: object.identity.object, place };
     let opening = [
         Command::Save(object),
@@ -244,9 +245,12 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
         let extents: Few<_> = (0..1 + u64::from(key % 11 == 0)).map(&mut next_extent).collect();
         let size = 4096 * blocks * extents.len() as u64 + key / 2 % 3;
         let counter = key + key / 13 + (u64::from(key % 17 == 0) << 33);
-        let place = Place { namespace, mount, generation: ExtentGeneration::new(Epoch(1), counter), extents };
-        let terms =
-            Terms { expires_unix_s: (key / 19 % 3) as u32, copies: 1 + (key / 23 % 2) as u8, pinned: key % 29 == 0 };
+        let place = Allocation { namespace, mount, generation: ExtentGeneration::new(Epoch(1), counter), extents };
+        let terms = StorageOptions {
+            expires_unix_s: (key / 19 % 3) as u32,
+            copies: 1 + (key / 23 % 2) as u8,
+            pinned: key % 29 == 0,
+        };
         let identity = Identity { key: u128::from(key).into(), object: u128::from(!key).into(), size };
         commands.push(Command::Save(Save {
             tenant: tenant(key),

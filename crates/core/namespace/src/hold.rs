@@ -1,16 +1,16 @@
 //! The ranges of one grant, from their allocation until they are a record or free again.
 //!
-//! A hold can't be copied, and each way to end it consumes it. Its [`Place`], which a command needs, is given out only
+//! A hold can't be copied, and each way to end it consumes it. Its [`Allocation`], which a command needs, is given out only
 //! in exchange for the right to cancel it. So a range that is recorded, or may yet be, can't be freed through its hold.
 
-use kvkeep_catalog::{Catalog, NamespaceNumber, Place};
+use kvkeep_catalog::{Allocation, Catalog, NamespaceNumber};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId, mount::CopyId};
 
 /// Ranges that no command names yet. End it with [`Namespaces::cancel`](crate::Namespaces::cancel), or propose it.
 #[must_use]
 pub struct Hold {
     pub(crate) home: NamespaceNumber,
-    pub(crate) place: Place,
+    pub(crate) place: Allocation,
     pub(crate) object: ObjectId,
 }
 
@@ -42,7 +42,7 @@ impl Hold {
     }
 
     /// Gives the place to put in a command.
-    pub fn propose(self) -> (Proposed, Place) {
+    pub fn propose(self) -> (Proposed, Allocation) {
         let place = self.place.clone();
         (Proposed(self), place)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::{Catalog, Namespace as Logged, NamespaceNumber, Place, Record};
+use kvkeep_catalog::{Allocation, Catalog, Namespace as Logged, NamespaceNumber, Record};
 use kvkeep_protocol::{
     Address, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
     data::{Grant, GrantKey},
@@ -105,7 +105,7 @@ impl Serving {
         self.granted_extents += extents.len() as u64;
 
         let Site { namespace, address } = self.site.clone();
-        let place = Place { namespace, mount: self.mount, generation: self.last_grant, extents };
+        let place = Allocation { namespace, mount: self.mount, generation: self.last_grant, extents };
         let mut grant = Grant {
             namespace,
             address,
@@ -120,7 +120,7 @@ impl Serving {
         Some((Hold { home: self.number, place, object: identity.object }, grant))
     }
 
-    pub(crate) fn end_grant(&mut self, place: &Place, recorded: bool) {
+    pub(crate) fn end_grant(&mut self, place: &Allocation, recorded: bool) {
         self.grants.remove(self.grants.binary_search(&place.generation).expect("a grant ends once"));
         self.granted_extents -= place.extents.len() as u64;
         if !recorded {

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Folder,
-    segment::{self, Place, Record},
+    segment::{self, FrameAddress, Record},
 };
 use crate::{LogIndex, entry::Entry};
 
@@ -15,14 +15,14 @@ const READ_BACK_BYTES: u64 = 4 << 20;
 
 /// The frames that hold entries, each with the index that its entries follow. Those indexes rise.
 #[derive(Clone, Default)]
-pub(super) struct Frames(Arc<Mutex<Vec<(LogIndex, Place)>>>);
+pub(super) struct Frames(Arc<Mutex<Vec<(LogIndex, FrameAddress)>>>);
 
 impl Frames {
-    fn lock(&self) -> MutexGuard<'_, Vec<(LogIndex, Place)>> {
+    fn lock(&self) -> MutexGuard<'_, Vec<(LogIndex, FrameAddress)>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub fn note(&self, record: &Record, place: Place) {
+    pub fn note(&self, record: &Record, place: FrameAddress) {
         let mut frames = self.lock();
         let kept = frames.partition_point(|(after, _)| *after < record.after.index);
         frames.truncate(kept);
@@ -37,7 +37,7 @@ impl Frames {
 
     /// Some entries from `first` on. The last of them may have been replaced since, which their terms show.
     pub fn read(&self, folder: &dyn Folder, first: LogIndex) -> io::Result<Vec<Entry>> {
-        let places: Vec<Place> = {
+        let places: Vec<FrameAddress> = {
             let frames = self.lock();
             let start = frames.partition_point(|(after, _)| *after < first).saturating_sub(1);
             frames[start..].iter().take(1024).map(|(_, place)| *place).collect()

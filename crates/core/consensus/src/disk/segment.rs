@@ -21,7 +21,7 @@ const MARK: &[u8; 4] = b"\xf1rme";
 const FRAME_HEADER_BYTES: usize = 28;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Place {
+pub(super) struct FrameAddress {
     pub segment: u64,
     pub offset: u64,
 }
@@ -59,7 +59,7 @@ fn checksum(segment: u64, offset: u64, bytes: &[u8]) -> u64 {
 }
 
 /// Adds to `out` a frame that will lie at that place.
-pub(super) fn put_frame(out: &mut Vec<u8>, Place { segment, offset }: Place, records: &[&Record]) {
+pub(super) fn put_frame(out: &mut Vec<u8>, FrameAddress { segment, offset }: FrameAddress, records: &[&Record]) {
     let start = out.len();
     out.resize(start + FRAME_HEADER_BYTES, 0);
     borsh::to_writer(&mut *out, records).expect("encoding to memory");
@@ -72,7 +72,7 @@ pub(super) fn put_frame(out: &mut Vec<u8>, Place { segment, offset }: Place, rec
 }
 
 /// Decodes the frame that `bytes` begins with, and gives its length too.
-fn decode(bytes: &[u8], Place { segment, offset }: Place) -> Option<(Vec<Record>, usize)> {
+fn decode(bytes: &[u8], FrameAddress { segment, offset }: FrameAddress) -> Option<(Vec<Record>, usize)> {
     let (header, rest) = bytes.split_at_checked(FRAME_HEADER_BYTES)?;
     let body = rest.get(..body_length(header, segment, offset)?)?;
     if checksum(segment, offset, body) != le_u64(&header[12..]) {
@@ -89,10 +89,10 @@ fn body_length(header: &[u8], segment: u64, offset: u64) -> Option<usize> {
 }
 
 /// Visits the records of every sound frame, and returns how many bytes belonged to none.
-pub(super) fn read(bytes: &[u8], segment: u64, mut visit: impl FnMut(Record, Place)) -> usize {
+pub(super) fn read(bytes: &[u8], segment: u64, mut visit: impl FnMut(Record, FrameAddress)) -> usize {
     let (mut offset, mut skipped) = (FILE_HEADER_BYTES, 0);
     while offset < bytes.len() {
-        let place = Place { segment, offset: offset as u64 };
+        let place = FrameAddress { segment, offset: offset as u64 };
         match decode(&bytes[offset..], place) {
             Some((records, length)) => {
                 records.into_iter().for_each(|record| visit(record, place));
@@ -104,7 +104,7 @@ pub(super) fn read(bytes: &[u8], segment: u64, mut visit: impl FnMut(Record, Pla
     skipped
 }
 
-pub(super) fn read_frame(file: &dyn File, place: Place) -> io::Result<Vec<Record>> {
+pub(super) fn read_frame(file: &dyn File, place: FrameAddress) -> io::Result<Vec<Record>> {
     let damaged = || io::Error::new(io::ErrorKind::InvalidData, format!("{} is damaged", name(place.segment)));
     let mut bytes = vec![0; FRAME_HEADER_BYTES];
     file.read_at(place.offset, &mut bytes)?;

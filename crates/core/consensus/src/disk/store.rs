@@ -13,7 +13,7 @@ use kvkeep_protocol::{
 use super::{
     FORMAT_VERSION, File, Folder, PARTIAL, file_header,
     frames::Frames,
-    segment::{self, HardState, Place, Record},
+    segment::{self, FrameAddress, HardState, Record},
 };
 use crate::{LOG_MEMORY_BYTES, LogIndex, log::Log};
 
@@ -61,7 +61,7 @@ pub(super) struct Replayed {
 }
 
 impl Replayed {
-    fn add(&mut self, record: Record, place: Place) {
+    fn add(&mut self, record: Record, place: FrameAddress) {
         let mut run = match self.runs.iter().rposition(|run| run.log.contains(record.after)) {
             Some(found) => self.runs.remove(found),
             None => Run { log: Log::starting_after(record.after), ..Run::default() },
@@ -75,7 +75,7 @@ impl Replayed {
     }
 }
 
-fn read_segment(folder: &dyn Folder, number: u64) -> io::Result<Vec<(Record, Place)>> {
+fn read_segment(folder: &dyn Folder, number: u64) -> io::Result<Vec<(Record, FrameAddress)>> {
     let name = segment::name(number);
     let mut file = folder.open(&name)?;
     // A killed process may have left frames that only the page cache holds, and we are about to vouch for them.
@@ -125,7 +125,7 @@ impl LogStore {
         self.buffer.clear();
         let place = match &mut self.current {
             Some((file, size)) if *size < SEGMENT_BYTES && !discards => {
-                let place = Place { segment: number, offset: *size };
+                let place = FrameAddress { segment: number, offset: *size };
                 segment::put_frame(&mut self.buffer, place, &records);
                 file.append(&self.buffer)?;
                 *size += self.buffer.len() as u64;
@@ -143,9 +143,9 @@ impl LogStore {
         Ok(Stored(last.number))
     }
 
-    fn begin_segment(&mut self, number: u64, records: &[&Record]) -> io::Result<Place> {
+    fn begin_segment(&mut self, number: u64, records: &[&Record]) -> io::Result<FrameAddress> {
         self.buffer = file_header(segment::MAGIC, FORMAT_VERSION);
-        let place = Place { segment: number, offset: self.buffer.len() as u64 };
+        let place = FrameAddress { segment: number, offset: self.buffer.len() as u64 };
         segment::put_frame(&mut self.buffer, place, records);
         let name = segment::name(number);
         let partial = name.clone() + PARTIAL;

@@ -6,7 +6,7 @@ mod declined;
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, Terms};
+use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, StorageOptions};
 use kvkeep_eviction::{Rank, Used};
 use kvkeep_namespace::{Hold, Namespaces};
 use kvkeep_protocol::{
@@ -260,7 +260,7 @@ impl Granting<'_> {
         }
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
-        let terms = Terms { expires_unix_s, copies: request.copies, pinned: request.pin };
+        let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: request.pin };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
         let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places: Few::new(), hint, terms };
         self.reservations.insert(Reservation {
