@@ -9,6 +9,7 @@ use std::{
     mem,
     sync::{
         Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::{Receiver, Sender, channel},
     },
     thread::{self, JoinHandle},
@@ -43,6 +44,8 @@ pub struct Row {
     chain: usize,
     put_ns: f64,
     policy_ns: f64,
+    /// To the log and to snapshots, for each put.
+    written_bytes: f64,
     slowest_batch_ms: f64,
     records: u64,
     /// Of the disks' bytes.
@@ -51,6 +54,7 @@ pub struct Row {
 
 struct Bench {
     master: Master,
+    folder: Discarding,
     log: LogStore,
     snapshots: SnapshotStore,
     snapshot: Option<JoinHandle<SnapshotWritten>>,
@@ -96,8 +100,9 @@ impl PolicyThread {
     }
 }
 
-/// A folder, and any file in it, that keeps nothing.
-struct Discarding;
+/// A folder, and any file in it, that only counts the bytes written.
+#[derive(Clone, Default)]
+struct Discarding(Arc<AtomicU64>);
 
 impl Folder for Discarding {
     fn list(&self) -> io::Result<Vec<String>> {
@@ -105,7 +110,7 @@ impl Folder for Discarding {
     }
 
     fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(Self))
+        Ok(Box::new(self.clone()))
     }
 
     fn open(&self, _: &str) -> io::Result<Box<dyn File>> {
@@ -126,7 +131,8 @@ impl Folder for Discarding {
 }
 
 impl File for Discarding {
-    fn append(&mut self, _: &[u8]) -> io::Result<()> {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.fetch_add(bytes.len() as u64, Relaxed);
         Ok(())
     }
 
@@ -153,12 +159,14 @@ pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
         // A whole turnover after the fill, so that the disks have aged.
         bench.run(2 * u64::from(records), chain)?;
         let (busy, policy_busy, granted) = (bench.busy, bench.policy.busy, bench.granted);
+        let written = bench.folder.0.load(Relaxed);
         let slowest = bench.run(MOST_TIMED_PUTS.min(records.into()), chain)?;
         let status = bench.master.status();
         Ok(Row {
             chain,
             put_ns: (bench.busy - busy).as_nanos() as f64 / (bench.granted - granted) as f64,
             policy_ns: (bench.policy.busy - policy_busy).as_nanos() as f64 / (bench.granted - granted) as f64,
+            written_bytes: (bench.folder.0.load(Relaxed) - written) as f64 / (bench.granted - granted) as f64,
             slowest_batch_ms: slowest.as_secs_f64() * 1e3,
             records: status.objects,
             fill: crate::share(status.used, status.namespaces.iter().map(|disk| disk.capacity).sum()),
@@ -169,7 +177,8 @@ pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
 
 impl Bench {
     fn new(records: u64, seed: u64) -> anyhow::Result<Self> {
-        let (opened, mut rng) = (kvkeep_consensus::open(Arc::new(Discarding))?, SmallRng::seed_from_u64(seed));
+        let folder = Discarding::default();
+        let (opened, mut rng) = (kvkeep_consensus::open(Arc::new(folder.clone()))?, SmallRng::seed_from_u64(seed));
         let config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
         let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
         master.connected(CLIENT, Principal::Tenant(TenantId::default()));
@@ -177,6 +186,7 @@ impl Bench {
         let (now, inbox, asked, waiting, granted, busy) = Default::default();
         let mut bench = Self {
             master,
+            folder,
             log: opened.log,
             snapshots: opened.snapshots,
             snapshot: None,
@@ -320,11 +330,11 @@ impl Bench {
 }
 
 pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
-    writeln!(out, "chain  ns a put  policy, ns  slowest batch, ms    records    fill")?;
-    rows.iter().try_for_each(|Row { chain, put_ns, policy_ns, slowest_batch_ms, records, fill }| {
+    writeln!(out, "chain  ns a put  policy, ns  bytes a put  slowest batch, ms    records    fill")?;
+    rows.iter().try_for_each(|Row { chain, put_ns, policy_ns, written_bytes, slowest_batch_ms, records, fill }| {
         writeln!(
             out,
-            "{chain:>5} {put_ns:>9.0} {policy_ns:>11.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%",
+            "{chain:>5} {put_ns:>9.0} {policy_ns:>11.0} {written_bytes:>12.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%",
             100.0 * fill
         )
     })
