@@ -67,7 +67,16 @@ four tasks, decided in order, and then changed in four tasks by disk and two by 
 or range, or any other command, split the batch. A fuzzer found the same changes, slots and snapshot as serial apply, and the
 simulator passed with the tasks shuffled.
 
-PARALLEL
+`kvkeep bench policy --puts N --apply-threads T`, at that commit, times it by the clock. On a quiet machine the variants were started together,
+and each parallel one was stopped unfinished, so there is only a bound:
+
+| Records | Serial | Parallel |
+|---|---|---|
+| 6 million | Ended within 225 s, at 5.4 µs in chains and 7.4 alone | Not within 225 s, on 4 or 8 threads |
+| 2.5 million | Ended within 130 s, at 5.3 and 8.0 µs, which is 99 s in all | Not within 130 s, on 3 or 6 threads |
+
+The likely reason: a batch of 384 puts has about a millisecond of work to share, and pays for three rounds of waking threads. A disk's
+trees are also changed on one core and then read on another by the next grant.
 
 Grants were not made parallel. Where one goes depends on those before it, so only taking the range and sealing it could move: about a
 tenth of the thread, for one more barrier.
@@ -79,7 +88,7 @@ tenth of the thread, for one more barrier.
 | A row leaves out what it shares with the row before | 80 bytes a record became 33 to 51. Key and object id are 32 |
 | Sections of 64 pages are encoded and decoded as tasks, straight into pages. The policy loads each disk as a task | 7 s became 2.3, with three masters loading at once |
 | A start checks the snapshot and reads the log's segments on several threads | Not timed apart |
-| A snapshot follows four ninths of its size in log, where it was a sixth | BYTES |
+| A snapshot follows four ninths of its size in log, where it was a sixth | By arithmetic, 3.25 times the 200 to 212 bytes of log: 650 to 690 |
 
 Bytes written and the replay pull against each other: snapshots of 2.8 GB within 700 bytes a put must be 6 million puts apart. A log
 that left out what a save shares with the one before would make that 5 million. It was not built.

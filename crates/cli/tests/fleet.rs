@@ -134,7 +134,6 @@ fn snapshots_finish_under_puts_and_a_cold_start_loses_nothing() -> Result<()> {
     fleet.cluster.masters.iter_mut().for_each(|master| master.kill());
     fleet.cluster.masters.iter_mut().try_for_each(|master| master.start())?;
     fleet.wait_open(epoch)?;
-    fleet.note_evictions()?;
     assert_eq!((fleet.status()?.objects, fleet.audit(true)?), (objects, Findings::default()));
     Ok(())
 }
@@ -168,7 +167,7 @@ fn memory_and_log_level_off_with_a_standby_down_and_it_catches_up() -> Result<()
     assert_eq!(fleet.audit(false)?, Findings::default());
 
     fleet.cluster.masters[standby].start()?;
-    fleet.note_evictions()?;
+    fleet.wait_caught_up()?;
     let (objects, epoch) = (fleet.status()?.objects, fleet.primary()?.1);
     fleet.hand_over(standby)?;
     fleet.wait_open(epoch)?;

@@ -447,6 +447,7 @@ impl Catalog {
         namespace.usage.count(&record, |sum, less| sum - less);
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
+        self.evicted = self.evicted.saturating_add((cause == Cause::Evicted).into());
         changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
         self.finish_forgetting(home, changes);
     }

@@ -1,8 +1,8 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
-//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`] and the
-//! wall clocks' lead since version 2, and for each namespace its [`Mounted`] and then its records in
-//! [sections](crate::section), ended by a count of zero.
+//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
+//! of evictions and the wall clocks' lead since version 2, and for each namespace its [`Mounted`] and then its records
+//! in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
@@ -88,6 +88,7 @@ pub struct Image {
     header: Header,
     additions: Additions,
     doubts: Box<Doubts>,
+    evicted: u64,
     wall_clock_lead_s: i64,
     namespaces: Vec<Frozen>,
 }
@@ -122,7 +123,8 @@ impl Image {
         rank: impl Fn(Slot) -> u32 + Sync,
     ) -> io::Result<()> {
         const PARTS_AT_ONCE: usize = 16;
-        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.wall_clock_lead_s).serialize(out)?;
+        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.wall_clock_lead_s)
+            .serialize(out)?;
         let encode = |part| match part {
             Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
             Part::Section(pages) => section::encode(&pages, &rank),
@@ -192,6 +194,7 @@ impl Catalog {
             header,
             additions,
             doubts: Box::new(self.doubts.clone()),
+            evicted: self.evicted,
             wall_clock_lead_s: self.wall_clock_lead_s,
             namespaces,
         }

@@ -160,6 +160,7 @@ pub struct Catalog {
     hash_seed: u64,
     records: u64,
     objects: u64,
+    evicted: u64,
 }
 
 impl Catalog {
@@ -184,6 +185,7 @@ impl Catalog {
             hash_seed,
             records: 0,
             objects: 0,
+            evicted: 0,
         }
     }
 
@@ -248,6 +250,11 @@ impl Catalog {
 
     pub fn objects(&self) -> u64 {
         self.objects
+    }
+
+    /// How many copies have ever been evicted. Snapshots before version 3 did not keep the count.
+    pub fn evicted(&self) -> u64 {
+        self.evicted
     }
 
     /// In order of id.

@@ -75,6 +75,7 @@ impl Catalog {
             Catalog { position, history, clock_unix_s, times_forced, last_mount, objects, ..Catalog::new(hash_seed) };
         if version >= 3 {
             catalog.doubts = Doubts::deserialize_reader(input)?;
+            catalog.evicted = u64::deserialize_reader(input)?;
             catalog.wall_clock_lead_s = i64::deserialize_reader(input)?;
         }
         for (id, quota) in quotas {

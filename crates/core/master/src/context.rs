@@ -92,10 +92,10 @@ impl Outbox {
 
     pub fn count_drop(&mut self, cause: Cause) {
         match cause {
-            Cause::Evicted => self.totals.evicted += 1,
             Cause::Lost(_) => self.totals.lost += 1,
             Cause::Corrupt => self.totals.corrupt += 1,
-            Cause::Removed | Cause::Forgotten | Cause::Surplus | Cause::SurplusV1 => {}
+            // The catalog counts evictions.
+            Cause::Evicted | Cause::Removed | Cause::Forgotten | Cause::Surplus | Cause::SurplusV1 => {}
         }
     }
 

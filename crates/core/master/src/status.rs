@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
-    admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus},
+    admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
 };
 
 use crate::{Master, departures::departed, role::Role};
@@ -122,7 +122,7 @@ impl Master {
             outcomes: self.reports.total(),
             recent: self.reports.recent(),
             saturated: Vec::new(),
-            totals: self.lookups.add_totals(self.out.totals),
+            totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),
         }
     }
 }

@@ -229,6 +229,7 @@ pub struct Totals {
     pub saved: u64,
     pub declined: u64,
     /// Copies, as are the counts below.
+    /// Since the cluster began, whichever master is asked.
     pub evicted: u64,
     /// Missing from a report, or declared absent or corrupt by their node.
     pub lost: u64,

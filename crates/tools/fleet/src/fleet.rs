@@ -69,8 +69,8 @@ pub struct Fleet {
     /// Over all audits so far.
     pub findings: Findings,
     admin: Admin,
-    /// Each master's count of evictions at the last audit.
-    evicted: Vec<u64>,
+    /// The count of evictions at the last audit.
+    evicted: u64,
     /// Objects that went with a forgotten disk since then.
     forgotten: u64,
     /// Each node's disk as last seen open, with the process that had mounted it.
@@ -113,7 +113,7 @@ impl Fleet {
             ballast: Ballast::mount(&cluster, shape.ballast)?,
             findings: Findings::default(),
             admin: cluster.admin()?,
-            evicted: vec![0; shape.masters],
+            evicted: 0,
             forgotten: 0,
             mounts: BTreeMap::new(),
             _masters_dir: masters_dir,
@@ -249,21 +249,22 @@ impl Fleet {
         Ok(self.admin.stream(AdminRequest::Dump, PATIENCE, drop).map(drop)?)
     }
 
-    /// Checks every acknowledged key, and with `read` its bytes. No traffic may be under way, every disk with records
-    /// must be running, and the primary must have run, and kept up, since the last audit.
+    /// Checks every acknowledged key, and with `read` its bytes. No traffic may be under way, and every disk with
+    /// records must be running.
     pub fn audit(&mut self, read: bool) -> Result<Findings> {
         self.wait_open(Epoch(0))?;
-        let (primary, _) = self.primary()?;
-        let (evicted_before, mut missing) = (self.evicted[primary], 0);
+        self.wait_caught_up()?;
+        let mut missing = 0;
         // Eviction runs ahead of need, so it may go on for a moment.
         loop {
-            let evicted = self.note_evictions()?;
+            let evicted = self.status()?.totals.evicted;
             for worker in [&self.worker].into_iter().chain(&self.lenders) {
                 let checked = worker.check(read)?;
                 missing += checked.missing;
                 self.findings.wrong_bytes += checked.wrong_bytes;
             }
             if self.status()?.totals.evicted == evicted {
+                let evicted_before = std::mem::replace(&mut self.evicted, evicted);
                 let excused = evicted.saturating_sub(evicted_before) + std::mem::take(&mut self.forgotten);
                 self.findings.lost += missing.saturating_sub(excused);
                 break;
@@ -274,22 +275,5 @@ impl Fleet {
             self.findings.overlaps += overlaps(&self.cluster.dump()?).len() as u64;
         }
         Ok(self.findings)
-    }
-
-    /// Notes every master's count of evictions as of one log position, and gives the primary's. A master counts from
-    /// its own start, so call this after one has restarted, with the traffic stopped and the keys audited.
-    pub fn note_evictions(&mut self) -> Result<u64> {
-        loop {
-            let evicted = self.status()?.totals.evicted;
-            self.wait_caught_up()?;
-            for master in 0..self.evicted.len() {
-                if self.cluster.masters[master].is_running() {
-                    self.evicted[master] = self.status_at(master)?.totals.evicted;
-                }
-            }
-            if self.status()?.totals.evicted == evicted {
-                return Ok(evicted);
-            }
-        }
     }
 }

@@ -425,8 +425,7 @@ impl<'a> Run<'a> {
         masters.iter_mut().try_for_each(Process::start)?;
         self.fleet.wait_open(epoch)?;
         self.report.measured("cold_start_s", began.elapsed().as_secs_f64())?;
-        // Without puts nothing is evicted, so the audit can excuse no loss at all.
-        self.fleet.note_evictions().map(drop)
+        Ok(())
     }
 }
 

@@ -67,3 +67,27 @@ fn a_victim_that_went_meanwhile_is_not_mistaken_for_the_record_in_its_slot() {
     stage.end_policy_turn();
     assert_eq!(stage.hits(LIMIT..2 * LIMIT + 1), LIMIT as usize + 1);
 }
+
+#[test]
+fn orders_do_not_pile_up_while_it_and_the_log_lag_and_a_restart_keeps_the_count() {
+    const PUTS: u128 = 15;
+    let mut stage = at_the_limit();
+    stage.hold_log = true;
+    for key in LIMIT..LIMIT + PUTS {
+        let reserve = stage.wanted(key, SMALL);
+        assert!(matches!(stage.reserve(CLIENT, &reserve), Reserved::Granted(_)));
+        if key % 4 == 0 {
+            stage.end_policy_turn();
+        }
+    }
+    (0..10).for_each(|_| stage.end_policy_turn());
+    stage.hold_log = false;
+    stage.end_policy_turn();
+    assert_eq!(stage.hits(0..LIMIT), (LIMIT - PUTS) as usize);
+
+    stage.slow_policy = None;
+    stage.master.snapshot_now();
+    stage.settle();
+    stage.restart();
+    assert_eq!(stage.master.status().totals.evicted, PUTS as u64);
+}
