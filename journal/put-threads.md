@@ -41,6 +41,9 @@ to seconds. [The first such thread](master-tuning.md#threads) was removed becaus
 | A put that finds no room | Remember which orders fell short, and let the client's retries find out; wait for the policy | That put alone waits until the turn ends, 50 ms at most, and then asks the policy directly as before. The other way takes up to 16 retries to say "pinned" |
 | Light load | Always hand off; not under 64 notes | The second, so a laptop's cluster wakes no further thread |
 
+On a real cluster the public trace hit 23.8% of its blocks, and 23.7% under 0.2.0, in one run of each side by side:
+`kvkeep bench replay --trace TRACE --speed 70 --block-size 16000 --nodes 4 --disk-size 40MiB --on-time-rate 1KB --timeout 10s`.
+
 The policy's thread takes 1.0 to 1.6 µs of a put in a chain and 2.0 to 2.5 of a lone one, which the core thread no longer pays. At 800,000 puts a
 second it would itself be too slow.
 
