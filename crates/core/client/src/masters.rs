@@ -18,7 +18,7 @@ use kvkeep_protocol::{
     ConnectionId, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     control::{Announce, PrimaryFinder},
     limits::{MAX_BATCH, REQUEST_WINDOW},
-    objects::{Reply, Request},
+    objects::{Reply, Request, Reserved},
     probe,
 };
 
@@ -261,7 +261,14 @@ impl Masters {
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
-            (queue.shut, queue.backoff) = (queue.shut.saturating_sub(keys), Backoff::default());
+            // Each put would ask again every 32 ms until its deadline, so here they wait and ask one at a time.
+            if self.conditions.is_crowded && is_all_later(&reply) {
+                queue.shut = REQUEST_WINDOW;
+                queue.backoff.wait_up_to(now, LONGEST_BACKOFF);
+            } else {
+                queue.shut = queue.shut.saturating_sub(keys);
+                queue.backoff = Backoff::default();
+            }
             if ask.queue() == NEW_PUTS && self.pace.answered(now, ask.sent, LONGEST_REST, &mut self.conditions) {
                 queue.shut = REQUEST_WINDOW;
             }
@@ -285,6 +292,10 @@ impl Masters {
         let Some(route) = &self.route else { return };
         for (number, queue) in self.queues.iter_mut().enumerate() {
             queue.retry_at = queue.backoff.pending(now).max(self.pace.resting(now).filter(|_| number == NEW_PUTS));
+            // Lookups come first. Their being very slow shows a full link as well as a put's would.
+            if number == NEW_PUTS && self.conditions.is_overloaded(now) {
+                queue.shut = REQUEST_WINDOW;
+            }
             while queue.retry_at.is_none()
                 && queue.sent_keys + queue.shut <= REQUEST_WINDOW
                 && let Some((_, id)) = queue.unsent.pop_first()
@@ -302,6 +313,10 @@ impl Masters {
             }
         }
     }
+}
+
+fn is_all_later(reply: &Reply) -> bool {
+    matches!(reply, Reply::Reserved(answers) if answers.iter().all(|answer| *answer == Reserved::Later))
 }
 
 fn next_id(last: &mut u64) -> RequestId {

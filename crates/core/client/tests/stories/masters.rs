@@ -191,6 +191,21 @@ fn a_late_load_brings_a_crowded_primary_one_hint_and_not_one_for_each_block() {
 }
 
 #[test]
+fn puts_that_a_crowded_primary_puts_off_ask_again_a_few_times_a_second_in_all() {
+    let mut stage = group(true);
+    (0..20).for_each(|_| _ = stage.put(&[1]));
+    let mut reserves = 0;
+    for _ in 0..3000 {
+        for sent in std::mem::take(&mut stage.sent).iter().filter(|sent| matches!(sent.request, Request::Reserve(_))) {
+            stage.reply(sent, Reply::Reserved(vec![Reserved::Later]));
+            reserves += 1;
+        }
+        stage.wait_ms(1);
+    }
+    assert!((25..40).contains(&reserves), "{reserves}");
+}
+
+#[test]
 fn a_resent_remove_names_the_same_object() {
     let mut stage = Stage::new();
     let call = stage.start(Call::Remove { keys: keys(1) });
