@@ -17,6 +17,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |
 | | [Lookups without a primary](lookups-without-a-primary.md) | How do loads go on through a failover? |
+| | [Clients at standbys](clients-at-standbys.md) | How can any master answer a lookup, and what were the primary's packets? |
+| | [Overload](overload.md) | What keeps a collapse from outlasting its cause, and what is still missing? |
 | | [Master speed](master-speed.md) | Where did the primary's time go? |
 | | [Master I/O](master-io.md) | How do requests get to and from the primary's thread? |
 | | [The primary in parts](primary-in-parts.md) | Who owns which state, and how does the crux fail to compile? |

@@ -1,5 +1,7 @@
 # Lookups through a failover
 
+The design here has been replaced: see [clients at standbys](clients-at-standbys.md).
+
 ## The problem
 
 A load is late after 100 ms plus 1 ms a megabyte, and the target is 95% on time in the worst second. A frozen primary
