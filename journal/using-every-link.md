@@ -38,6 +38,9 @@ gave 54. The runs are there for the loss of a node: a prefix that took its full 
 1 - 1/√N usable on average, and less for the unluckiest node. Choosing the next node takes a walk of about 16 ancestors for each save, and
 nothing for a lone put.
 
+Stripes cost no hits. On the conversation trace over 16 disks, `bench policy` gives 15.3% at 2% capacity and 23.3% at 5%, where runs of 64 MiB
+gave 14.7% and 22.8%.
+
 ## New nodes
 
 The first rule stopped sending overflow to a disk once it was saturated. In the test, three new nodes among twelve still took every put
