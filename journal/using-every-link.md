@@ -67,6 +67,8 @@ an unknown node to be free, and the node corrects it: a read that must wait is t
 
 - **That a link's backlog shows when it is full.** Two or three readers fill a slow link with everything running and nothing waiting. The
   node then never learnt its rate, and shed nothing.
+- **That any object may move once an imbalance lasts.** One scan of 100,000 tiny objects had 6,655 of them copied, each over a new
+  connection. An object's reads must now come to 32 KiB.
 - **That a test of the policy's memory depended on placement.** It used small numbers as keys, which all share one fingerprint.
 
 ## What is left

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, mem};
 
 use kvkeep_protocol::{
     ExtentGeneration,
-    limits::{HEARTBEAT, MAX_BATCH, UNREAD_AFTER},
+    limits::{BULK_BYTES, HEARTBEAT, MAX_BATCH, UNREAD_AFTER},
     mount::NodeMessage,
 };
 use rustc_hash::FxHashMap;
@@ -85,6 +85,10 @@ impl Node {
         let mut bytes = 0;
         for (copy, reads) in self.popularity.most_read(least_reads.into()) {
             let Some(held) = self.copies.get(copy) else { continue };
+            // A copy takes a connection and an entry in the masters' log, however small it is.
+            if held.entry.identity.size * (reads.ceil() as u64) < BULK_BYTES {
+                continue;
+            }
             named.push((held.entry.tenant, held.entry.identity.key, reads as u16));
             // Another copy will take half of its reads. If none can be made, this lets the next object come up.
             self.popularity.reads.insert(copy, reads / 2.0);

@@ -25,7 +25,7 @@ fn most_read(rig: &mut Rig, percent: u8, least_reads: u16) -> Vec<(KeyDigest, u1
 #[test]
 fn the_most_read_come_first_within_the_share_asked_for_and_fade() {
     let mut rig = Rig::open(1 << 20);
-    let writes = [0, 1, 2].map(|block| rig.put(block, 1000));
+    let writes = [0, 1, 2].map(|block| rig.put(block, 4000));
     let key = |at: usize| writes[at].identity.key;
     for (write, reads) in writes.iter().zip([2, 30, 20]) {
         (0..reads).for_each(|_| rig.get(write).unwrap());
@@ -35,6 +35,14 @@ fn the_most_read_come_first_within_the_share_asked_for_and_fade() {
     assert_eq!(most_read(&mut rig, 50, 4), [(key(2), 19), (key(1), 14)]);
     (0..150).for_each(|_| beat(&mut rig));
     assert_eq!(most_read(&mut rig, 50, 0), []);
+}
+
+#[test]
+fn a_scan_of_small_objects_names_none() {
+    let mut rig = Rig::open(1 << 20);
+    let [small, large] = [(0, 4000), (1, 40_000)].map(|(block, size)| rig.put(block, size));
+    [&small, &large].into_iter().for_each(|write| rig.get(write).unwrap());
+    assert_eq!(most_read(&mut rig, 50, 0), [(large.identity.key, 1)]);
 }
 
 #[test]
