@@ -7,6 +7,7 @@
 # FILE_SYSTEMS lists any of ext4, xfs and raw. KVKEEP names the program.
 set -euo pipefail
 kvkeep=${KVKEEP:-target/release/kvkeep} duration=${DURATION:-10s}
+ulimit -n "$(ulimit -Hn)"
 work=$(mktemp -d -p /dev/shm) devices=() disks=
 if [[ -d /sys/fs/cgroup/blkio ]]; then group=/sys/fs/cgroup/blkio/kvkeep-$$; else group=/sys/fs/cgroup/kvkeep-$$; fi
 
@@ -86,7 +87,7 @@ slow-workers() {
 
 crowd() {
     make_drives "$1" 1 1
-    stress flood --disk-size 1GiB --calls get-many --clients 4000 --prefixes 1 --blocks 32 --block-size 256KiB --node-link 10Gbit
+    stress crowd --disk-size 1GiB --clients 4000 --prefixes 1 --blocks 32
 }
 
 speed() {
@@ -102,7 +103,7 @@ speed() {
 
 wide() {
     make_drives "$1" 8 1
-    stress flood --disk-size 1GiB --clients "${WIDE_CLIENTS:-6000}" --prefixes 512 --blocks 1 --block-size 8MiB --rate "${WIDE_RATE:-1500}"
+    stress crowd --disk-size 1GiB --clients 6000 --prefixes 512 --blocks 1 --block-size 8MiB
 }
 
 (($#)) || set -- saves slow-drive slow-workers crowd speed wide

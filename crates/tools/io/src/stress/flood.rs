@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kvkeep::{Answer, Cause, Status};
+use kvkeep::{Answer, Status};
 use kvkeep_cluster::{Worker, interrupted, rest, usage::Cost};
 use serde_json::json;
 
@@ -36,8 +36,6 @@ pub enum Call {
 pub struct Done {
     pub prefix: u64,
     usable_blocks: usize,
-    /// A `get_many` was told that a node could not be reached.
-    was_unreachable: bool,
     pub due: Instant,
     pub ended: Instant,
 }
@@ -73,13 +71,10 @@ impl Traffic<'_> {
         ensure!(!interrupted(), "interrupted");
         let client = self.workers[number % self.workers.len()].client()?;
         let mut prefix = rand::random_range(0..self.prefixes).into();
-        let mut was_unreachable = false;
         let (usable_blocks, ended) = match self.call {
             Call::LoadPrefix => stage.load(&client, prefix)?,
             Call::GetMany => stage.read(prefix, |keys, buffers| {
-                let answers = client.get_many_into(keys, buffers)?;
-                was_unreachable = answers.iter().any(|answer| answer.cause == Some(Cause::Unreachable));
-                Ok(answers.iter().map(Answer::is_hit).collect())
+                Ok(client.get_many_into(keys, buffers)?.iter().map(Answer::is_hit).collect())
             })?,
             Call::SavePrefix => {
                 prefix = FRESH.fetch_add(1, Relaxed);
@@ -87,7 +82,7 @@ impl Traffic<'_> {
                 (answers.iter().take_while(|answer| answer.status == Status::Saved).count(), Instant::now())
             }
         };
-        Ok(Done { prefix, usable_blocks, was_unreachable, due, ended })
+        Ok(Done { prefix, usable_blocks, due, ended })
     }
 
     /// Every call that was due within `length`, in the order in which they ended.
@@ -169,7 +164,6 @@ pub fn flood(args: &Args) -> Result<()> {
             "of_allowed": stage.allowed().map(|allowed| gb_per_s * 1e9 / allowed as f64),
             "of_asked": bytes / calls / args.prefix_bytes() as f64,
             "on_time": share_on_time(args, &done),
-            "unreachable": (traffic.call == Call::GetMany).then(|| done.iter().filter(|one| one.was_unreachable).count() as f64 / calls),
             "server_cpu_s_per_gb": cost.server_cpu_seconds / (bytes / 1e9),
             "p50_ms": percentile_ms(times(), 50),
             "p99_ms": percentile_ms(times(), 99),

@@ -3,6 +3,7 @@
 //! Each scenario starts a cluster of its own, checks every byte, and prints a line for each measurement.
 
 mod addresses;
+mod crowd;
 mod flood;
 mod lookups;
 mod memory;
@@ -36,6 +37,8 @@ enum Scenario {
     BesideSaves,
     /// Loads at --rate, for each disk. Give --disks of different speeds
     SlowDrive,
+    /// One node's rate, refusals and silences, when thousands of sessions read from it
+    Crowd,
     /// The share of the prefixes' bytes that can be loaded while each node in turn is down
     NodeDown,
     /// Bytes of bodies held, over the size of the disks
@@ -132,6 +135,7 @@ pub fn run(args: Args) -> Result<()> {
         Scenario::SlowWorkers => uneven::slow_workers,
         Scenario::BesideSaves => uneven::beside_saves,
         Scenario::SlowDrive => uneven::slow_drive,
+        Scenario::Crowd => crowd::crowd,
         Scenario::NodeDown => space::node_down,
         Scenario::Held => space::held,
         Scenario::SharedPrefix => space::shared_prefix,
