@@ -68,9 +68,9 @@ pub struct Scheduler<P> {
     flows: BTreeMap<P, Flow>,
     with_turn: BTreeSet<P>,
     deadlines: BTreeSet<(Time, P, TransferId)>,
-    /// When a peer last showed that the node had room, by moving as fast as any should.
+    /// When a fast peer last showed that the node had room, unless one has been late since.
     last_quick: Option<Time>,
-    /// The highest rate of any other peer, in bytes a second, since there were last no transfers.
+    /// The highest rate of any peer that was not quick, in bytes a second, since there were last no transfers.
     best_slow_rate: f64,
     decisions: Vec<Decision<P>>,
 }
@@ -150,10 +150,15 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// Whether a transfer would have run faster with fewer peers beside it.
     fn was_crowded(&mut self, now: Time, lesson: &Lesson) -> bool {
-        if lesson.rate * TARGET.as_secs_f64() >= MIN_WINDOW as f64 {
-            self.last_quick = Some(now);
-        } else {
+        let fills_a_window_in_time = lesson.rate * TARGET.as_secs_f64() >= MIN_WINDOW as f64;
+        if !fills_a_window_in_time {
             self.best_slow_rate = self.best_slow_rate.max(lesson.rate);
+        }
+        // Among thousands on a full node, some transfer is always quick by chance. So only fast peers are asked.
+        if lesson.was_fast && lesson.was_late {
+            self.last_quick = None;
+        } else if lesson.was_fast && fills_a_window_in_time {
+            self.last_quick = Some(now);
         }
         if !lesson.was_late || self.last_quick >= Some(lesson.started) {
             return false;

@@ -36,6 +36,7 @@ pub(super) struct Transfer {
 #[derive(Clone, Copy)]
 struct Start {
     at: Time,
+    pace: Pace,
     queue: Pace,
     /// Its flow's, at that time.
     delivered: (u64, Time),
@@ -63,6 +64,8 @@ pub(super) struct Lesson {
     pub bytes: u64,
     pub took: Duration,
     pub started: Time,
+    /// Its flow was, when it started.
+    pub was_fast: bool,
     pub was_late: bool,
     /// Its flow's bytes a second meanwhile. Zero if it was cut short.
     pub rate: f64,
@@ -183,6 +186,7 @@ impl Flow {
         self.running_bytes += transfer.bytes;
         transfer.start = Some(Start {
             at: now,
+            pace: self.pace,
             queue: self.queue,
             delivered: self.delivered,
             turns_taken,
@@ -275,6 +279,7 @@ impl Flow {
             bytes: transfer.bytes,
             took,
             started: start.at,
+            was_fast: start.pace == Pace::Fast,
             was_late: !was_quick,
             rate,
         })
