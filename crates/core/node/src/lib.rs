@@ -43,7 +43,7 @@ pub use drive_queue::{Direction, DriveQueue, Issued};
 pub use flush::Flush;
 pub use meter::LinkMeter;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
-pub use schedule::{Decision, Pace, Scheduler};
+pub use schedule::{Decision, Scheduler};
 pub use superblock::{
     FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
 };

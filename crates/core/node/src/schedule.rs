@@ -8,11 +8,11 @@
 //!
 //! | What is full | Limit |
 //! |---|---|
-//! | A peer's own link | The bytes that its [`Flow`] may have running |
-//! | The node's link or CPU | The turns of each [`Queue`] |
+//! | A peer's own link | The bytes that it may have running |
+//! | The node's link or CPU | The turns of each queue |
 //! | The drive | The same turns, since each drive has its own scheduler, and below them its [`DriveQueue`](crate::DriveQueue) |
 //!
-//! From the node, peers behind a full link of their own look just like peers of a full node. So each [`Pace`] of peer has
+//! From the node, peers behind a full link of their own look just like peers of a full node. So each pace of peer has
 //! its own queue, in each tenant. Slow peers then wait only for each other. If it is the node that is full, all peers
 //! become slow, and still take turns.
 //!
@@ -33,10 +33,9 @@ use kvkeep_protocol::{
     probe, time_for,
 };
 
-pub use self::flow::Pace;
 use self::{
-    flow::{Flow, Lesson, MIN_WINDOW, Transfer},
-    queue::Queue,
+    flow::{Flow, Lesson, MIN_WINDOW, Pace, Transfer},
+    queue::{FIRST_TURNS, Queue},
 };
 
 /// A transfer should run for no longer than this and [`time_for`] its bytes. That is half of what a load may take.
@@ -51,12 +50,21 @@ fn fits(expected: Duration, time_left: Duration) -> bool {
     expected <= time_left * 2 / 3
 }
 
+/// In chunks. Slow peers only sit on what is read for them, so among many each gets the least: a thousand hold 600 MB.
+fn read_ahead(pace: Pace, turns_taken: usize) -> u32 {
+    match pace {
+        Pace::Fast => 16,
+        _ if turns_taken <= FIRST_TURNS => 8,
+        _ => 2,
+    }
+}
+
 /// `P` names a peer: a session, or whatever stands for one.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decision<P> {
-    /// With when it is due, and how its peer has done lately. Of a peer's running transfers, the earliest due should
-    /// move first.
-    Start(P, TransferId, Time, Pace),
+    /// With when it is due, and how many chunks each of its peer's lanes may read ahead. Of a peer's running transfers,
+    /// the earliest due should move first.
+    Start(P, TransferId, Time, u32),
     /// The scheduler has forgotten it.
     Refuse(P, TransferId),
 }
@@ -295,9 +303,9 @@ impl<P: Ord + Clone> Scheduler<P> {
                     self.decisions.push(Decision::Refuse(peer, id));
                 } else {
                     let turns_taken = queue.turns_taken() + usize::from(!flow.has_turn());
-                    let pace = flow.pace;
+                    let read_ahead = read_ahead(flow.pace, turns_taken);
                     self.change(&peer, |flow| flow.start(now, id, turns_taken));
-                    self.decisions.push(Decision::Start(peer, id, due, pace));
+                    self.decisions.push(Decision::Start(peer, id, due, read_ahead));
                 }
             }
         }

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_node::{Direction, Pace};
+use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
     data::{Begin, DataRequest, FromNode, Refusal, TransferId, Write, WriteReply},
@@ -34,14 +34,9 @@ use crate::{
 /// A peer that leaves this many short messages unread loses its session.
 const MAX_UNSENT: usize = 1 << 18;
 
-/// The chunks in each I/O of a peer's transfers, and how many chunks each of its lanes may have on their way from one
-/// drive. A slow peer would only sit on more: this way a thousand of them hold 600 MB.
-fn span_and_read_ahead(pace: Pace) -> (u32, usize) {
-    match pace {
-        Pace::Fast => (SPAN, 4 * SPAN as usize),
-        Pace::Unproven => (1, 4),
-        Pace::Slow => (1, 2),
-    }
+/// The chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
+fn span_for(read_ahead: u32) -> u32 {
+    (read_ahead / 2).clamp(1, SPAN)
 }
 
 /// A peer's tenant, or `None` for a node, and the number that its lanes gave.
@@ -79,7 +74,7 @@ impl State {
 struct Unclaimed {
     source: Arc<dyn Source>,
     next_chunk: u32,
-    pace: Pace,
+    read_ahead: u32,
 }
 
 /// Chunks that one lane has undertaken to send.
@@ -199,7 +194,7 @@ impl Session {
     }
 
     /// It is this transfer's turn.
-    pub fn start(self: &Arc<Self>, id: TransferId, due: Time, pace: Pace) {
+    pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
         let mut state = self.state();
         let Some(Transfer { line: (drive, direction), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;
@@ -207,20 +202,23 @@ impl Session {
         match mem::replace(stage, started) {
             Stage::WaitingRead(source) => {
                 let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
-                state.sending.entry(drive).or_default().insert((due, id), Unclaimed { source, next_chunk: 0, pace });
+                state
+                    .sending
+                    .entry(drive)
+                    .or_default()
+                    .insert((due, id), Unclaimed { source, next_chunk: 0, read_ahead });
                 state.wake(lanes);
             }
             Stage::WaitingWrite(write) => {
                 drop(state);
-                self.give_credit(id, &write, pace);
+                self.give_credit(id, &write, span_for(read_ahead));
             }
             // The peer has ended a transfer and used its id again, as the first one's turn came.
             running => *stage = running,
         }
     }
 
-    fn give_credit(self: &Arc<Self>, id: TransferId, write: &Write, pace: Pace) {
-        let (span, _) = span_and_read_ahead(pace);
+    fn give_credit(self: &Arc<Self>, id: TransferId, write: &Write, span: u32) {
         match Writing::begin(&self.shared, &self.peer, write, span) {
             Ok(writing) => {
                 self.put_back(id, Box::new(writing));
@@ -301,17 +299,13 @@ impl Session {
             return None;
         }
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
-        let has_room = |drive: usize, read: &Unclaimed| {
-            let (span, read_ahead) = span_and_read_ahead(read.pace);
-            ahead(drive) + span as usize <= read_ahead
-        };
+        let has_room = |drive, read: &Unclaimed| ahead(drive) as u32 + span_for(read.read_ahead) <= read.read_ahead;
         let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
         let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
         let (_, transfer) = *first.key();
         let read = first.get_mut();
         let source = read.source.clone();
-        let (span, _) = span_and_read_ahead(read.pace);
-        let span = read.next_chunk..source.chunks().min(read.next_chunk + span);
+        let span = read.next_chunk..source.chunks().min(read.next_chunk + span_for(read.read_ahead));
         read.next_chunk = span.end;
         if span.end == source.chunks() {
             first.remove();

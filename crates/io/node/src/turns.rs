@@ -66,7 +66,7 @@ impl Turns {
         drop(scheduler);
         for decision in decisions {
             match decision {
-                Decision::Start(session, id, due, pace) => session.start(id, due, pace),
+                Decision::Start(session, id, due, read_ahead) => session.start(id, due, read_ahead),
                 Decision::Refuse(session, id) => _ = session.remove(id, Some(Err(Refusal::Overloaded))),
             }
         }

@@ -15,7 +15,7 @@ pub(super) const MIN_WINDOW: u64 = 4 << 20;
 
 /// How a peer's transfers have run lately. It moves one step at a time, so one stall makes nobody slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
+pub(super) enum Pace {
     Fast,
     /// It is new, or has been late once.
     Unproven,

@@ -15,7 +15,7 @@ use super::{
 
 /// Enough to keep a link full while one peer's last bytes are acknowledged and another pauses.
 const MIN_TURNS: usize = 3;
-const FIRST_TURNS: usize = 16;
+pub(super) const FIRST_TURNS: usize = 16;
 
 pub(super) struct Queue<P> {
     /// How long the transfers that it started have run for lately.
