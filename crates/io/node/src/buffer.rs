@@ -14,7 +14,8 @@ use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
 use memmap2::{Advice, MmapMut, MmapRaw};
 
-const HUGE_PAGE: usize = 2 << 20;
+use crate::huge_pages::HUGE_PAGE;
+
 /// The chunks in a large I/O. That is a megabyte, past which a drive gains nothing, and a core's cache still holds it.
 pub(crate) const SPAN: u32 = 4;
 

@@ -13,7 +13,9 @@ use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 
-use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, system::random_id};
+use crate::{
+    DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, huge_pages, system::random_id,
+};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -254,6 +256,11 @@ impl Disk for Descriptor<'_> {
         let space = rustix::fs::fstatvfs(self.0)?;
         if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size.saturating_sub(before) {
             return Err(io::ErrorKind::StorageFull.into());
+        }
+        if rustix::fs::fstatfs(self.0)?.f_type == libc::TMPFS_MAGIC
+            && let Err(error) = huge_pages::allocate(self.0, size)
+        {
+            tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }
         let reserved = rustix::io::retry_on_intr(|| rustix::fs::fallocate(self.0, FallocateFlags::empty(), 0, size));
         // A failure can leave part of the space taken.
