@@ -67,9 +67,9 @@ raw_rate() {
 }
 
 saves() {
-    make_drives "$1" 1 12
+    make_drives "$1" 1 4
     limit write 400000000
-    stress beside-saves --disk-size 12GiB --prefixes 32 --rate 20 --save-rates "${SAVE_RATES:-540MB,1600MB}"
+    stress beside-saves --disk-size 4GiB --prefixes 32 --rate 20 --save-rates "${SAVE_RATES:-540MB,1600MB}"
 }
 
 slow-drive() {
@@ -81,7 +81,8 @@ slow-drive() {
 slow-workers() {
     for count in ${SLOW_CLIENTS:-16 1000}; do
         make_drives "$1" 1 2
-        stress slow-workers --disk-size 2GiB --prefixes 32 --rate 20 --slow-clients "$count"
+        # A client starts a thread for each core, and one process can't have 16,000.
+        (taskset -cp 0-7 $BASHPID >/dev/null && stress slow-workers --disk-size 2GiB --prefixes 32 --rate 20 --slow-clients "$count")
     done
 }
 

@@ -85,7 +85,7 @@ pub struct Scheduler<P> {
 
 struct Tenant<P> {
     /// By [`Pace`].
-    queues: [Queue<P>; 3],
+    queues: [Queue<P>; 4],
     flows: usize,
     transfers: usize,
 }
@@ -245,7 +245,7 @@ impl<P: Ord + Clone> Scheduler<P> {
     }
 
     fn queues_for_the_node(&self, now: Time) -> impl Iterator<Item = &Queue<P>> {
-        let counted = if self.is_node_quick(now) { Pace::Unproven } else { Pace::Slow };
+        let counted = if self.is_node_quick(now) { Pace::New } else { Pace::Slow };
         self.tenants.values().flat_map(move |tenant| &tenant.queues[..=counted as usize])
     }
 
@@ -287,7 +287,7 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// Starts a tenant's waiting transfers in order, while their peers have turns or can take them.
     fn dispatch(&mut self, now: Time, tenant: Option<TenantId>) {
-        for pace in [Pace::Fast, Pace::Unproven, Pace::Slow] {
+        for pace in [Pace::Fast, Pace::Doubted, Pace::New, Pace::Slow] {
             while let Some(peer) = self.queue(tenant, pace).first().cloned() {
                 let queue = &self.tenants[&tenant].queues[pace as usize];
                 let flow = &self.flows[&peer];

@@ -13,12 +13,16 @@ use super::TARGET;
 /// Two of the smallest blocks that engines save, so that one moves while the other's end is on its way.
 pub(super) const MIN_WINDOW: u64 = 4 << 20;
 
+/// A fast peer must stay late for this long to count as slow. The way back leads through the slow peers' queue.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
+
 /// How a peer's transfers have run lately. It moves one step at a time, so one stall makes nobody slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Pace {
     Fast,
-    /// It is new, or has been late once.
-    Unproven,
+    /// It has been quick before, and so does not queue with a crowd of newcomers that may all be slow.
+    Doubted,
+    New,
     Slow,
 }
 
@@ -100,8 +104,8 @@ impl Flow {
     pub fn new(tenant: Option<TenantId>) -> Self {
         Self {
             tenant,
-            pace: Pace::Unproven,
-            queue: Pace::Unproven,
+            pace: Pace::New,
+            queue: Pace::New,
             delivered: (0, Time::default()),
             admitted_call: None,
             refused_call: None,
@@ -229,13 +233,17 @@ impl Flow {
 
     /// A crowd of peers that never get a turn must not keep every later newcomer from showing its pace.
     pub fn leave_the_newcomers(&mut self) {
-        if self.pace == Pace::Unproven && self.typical.is_none() {
+        if self.pace == Pace::New && self.typical.is_none() {
             self.pace = Pace::Slow;
         }
     }
 
     fn demote(&mut self, now: Time) {
-        self.pace = if self.pace == Pace::Fast { Pace::Unproven } else { Pace::Slow };
+        self.pace = match self.pace {
+            Pace::Fast => Pace::Doubted,
+            Pace::Doubted if self.demoted_at.is_some_and(|at| now - at < BENEFIT_OF_DOUBT) => return,
+            _ => Pace::Slow,
+        };
         self.demoted_at = Some(now);
     }
 
@@ -262,7 +270,7 @@ impl Flow {
         let least_time = took.mul_f64(least_running / start.bytes_running as f64);
         let was_quick = least_time <= allowed && is_whole;
         if was_quick {
-            self.pace = if self.pace == Pace::Slow { Pace::Unproven } else { Pace::Fast };
+            self.pace = if self.pace == Pace::Slow { Pace::Doubted } else { Pace::Fast };
         } else if least_time > 2 * allowed && self.demoted_at.is_none_or(|at| at < start.at) {
             self.demote(now);
         }

@@ -223,6 +223,29 @@ fn healthy_peers_are_on_time_however_many_are_slow() {
 }
 
 #[test]
+fn healthy_peers_that_pause_beside_a_slow_crowd_are_soon_on_time_again() {
+    let mut link = Link::new(4000 * MB);
+    link.shared_link = Some((100, 50 * MB));
+    (0..8).for_each(|peer| link.load((1, peer), 2 * MB, 5000));
+    link.run(1000);
+    for millisecond in 0..8000 {
+        link.load((1, 100 + millisecond % 1000), 2 * MB, 5000);
+        if millisecond == 1000 {
+            link.peer_rates.extend((0..8).map(|peer| ((1, peer), 10 * MB)));
+        } else if millisecond == 1600 {
+            link.peer_rates.clear();
+        }
+        if millisecond % 20 == 0 {
+            link.load((1, millisecond / 20 % 8), 2 * MB, 5000);
+        }
+        link.step();
+    }
+    link.run(200);
+    let mut later = link.calls.iter().filter(|call| call.peer.1 < 8 && call.began.0 >= Duration::from_secs(3));
+    assert!(later.all(|call| call.arrived == BLOCKS && call.ended - call.began <= Duration::from_millis(116)));
+}
+
+#[test]
 fn peers_with_slow_links_of_their_own_do_not_wait_for_each_other() {
     let mut link = Link::new(2000 * MB);
     link.peer_rates.extend((0..100).map(|peer| ((1, peer), 20 * MB)));
