@@ -3,6 +3,8 @@
 **Chosen:** the node, with a window of running bytes that follows how long transfers take. The client keeps one rate for each
 node, one rule for leaving a copy, and its caller's deadline.
 
+The one window described here was that of 0.2.0. [Drive queues](drive-queues.md) replaced it.
+
 ## The problem
 
 At 9595fdd the client decided. It judged "slow" in [seven ways](slow-nodes.md), and each looked at one client's own waits. From

@@ -26,7 +26,7 @@ use super::{
 };
 
 /// A worker that is refused computes the prefix, and asks for nothing meanwhile.
-const AFTER_REFUSAL: Duration = Duration::from_millis(500);
+pub const AFTER_REFUSAL: Duration = Duration::from_millis(500);
 
 struct Plan {
     prefixes: Vec<Vec<Read>>,

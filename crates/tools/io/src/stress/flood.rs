@@ -48,6 +48,8 @@ pub struct Traffic<'a> {
     pub prefixes: u32,
     /// Calls a second. Without it, each client makes its next call when its last has ended.
     pub rate: Option<f64>,
+    /// How long a client whose call brought nothing waits before its next.
+    pub pause_after_refusal: Duration,
 }
 
 fn usable_bytes(args: &Args, done: &[Done]) -> f64 {
@@ -107,7 +109,11 @@ impl Traffic<'_> {
                     return Ok(done);
                 }
                 rest(due.saturating_duration_since(Instant::now()))?;
-                done.push(self.call(stage, client, due)?);
+                let call = self.call(stage, client, due)?;
+                if call.usable_blocks == 0 {
+                    rest(self.pause_after_refusal)?;
+                }
+                done.push(call);
             }
         };
         let mut done = in_parallel(0..threads, work)?.concat();
@@ -133,7 +139,11 @@ fn for_each_flood(args: &Args, measure: impl Fn(&Stage, Traffic, u8) -> Result<(
                 stage.store(TENANTS[0], args.prefixes)?;
             }
             let workers = stage.workers(clients)?;
-            measure(&stage, Traffic { call, workers: &workers, prefixes: args.prefixes, rate }, offered)?;
+            measure(
+                &stage,
+                Traffic { call, workers: &workers, prefixes: args.prefixes, rate, pause_after_refusal: Duration::ZERO },
+                offered,
+            )?;
         }
     }
     Ok(())
@@ -182,7 +192,8 @@ pub fn quiet_tenant(args: &Args) -> Result<()> {
         stage.store(TENANTS[1], QUIET_PREFIXES)?;
         let rate = Some(QUIET_SHARE * allowed as f64 / args.prefix_bytes() as f64);
         let workers = &[stage.worker(TENANTS[1], 0)?];
-        let quiet = Traffic { call: busy.call, workers, prefixes: QUIET_PREFIXES, rate };
+        let quiet =
+            Traffic { call: busy.call, workers, prefixes: QUIET_PREFIXES, rate, pause_after_refusal: Duration::ZERO };
         let done = thread::scope(|scope| {
             let flooding = scope.spawn(|| busy.run(stage, args.duration));
             let done = quiet.run(stage, args.duration);

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::{
     Args,
+    crowd::AFTER_REFUSAL,
     flood::{Call, Done, Traffic, gb_per_second, share_on_time},
     percentile_ms,
     stage::{Stage, TENANTS},
@@ -17,7 +18,13 @@ use super::{
 fn steady_loads<'a>(stage: &Stage, workers: &'a [Worker]) -> Result<Traffic<'a>> {
     let rate = stage.args.rate.context("it needs --rate, for the loads")?;
     stage.store(TENANTS[0], stage.args.prefixes)?;
-    let loads = Traffic { call: Call::LoadPrefix, workers, prefixes: stage.args.prefixes, rate: Some(rate.into()) };
+    let loads = Traffic {
+        call: Call::LoadPrefix,
+        workers,
+        prefixes: stage.args.prefixes,
+        rate: Some(rate.into()),
+        pause_after_refusal: Duration::ZERO,
+    };
     loads.run(stage, Duration::from_secs(1))?;
     Ok(loads)
 }
@@ -53,7 +60,9 @@ pub fn slow_workers(args: &Args) -> Result<()> {
             steady.call = call;
             steady.run(&stage, Duration::from_secs(1))?;
             network.slow_down_worker(0, args.slow_link)?;
-            let (done, slow_done) = beside(&stage, &steady, &Traffic { workers: &slow, rate: None, ..steady })?;
+            // They share this machine's cores with the healthy ones, which they would take by asking again at once.
+            let slow = Traffic { workers: &slow, rate: None, pause_after_refusal: AFTER_REFUSAL, ..steady };
+            let (done, slow_done) = beside(&stage, &steady, &slow)?;
             args.print(json!({
                 "call": call,
                 "slow_clients": slow_clients,

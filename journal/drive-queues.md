@@ -1,0 +1,103 @@
+# How do slow workers, slow drives and saves stay out of each other's way?
+
+**Chosen:** a scheduler for each drive and direction, in which peers queue by the pace that they have shown, over a short device
+queue that puts reads first. The threads stay, and tmpfs takes the drive's path.
+
+## The problem
+
+At 7bf2ef4 a node had [one window](node-scheduler.md) for its link, its drives and its workers' links, so the slowest of them held it.
+Tests and headlines ran on tmpfs, which skipped the disk threads, and saw none of this.
+
+`benchmarks/drives.sh` reproduces each case. Its drives are loop devices over memory, slowed by a control group. That limits reads
+and writes apart, so it shows what the node and the file system do, and not how flash mixes the two. All figures are from 32 idle
+AMD EPYC cores with TLS over veth and random bodies. "Before" is the commit before 83cf3ea. Each scenario ran once, for 3 to 6 s.
+
+| | Before | After |
+|---|---|---|
+| Loads on time beside 540 MB/s of saves, on a drive that writes 400: ext4 | 5% | 96% |
+| The same on a raw device, and on XFS beside 1,600 MB/s | | 100%, 100% |
+| What was saved meanwhile | 396 MB/s | 399 to 401 |
+| Loads from three drives, beside one that reads 50 MB/s | 6 to 10%, and nothing named | 100% on all three file systems, and it is named |
+| Healthy workers beside 16 that share 400 Mbit/s | 51% | 100% |
+| Beside 1,000, all on 8 cores | 1% | 31%. See [the fourth queue](#the-fourth-queue) |
+| 4,000 sessions ask for the same 32 blocks | Sessions stalled for 10 s | No silence |
+| 6,000 sessions, 8 drives | 0.5 GB/s, and 53% of calls met 0.9 s of silence | 5.4 GB/s, and none |
+
+## Telling a slow worker from a full node
+
+Both are a socket that takes no more. This took most of the work, in the model link of `core/node/tests/node/schedule.rs`.
+
+| Rule | Result |
+|---|---|
+| Admit while the link moves less than its best rate | Not built. Socket buffers and token buckets inflate the best rate, and then the node admits everyone for good |
+| Slow peers get their own queue, which grows while each runs near its own best rate | A peer's best was measured in a crowd, so the crowd grew: 0% of prefixes whole at ten times capacity |
+| Compare each peer with itself in the least company | Still grew, to 120 peers at once. 8 to 17% whole |
+| Compare with the best of any slow peer. A peer changes queue as soon as it is late | Its call was cut short at the back of the other queue. 8 to 69% whole |
+| That, changing queue between calls unless the node has shown room | Chosen. 98% usable, and 78 to 92% whole |
+| Any quick transfer shows room | Among 6,000 sessions one always is. The node's memory reached 1.3 GB, against 0.4 with only fast peers asked |
+
+Adding or taking one turn for each transfer overshot, since the lesson comes a round late. So did the device's depth, where a read
+waited 21 ms for a target of 10. Both now step from the number that was in use when the transfer began.
+
+## The fourth queue
+
+At first a fast peer that was late once queued with newcomers, and after twice with the slow. Beside 1,000 slow ones that is a wait
+of seconds. It now has a queue of its own, and a second in which to recover. FOURTH
+
+## The roofline
+
+In a profile of a node sending from a disk, AES was 15% of its CPU, the checksum 5%, and the socket's copy and its page clearing 7%:
+0.26 s of 0.96 s a GB, on a busy Zen 5. Most of the rest is the kernel's: waking the receiver, which on a virtual machine
+leaves the guest, and carrying each packet across veth and into the receiver's socket, which is charged to the sender. So the target of 0.4 s can't be
+judged without a real network card. The disk threads, checksum included, are a sixth.
+
+Gets of 8 MiB from one virtio disk, 8 clients, three runs of 2 s. The variants are in "Try io_uring, small I/Os and a path for tmpfs
+beside the disk threads", behind `TRIAL`, and `benchmarks/trials.sh` there runs them.
+
+| | GB/s | Servers' CPU s/GB |
+|---|---|---|
+| Before | 2.99, 3.09, 2.99 | 1.61, 1.55, 1.55 |
+| Threads, I/Os of 256 KiB | 2.78, 2.79, 3.00 | 1.60, 1.68, 1.48 |
+| **Threads, I/Os of 1 MiB** | 3.36, 3.25, 3.36 | 1.42, 1.54, 1.34 |
+| A ring on each lane thread, I/Os of 1 MiB | 3.01, 3.03, 3.22 | 1.38, 1.41, 1.26 |
+| tmpfs before: on the lane's thread, huge pages | 6.9, 7.6, 7.5 | 1.49, 1.47, 1.50 |
+| tmpfs by threads, small pages | 6.6, 6.5, 7.4 | 2.02, 1.95, 1.96 |
+| tmpfs on the lane's thread, small pages | 6.6, 4.6, 6.9 | 1.69, 1.78, 1.60 |
+
+The ring reads only, and has no device queue. It saves 3 to 8% of the CPU and moves no more. On 8 memory-backed devices it gave
+5.55 GB/s against 5.43, for 15% less CPU. That is too little for a second path, since containers often forbid it. Reading tmpfs on
+the lane's thread moves no more either, and saves 9 to 18% of the CPU. It went all the same, as it had hidden every fault above.
+Huge pages came back, since they are a step of formatting and no path. The two together were not measured again.
+
+`bench io` on that disk, as medians of three, with each run's share of its own raw rate:
+
+| | Gets, 2 MB | Gets, 40 MB | Puts, 2 MB | Puts, 40 MB |
+|---|---|---|---|---|
+| Before | 2.8 GB/s, 59% | 3.0, 65% | 2.7, 62% | 3.0, 68% |
+| After | 3.7, 68% | 3.6, 65% | 3.7, 72% | 4.1, 82% |
+
+## The index
+
+A buffered write takes ext4's lock on the file for itself, so it waits for the body writes, and reads wait behind it. With all else
+new, buffered index writes left 57% of loads on time, and direct ones 96%.
+
+## Stalls and failed drives
+
+A stall of 0.7 s used to hide a disk and refuse its transfers, which made a short pause an outage. With a queue for each drive, a
+waiting transfer holds up no other drive's, so it may wait 3 s. The price is that a prefix with a block there waits that long too, where it
+used to return its head.
+
+One failed read can't tell a bad copy from a bad drive, so it starts a trial read of the superblocks. A drive that fails that, or
+hangs, has its lease left to run out. Hiding, repair and the return are then those of a stopped node, and nothing is dropped.
+
+## What is left
+
+- The last 4% on ext4. A guess: a direct write across two of the file's extents also takes the lock for itself. Try cutting writes at
+  the boundaries that `FIEMAP` gives.
+- 90% of the raw device. Every object's table is read before its first chunk, and a flush's index writes go one by one.
+- 12 GB/s to 6,000 sessions. The readers shared the node's cores, and the loop devices copy with them too. `Alive` alone is 120,000
+  packets a second there, and could go at half the client's patience for a session that only waits.
+- The node's link has a measured rate but no queue of its own. When it is full, each drive's queues keep three turns each.
+- A new worker that arrives together with hundreds of slow ones queues with them, until one of its transfers has run.
+- A drive whose superblocks read, but none of its bodies, is not found to have failed.
+- `Source` is what a lane sends from. To serve something other than a disk, `Session::admit` needs a second way to make one.
