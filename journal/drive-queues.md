@@ -41,8 +41,12 @@ waited 21 ms for a target of 10. Both now step from the number that was in use w
 
 ## The fourth queue
 
-At first a fast peer that was late once queued with newcomers, and after twice with the slow. Beside 1,000 slow ones that is a wait
-of seconds. It now has a queue of its own, and a second in which to recover. FOURTH
+At first a fast peer that was late once queued with newcomers, and after twice with the slow. In the model, peers that stall for
+0.9 s as 1,000 slow ones arrive were then still late 1.5 s after that. They now have a queue of their own, and a second in which to recover.
+
+That is not shown to be why the real run had 31%. Its slow clients also asked again at once when refused, from the same process and 8
+cores as the healthy ones, and now pause. Later runs had only a machine with a load average of 130 to 240. They gave 0 to 1% beside
+1,000 slow workers and 0 to 29% beside 200, but also only 76% beside one. So the target is met only in the model.
 
 ## The roofline
 
@@ -92,6 +96,9 @@ hangs, has its lease left to run out. Hiding, repair and the return are then tho
 
 ## What is left
 
+- Run `SLOW_CLIENTS=1000 benchmarks/drives.sh slow-workers` on an idle machine. If it still misses, look first at healthy peers that
+  have reached the slow queue: with no fast peer left to show room it keeps three turns, and they wait seconds for the one that would
+  clear them. A peer could stay out of it while it runs several times faster than those in it.
 - The last 4% on ext4. A guess: a direct write across two of the file's extents also takes the lock for itself. Try cutting writes at
   the boundaries that `FIEMAP` gives.
 - 90% of the raw device. Every object's table is read before its first chunk, and a flush's index writes go one by one.

@@ -230,9 +230,9 @@ fn healthy_peers_that_pause_beside_a_slow_crowd_are_soon_on_time_again() {
     link.run(1000);
     for millisecond in 0..8000 {
         link.load((1, 100 + millisecond % 1000), 2 * MB, 5000);
-        if millisecond == 1000 {
-            link.peer_rates.extend((0..8).map(|peer| ((1, peer), 10 * MB)));
-        } else if millisecond == 1600 {
+        if millisecond == 0 {
+            link.peer_rates.extend((0..8).map(|peer| ((1, peer), 0)));
+        } else if millisecond == 900 {
             link.peer_rates.clear();
         }
         if millisecond % 20 == 0 {
@@ -241,7 +241,7 @@ fn healthy_peers_that_pause_beside_a_slow_crowd_are_soon_on_time_again() {
         link.step();
     }
     link.run(200);
-    let mut later = link.calls.iter().filter(|call| call.peer.1 < 8 && call.began.0 >= Duration::from_secs(3));
+    let mut later = link.calls.iter().filter(|call| call.peer.1 < 8 && call.began.0 >= Duration::from_millis(2400));
     assert!(later.all(|call| call.arrived == BLOCKS && call.ended - call.began <= Duration::from_millis(116)));
 }
 
