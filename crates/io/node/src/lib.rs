@@ -20,6 +20,7 @@ mod node;
 mod pacer;
 mod ram_cache;
 mod read;
+mod ring;
 mod session;
 mod shared;
 mod source;
