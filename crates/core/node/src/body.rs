@@ -179,23 +179,6 @@ impl Reader {
         &self.layout.identity
     }
 
-    /// The position and length of the table.
-    pub fn table_place(&self) -> (u64, usize) {
-        let at = block_start(self.layout.table_at());
-        (at as u64, self.layout.footprint - at)
-    }
-
-    /// The position and length of some chunks, once the table has been read.
-    pub fn span_place(&self, span: Range<u32>) -> Option<(u64, usize)> {
-        let chunks = &self.table.get()?.as_ref().ok()?.as_ref()?[span.start as usize..span.end as usize];
-        let at = block_start(chunks[0].bytes.start);
-        Some((at as u64, end_of(chunks).next_multiple_of(BLOCK) - at))
-    }
-
-    pub fn set_table(&self, tail: &[u8]) {
-        self.table.get_or_init(|| Ok(self.layout.parse_table(&tail[self.layout.table_at() % BLOCK..])));
-    }
-
     /// [`Self::read_span`] of one chunk.
     pub fn read(&self, pin: &Pin, disk: &impl Disk, index: u32, buffer: &mut [u8]) -> io::Result<Option<Verified>> {
         Ok(self.read_span(pin, disk, index..index + 1, buffer)?.and_then(|mut chunks| chunks.pop()))

@@ -31,7 +31,7 @@ pub(crate) struct DiskFile {
 }
 
 /// One descriptor of a disk file.
-pub(crate) struct Descriptor<'a>(pub &'a File);
+pub(crate) struct Descriptor<'a>(&'a File);
 
 impl DiskFile {
     /// Formats the disk if it is missing or empty, and grows it if it is smaller than asked.

@@ -20,7 +20,6 @@ mod node;
 mod pacer;
 mod ram_cache;
 mod read;
-mod ring;
 mod session;
 mod shared;
 mod source;

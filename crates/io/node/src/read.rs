@@ -26,7 +26,6 @@ pub struct Reading {
     volume: Arc<Volume>,
     read: Read,
     reader: Reader,
-    has_table: tokio::sync::OnceCell<()>,
 }
 
 /// A chunk that the RAM cache does not have.
@@ -40,7 +39,7 @@ impl Reading {
     pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
         let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read(peer, read))?;
-        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader, has_table: Default::default() }))
+        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader }))
     }
 
     pub fn chunks(&self) -> u32 {
@@ -82,7 +81,8 @@ impl Reading {
     }
 
     /// Runs on a disk thread. `span` covers all that are missing.
-    fn fill(&self, span: Range<u32>, missing: Vec<Missing>, read: Result<(Arc<Buffer>, Vec<Verified>), Refusal>) {
+    fn fill(&self, span: Range<u32>, missing: Vec<Missing>) {
+        let read = self.read_span(span.clone());
         for Missing { index, outcome, is_kept } in missing {
             let held = read.as_ref().map_err(|refusal| *refusal).and_then(|(buffer, chunks)| {
                 let Verified { bytes, checksum } = chunks[(index - span.start) as usize].clone();
@@ -94,33 +94,6 @@ impl Reading {
             });
             _ = outcome.set(held);
         }
-    }
-
-    async fn read_by_ring(&self, span: Range<u32>) -> Result<(Arc<Buffer>, Vec<Verified>), Refusal> {
-        let volume = &self.volume;
-        let file = std::os::fd::AsRawFd::as_raw_fd(volume.file.bodies().0);
-        let mut buffer = self.shared.buffers.take(span.len() as u32)?;
-        let pin = volume.pin(self.reader.access())?;
-        let read = async |(at, length), buffer: &mut [u8]| {
-            for (offset, range) in pin.pieces(at, length).collect::<Vec<_>>() {
-                crate::ring::read(file, offset, &mut buffer[range]).await?;
-            }
-            std::io::Result::Ok(())
-        };
-        let outcome = async {
-            let read_table = async {
-                read(self.reader.table_place(), &mut buffer).await?;
-                self.reader.set_table(&buffer);
-                std::io::Result::Ok(())
-            };
-            self.has_table.get_or_try_init(|| read_table).await?;
-            let Some(place) = self.reader.span_place(span.clone()) else { return Ok(None) };
-            read(place, &mut buffer).await?;
-            self.reader.read_span(&pin, &AlreadyRead, span, &mut buffer)
-        };
-        let outcome = outcome.await;
-        let chunks = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
-        Ok((Arc::new(buffer), chunks))
     }
 
     fn read_span(&self, span: Range<u32>) -> Result<(Arc<Buffer>, Vec<Verified>), Refusal> {
@@ -149,38 +122,12 @@ impl Source for Reading {
             let span = first.index..last.index + 1;
             let bytes = self.bytes_per_chunk() * span.len() as u64;
             let reading = self.clone();
-            if *crate::ring::TRIAL == "ring" {
-                tokio::spawn(async move { reading.fill(span.clone(), missing, reading.read_by_ring(span).await) });
-            } else {
-                self.volume
-                    .run(Direction::Read, bytes, move |_| reading.fill(span.clone(), missing, reading.read_span(span)));
-            }
+            self.volume.run(Direction::Read, bytes, move |_| reading.fill(span, missing));
         }
         let wait = |outcome| {
             let volume = self.volume.clone();
             async move { volume.wait_for(Direction::Read, Chunk::from(outcome)).await? }.boxed()
         };
         outcomes.into_iter().map(wait).collect()
-    }
-}
-
-/// Leaves a buffer as the ring has filled it.
-struct AlreadyRead;
-
-impl kvkeep_node::Disk for AlreadyRead {
-    fn read_at(&self, _: u64, _: &mut [u8]) -> std::io::Result<()> {
-        Ok(())
-    }
-    fn size(&self) -> std::io::Result<u64> {
-        Err(std::io::ErrorKind::Unsupported.into())
-    }
-    fn write_at(&self, _: u64, _: &[u8]) -> std::io::Result<()> {
-        Err(std::io::ErrorKind::Unsupported.into())
-    }
-    fn sync(&self) -> std::io::Result<()> {
-        Err(std::io::ErrorKind::Unsupported.into())
-    }
-    fn allocate(&self, _: u64) -> std::io::Result<()> {
-        Err(std::io::ErrorKind::Unsupported.into())
     }
 }

@@ -36,9 +36,6 @@ const MAX_UNSENT: usize = 1 << 18;
 
 /// The chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32) -> u32 {
-    if *crate::ring::TRIAL == "chunks" {
-        return 1;
-    }
     (read_ahead / 2).clamp(1, SPAN)
 }
 
@@ -198,7 +195,6 @@ impl Session {
 
     /// It is this transfer's turn.
     pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
-        let read_ahead = if *crate::ring::TRIAL == "inline" { 1 } else { read_ahead };
         let mut state = self.state();
         let Some(Transfer { line: (drive, direction), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;

@@ -71,9 +71,6 @@ impl Volume {
 
     /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
     pub fn run(self: &Arc<Self>, direction: Direction, bytes: u64, job: impl FnOnce(&Self) + Send + 'static) {
-        if *crate::ring::TRIAL == "inline" {
-            return job(self);
-        }
         let volume = self.clone();
         self.threads.run(direction, bytes, Box::new(move || job(&volume)));
     }
@@ -172,11 +169,7 @@ impl Volume {
     fn flush<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {
         let Some(flush) = state.node.begin_flush(self.now()) else { return state };
         drop(state);
-        let outcome = if *crate::ring::TRIAL == "buffered" {
-            flush.run(&self.file.metadata())
-        } else {
-            flush.run(&self.file.index())
-        };
+        let outcome = flush.run(&self.file.index());
         if let Err(error) = &outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk sync failed");
         }
