@@ -34,7 +34,9 @@ impl World {
             world.master_hosts().all(|host| world.has_caught_up(host))
                 && world.clients.values().all(|client| client.is_idle())
                 && world.primary().is_some_and(|(_, master)| {
-                    disks.iter().all(|&(host, id)| is_open(master, id) && world.is_serving(host))
+                    // A disk that is gone for good keeps earlier objects withheld for a lease.
+                    master.catalog().doubts().awaited.is_empty()
+                        && disks.iter().all(|&(host, id)| is_open(master, id) && world.is_serving(host))
                 })
         })?;
         let open: BTreeSet<_> = self.live_disks().into_iter().map(|(_, id)| id).collect();
