@@ -66,7 +66,7 @@ In the simulator (`tools/sim/tests/bursts.rs`: 600 clients, 250 µs a lookup), u
 - **That each master's quickest answer shows its distance.** A master that is only asked in an overload has never been quick.
 - **That rests may grow freely.** On a network that was merely slow, lookups rested until their deadline. The simulator's final audit
   found it. A rest is now at most 16 times the excess delay.
-- **That the primary should be spared** while two standbys work ("Keep late loads from flooding a crowded primary"). It gave up a
+- **That the primary should be spared** while two standbys work (`736afae`). It gave up a
   third of the capacity, and a frozen primary then left 78% on time in the simulator.
 - **That 4-core client machines would do.** They were saturated, and two runs measured little else.
 
