@@ -55,8 +55,8 @@ In a profile of a node sending from a disk, AES was 15% of its CPU, the checksum
 leaves the guest, and carrying each packet across veth and into the receiver's socket, which is charged to the sender. So the target of 0.4 s can't be
 judged without a real network card. The disk threads, checksum included, are a sixth.
 
-Gets of 8 MiB from one virtio disk, 8 clients, three runs of 2 s. The variants are in "Try io_uring, small I/Os and a path for tmpfs
-beside the disk threads", behind `TRIAL`, and `benchmarks/trials.sh` there runs them.
+Gets of 8 MiB from one virtio disk, 8 clients, three runs of 2 s. The variants are at fd5b9f3,
+behind `TRIAL`, and `benchmarks/trials.sh` there runs them.
 
 | | GB/s | Servers' CPU s/GB |
 |---|---|---|

@@ -1,6 +1,13 @@
 //! One disk of a live node stops answering.
 
-use std::{ffi::OsStr, fs, path::PathBuf, process::Command, thread};
+use std::{
+    ffi::OsStr,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use anyhow::ensure;
 use kvkeep::PutOptions;
@@ -23,19 +30,47 @@ impl Drop for Undo {
     }
 }
 
+/// Mounts a new file system that can be frozen, and puts the first node's first disk on it.
+fn give_own_drive(cluster: &mut Cluster, scratch: &Path) -> Result<(PathBuf, Undo)> {
+    let (image, drive) = (scratch.join("image"), scratch.join("drive"));
+    fs::create_dir(&drive)?;
+    run("mkfs.ext4", &[&"-q", &image, &"160M"])?;
+    run("mount", &[&"-oloop", &image, &drive])?;
+    let node = &mut cluster.nodes[0];
+    *node.argv.iter_mut().find(|word| **word == *node.data).unwrap() = drive.join("disk").into();
+    Ok((drive.clone(), Undo("umount", "--lazy", drive)))
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_short_stall_hides_no_object_and_fails_no_call() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let mut cluster = Cluster::plan(spec(1))?;
+    let (drive, _unmount) = give_own_drive(&mut cluster, scratch.path())?;
+    let rig = Rig::start(cluster)?;
+    let old = rig.put("old", 4, &[600 * KB])?;
+
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    let (new, client) = (Objects::new("new", 4, &[600 * KB]), &rig.client);
+    thread::scope(|scope| {
+        let saving = scope.spawn(|| new.put(client));
+        thread::sleep(Duration::from_millis(1200));
+        let during = old.try_get(client);
+        drop(thaw);
+        assert_eq!(count(&during?, Status::Hit), old.len());
+        saving.join().unwrap()
+    })?;
+    rig.all_hit(&new)?;
+    rig.finish()
+}
+
 #[test]
 #[ignore = "needs root and loop devices"]
 fn as_root_a_stalled_disk_costs_only_its_own_keys_and_only_while_it_stalls() -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let (image, drive) = (scratch.path().join("image"), scratch.path().join("drive"));
-    fs::create_dir(&drive)?;
-    run("mkfs.ext4", &[&"-q", &image, &"160M"])?;
-    run("mount", &[&"-oloop", &image, &drive])?;
-    let _unmount = Undo("umount", "--lazy", drive.clone());
-
     let mut cluster = Cluster::plan(Spec { disks_per_node: 2, ..spec(2) })?;
-    let node = &mut cluster.nodes[0];
-    *node.argv.iter_mut().find(|word| **word == *node.data).unwrap() = drive.join("disk").into();
+    let (drive, _unmount) = give_own_drive(&mut cluster, scratch.path())?;
     let rig = Rig::start(cluster)?;
     let (client, series) = (rig.client.with_timeout(PATIENCE), Objects::new("block", 0, &[KB, 600 * KB]));
     let mut numbers = 0..;
