@@ -39,7 +39,7 @@ also lie on four times the disks, and a lent disk could hold only a quarter of i
 **By the chain's head** the hits stay, but `get`, `put` and `remove` name a key without its chain. The same key could then be saved in two
 groups with different bytes, which breaks promise 1 unless the groups agree on each put. The design below avoids that by changing what a key is.
 
-Threads within one group were worked out from the profile, and not built. Running the policy beside the grants could give at most 1.4 times, and needs
+Threads within one group were worked out from the profile, and [built only later](put-threads.md). Running the policy beside the grants could give at most 1.4 times, and needs
 the hand-offs that made version 0.1.0 hard to follow. Applying the log on a third thread could give 2.6, and the primary would then read a catalog that is ahead
 of the changes that it has seen.
 

@@ -13,7 +13,7 @@ misses, in some forty places.
 ## At 60 million records
 
 `kvkeep bench fleet --dir /dev/shm --records 200000 --ballast 59800000 --clients 50 --nodes 4 --disks 2 --duration 8s --load 3 --only ballast,cold`,
-on one 32-core virtual machine that holds all three masters and the load, with a profiler attached. One run. The old figures are from
+on one 32-core virtual machine that holds all three masters and the load, with a profiler attached. One run, just before `6d46fff` landed. The old figures are from
 other days, and this kind of machine varies by a factor of two.
 
 | | 0.2.0 | Now | Target |
@@ -65,7 +65,7 @@ A chain now costs nearly what lone puts do, where it cost a third. Its blocks [g
 
 ## Parallel apply
 
-"Try applying the log in parallel phases" has it, and the next commit removes it. A batch of plain puts and evictions was checked in
+`6d46fff` has it, and the next commit removes it. A batch of plain puts and evictions was checked in
 four tasks, decided in order, and then changed in four tasks by disk and two by key. The primary freed ranges in four more. A shared key
 or range, or any other command, split the batch. A fuzzer found the same changes, slots and snapshot as serial apply, and the
 simulator passed with the tasks shuffled.
@@ -77,6 +77,9 @@ and each parallel one was stopped unfinished, so there is only a bound:
 |---|---|---|
 | 6 million | Ended within 225 s, at 5.4 µs in chains and 7.4 alone | Not within 225 s, on 4 or 8 threads |
 | 2.5 million | Ended within 130 s, at 5.3 and 8.0 µs, which is 99 s in all | Not within 130 s, on 3 or 6 threads |
+
+Side by side on a machine at a load average over 120, which is unfair to threads, 1 million records took 7.6 and 10.3 µs serially, and 9.1 and 14.0
+on four threads.
 
 The likely reason: a batch of 384 puts has about a millisecond of work to share, and pays for three rounds of waking threads. A disk's
 trees are also changed on one core and then read on another by the next grant.
@@ -91,7 +94,7 @@ tenth of the thread, for one more barrier.
 | A row leaves out what it shares with the row before | 80 bytes a record became 33 to 51. Key and object id are 32 |
 | Sections of 64 pages are encoded and decoded as tasks, straight into pages. The policy loads each disk as a task | 7 s became 2.3, with three masters loading at once |
 | A start checks the snapshot and reads the log's segments on several threads | Not timed apart |
-| A snapshot follows four ninths of its size in log, where it was a sixth | By arithmetic, 3.25 times the 200 to 212 bytes of log: 650 to 690 |
+| A snapshot follows four ninths of its size in log, where it was a sixth | A put writes 651 bytes in a chain and 609 alone (`bench policy --puts 4000000`) |
 
 Bytes written and the replay pull against each other: snapshots of 2.8 GB within 700 bytes a put must be 6 million puts apart. A log
 that left out what a save shares with the one before would make that 5 million. It was not built.
@@ -112,6 +115,9 @@ and on each disk's state, which lies in five tables.
 3. Find what holds lone puts to 69,000 while the core thread is a third idle. The benchmark's 20 connections share their threads and a
    lock with the lookups, and the machine was full, so it may be the benchmark.
 4. Freeze pages for a snapshot a few disks at a time. No turn of the core thread reached 50 ms in this run, and shorter ones are not logged.
+5. Explain why `descriptors_and_threads_stay_bounded` once fell to 6,262 of its 20,000 objects after a failover, on an overloaded machine.
+   Orders for victims can't pile up, and a story tests that. Puts that wait for room are not counted against the limit on reservations, so they
+   may have emptied the few disks that were open. It was not reproduced.
 
 ## Wrong guesses
 
