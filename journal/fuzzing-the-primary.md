@@ -14,7 +14,7 @@ its disks had room to spare.
 | Mutated frames | We had that. Few mutations name a live reservation |
 | **Steps that look at the state** | A liar sends others' messages again, and names real copies with every id right. Each 8 bytes of input seed one step, so libFuzzer can splice scripts |
 
-1,000 scripts of 511 steps take about 4 s on six cores of a loaded machine, and save some 55,000 objects.
+1,000 scripts of 511 steps take about 4 s on six cores of a loaded machine, and save some 55,000 objects. Under libFuzzer it has had only 268 runs.
 
 ## What it found
 
