@@ -56,9 +56,8 @@ only been drained to another node. Only a lookup's answer can now make a miss.
 
 Each excuse was a copy of what the code did, and not of what the docs promised.
 
-The last gap is only half closed. With the false miss put back, 1,500 seeds still pass, probably because a copy seldom moves just as its
-reader loses the masters. A client story and a test on real processes guard it. To go on, add a fault that drains a disk and then freezes the masters
-while clients read held locations, and a guard for it to catch.
+The stricter oracle was not enough for the miss. With that bug put back, 1,500 ordinary seeds still passed. A plan with roomy disks, no removes, frequent
+drains and one master that gets cut off catches it at its fourth seed (`MissNeedsLookup`).
 
 The chaos tool's new fault found another bug in its first run. A copy was repaired onto a second disk of the absent disk's host. When that one
 returned, the two counted as enough copies but as only one host, so a drain of the third never ended.

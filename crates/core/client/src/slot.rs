@@ -6,6 +6,7 @@ use kvkeep_protocol::{
     KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
     objects::CopyAt,
+    probe::{self, Guard},
 };
 
 use crate::{Answer, Cause, Failure, Location, Status, context::Context, tally::Source};
@@ -115,6 +116,9 @@ impl Slot {
             None => Cause::NoPrimary.into(),
             // Never a miss, since only the masters know whether the object has moved.
             Some(_) if self.read.is_none() && self.best_copy(cx, 0).is_none() => {
+                if probe::broken(Guard::MissNeedsLookup) {
+                    return self.without_copies();
+                }
                 self.doubt().unwrap_or(Cause::NoPrimary).into()
             }
             Some(_) => Cause::Slow.into(),

@@ -43,6 +43,8 @@ pub enum Guard {
     LoggedClock,
     /// Broken: a promotion believes the fastest wall clock.
     ClocksAgree,
+    /// Broken: a load whose known copies are all gone is a miss at its deadline, with no master's word.
+    MissNeedsLookup,
     /// Broken: a forced recovery keeps the records.
     RecoveryForgets,
     /// Broken: a mount takes over from an instance that still answers.

@@ -130,3 +130,24 @@ fn either_check_alone_keeps_foreign_bytes_out() {
         assert!(reports.iter().any(|report| report.reached.contains_key(other_check)), "{other_check}");
     }
 }
+
+#[test]
+fn a_miss_that_no_master_confirmed_is_caught() {
+    // Objects must stay long enough for a drain to move them, and their readers must then lose the masters.
+    let plan = |seed| Plan {
+        masters: 1,
+        nodes: 3,
+        disk_bytes: 2 << 20,
+        max_object_bytes: 4000,
+        removes: false,
+        fault_gap: Duration::from_millis(150),
+        ..aimed(seed, &[Fault::Operate, Fault::Operate, Fault::Isolate])
+    };
+    let is_caught = |&seed: &u64| {
+        let violation = run(plan(seed), &[Guard::MissNeedsLookup]).violation;
+        violation.is_some_and(|violation| violation.detail.contains("missed while it held"))
+    };
+    let seed = (0..400).into_par_iter().find_first(is_caught).expect("no seed noticed");
+    println!("caught by seed {seed}");
+    assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+}
