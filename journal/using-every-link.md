@@ -29,7 +29,30 @@ cache, with no TCP, CPU or eviction. It sends about a tenth more bytes than the 
 So copies are worth little until readers know the queues, and with both, a stripe wider than √N adds almost nothing. Copying objects with
 1.5, 4, 6, 9 and 14 recent reads gave 53, 56, 56, 53 and 50. Placement by load made no difference here, where all nodes are alike.
 
-[docs/figures.md](../docs/figures.md#capacity) has what real processes do.
+With real processes, one run each:
+
+| Build | Machine | Seed, rate | Found bytes on time | Mean link |
+|---|---|---|---|---|
+| 0.2.0 with each block on the next of 4 nodes, no copies | Lightly loaded, 30 s | 1, 52 | 98.7% | About 73% |
+| All parts, before shedding was made faster | Loaded, 30 s | 1, 58 | 86.7%, and 99% after the first 12 s | 84% |
+| All parts (31dc14d) | Idle, 60 s | 3, 55 | 98.4% | 80% |
+
+So stripes give most of the gain. Two more runs at 55, of seeds 1 and 2, were stopped unfinished while their host was short of CPU. A run
+takes 140 s, and two at once do not fit in 170 s.
+
+## Declining saves
+
+Nodes refuse writes in order of predicted reuse, but only once the links are full. Now the primary declines the least promising prefixes
+of a tenant whose saves have run out of time, as many as keep the nodes' writes at nine tenths. On the public trace at 30 times its speed,
+with 4 nodes of 500 Mbit/s and blocks of 250 KB:
+
+| | On-time share | Found bytes on time | Hit rate | Declined, unavailable | Links receiving |
+|---|---|---|---|---|---|
+| Without | 59% | 52% | 30.5% | 1,669, 1,468 | 93% |
+| With | 114% | 95.4% | 32.4% | 9,952, 0 | 75% |
+
+These are single runs, and the one without waited for its host's CPU, so the gap may be overstated. The links stay at 75% and not 90%,
+perhaps because their rate is underestimated. That costs saves, and is worth a look.
 
 ## Stripes
 
@@ -77,5 +100,5 @@ an unknown node to be free, and the node corrects it: a read that must wait is t
   loads are late meanwhile. Copying before saturation would mend that, but a link's rate is unknown until it has been full.
 - Each copy dials its source afresh. One session between two nodes would save a handshake.
 - A read that leaves a queue is counted by both nodes, so objects with copies look somewhat hotter than they are.
-- The scale model was run only with blocks of 2 MB. Each kind of traffic by itself, 48 nodes, and Mooncake with the longer lease and with
+- The scale model still needs a search for its limit on three seeds. It was run only with blocks of 2 MB. Each kind of traffic by itself, 48 nodes, and Mooncake with the longer lease and with
   the workers' memory in its pool, have not been measured. `benchmarks/capacity.py` runs them all.
