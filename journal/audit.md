@@ -2,6 +2,39 @@
 
 Do recorded histories bear the promises out? Models that wrote none of the product's features checked each version from outside.
 
+## Version 0.3.0
+
+A new recorder and checker, which share nothing with `kvkeep chaos` and are not in this repository, ran against a development
+build on loopback, with a lease of 4 s. Four Python processes of two tenants put, save, remove, load and prefetch, with deadlines of
+3 ms to 2.5 s. Three share a local cache, and in most runs one lends a disk. Each value, of up to 3 MB, follows from its key and
+version. Every buffer is filled with a marker and inspected, hit or not. The checker caught each of three planted errors: an altered byte,
+a remove that did nothing, and a remove that it was not told of. The machine was shared, and its load average reached 200.
+
+| Checked | Under these faults |
+|---|---|
+| No foreign byte and no earlier value, with lookups at standbys and relayed puts, and also with clients at the primary | Masters killed, frozen, wiped and rolled back. Nodes and clients killed and frozen. The local cache's pages shuffled and its files deleted |
+| A standby that wakes with old puts and removes changes nothing | It is frozen in mid-call, and the keys are changed through the others |
+| Every miss of a saved key has a cause | Those faults, and nodes wiped or rolled back, a drive away past its lease, a drain while every master pauses, and one master's clock an hour or ten days fast |
+| The same bytes and order on full disks, where misses are not judged | Master, node and client faults, with about 5,000 evictions a run |
+| No removed value returns after lost history | Two or all masters rolled back, a sole master, `recover`, and two nodes rolled back too. Witnesses that come late, are dormant, or speak once and die. A failover, a pause or `recover` while the masters wait for them |
+| A purge erases a tenant that only lost history knew | Its bytes are then in no disk file or local cache |
+| Service returns | After each fault every master votes, every node's disks open, and a put, get and remove work. At b4eafaf that took 5.2 s at most |
+
+| Commit | Runs | Results, one for each key | Faults and recoveries | Violations |
+|---|---|---|---|---|
+| 1835bf5 | 16 | 4,299,372 | 298 | 0, after one false alarm |
+| b4eafaf | 12 | 2,069,828, with 587,070 hits | 377 | 0 |
+
+Old values returned only within [the stated limit](../docs/recovery.md#lost-history): every master rolled back, one node that had
+missed the removals, and all witnesses frozen for longer than a lease. At b4eafaf that gave 122 such reads, and none began over a
+second after the first witness woke. So the checker does see this fault when it occurs.
+
+The false alarm was 17 misses of saved keys. After a rollback, puts are acknowledged while the masters wait for the witnesses. Once
+one proves the loss, every get misses, as documented, and the checker had excused that only from `recover` on.
+
+Not checked: TLS, partitions, power cuts, a failing drive, a hung local cache, objects over 3 MB, the engine adapters, and
+overload at a fleet's scale. Promises 3 and 7 show only in their consequences, and overlap was left to `kvkeep check`.
+
 ## Version 0.2.0
 
 The recorder and its checker share nothing with `kvkeep chaos`, and are not in this repository. Four Python processes of two
