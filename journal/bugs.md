@@ -438,3 +438,11 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Cause:** a client kept its failures by address, and reported them by disk.
 - **Fix:** the report names the address, and the primary ignores it unless the disk is still there.
 - **Guarded by** `a_disk_that_has_moved_is_not_blamed_for_its_old_address`.
+
+## Three outages of a drive cost a sound copy
+
+- **Symptom:** a node dropped a copy as corrupt, though no byte of it was damaged.
+- **Found by** the simulator, in about one seed in 10,000.
+- **Cause:** a copy is given up after three failed reads with good reads of others between them. Separate outages of the whole drive fit that too.
+- **Fix:** a failed trial read clears every copy's strikes, and none is counted until the drive reads again. An outage that ends before its trial read still counts.
+- **Guarded by** `repeated_outages_lose_no_copy`.

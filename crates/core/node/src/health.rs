@@ -74,6 +74,10 @@ impl Monitor {
 
     pub fn trial_read_ended(&mut self, succeeded: bool) {
         self.is_unreadable = !succeeded;
+        if self.is_unreadable {
+            // The drive was at fault, so its outages must not add up against a sound copy.
+            self.suspects.clear();
+        }
     }
 
     pub fn write_failed(&mut self, now: Time) {
@@ -107,6 +111,9 @@ impl Monitor {
     /// Whether to give this copy up. An outage of the whole disk condemns nothing, since it may pass.
     pub fn read_failed(&mut self, generation: ExtentGeneration) -> bool {
         self.is_in_doubt = true;
+        if self.is_unreadable {
+            return false;
+        }
         if self.suspects.len() >= MAX_SUSPECTS {
             self.suspects.clear();
         }

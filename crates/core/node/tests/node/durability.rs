@@ -101,6 +101,24 @@ fn a_drive_that_fails_its_reads_stays_unmounted_and_loses_nothing() {
 }
 
 #[test]
+fn repeated_outages_lose_no_copy() {
+    let mut rig = Rig::open(1 << 20);
+    let (unlucky, other) = (rig.put(0, 100), rig.put(1, 100));
+    for _ in 0..5 {
+        rig.disk.set_unreadable(true);
+        assert_eq!(rig.get(&unlucky), Err(Refusal::DiskFailed));
+        rig.flush();
+        assert_eq!(rig.get(&unlucky), Err(Refusal::DiskFailed));
+
+        rig.disk.set_unreadable(false);
+        rig.pass(5000);
+        rig.flush();
+        assert_eq!(rig.get(&other), Ok(()));
+    }
+    assert_eq!(rig.get(&unlucky), Ok(()));
+}
+
+#[test]
 fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
     let mut rig = Rig::open(1 << 20);
     let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
