@@ -153,7 +153,11 @@ impl World {
 
     pub fn break_transfers_of(&mut self, host: HostId, noticed: Duration) {
         self.transfers.servers.remove(&host);
-        self.transfers.wanted.retain(|_, transfer| transfer.from.host != host);
+        // Their sessions close. Left running, they would fill the window of the host's next process.
+        let own: Vec<_> = self.transfers.wanted.extract_if(.., |_, transfer| transfer.from.host == host).collect();
+        for (id, Transfer { node, .. }) in own.into_iter().filter(|(_, transfer)| transfer.node != host) {
+            self.step(node, noticed, move |world| world.stop_serving(node, id, false));
+        }
         let served = self.transfers.wanted.iter().filter(|(_, transfer)| transfer.node == host);
         for id in served.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.finish(id, host, noticed, Err(Failure::Broken));
