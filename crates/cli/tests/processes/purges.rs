@@ -15,7 +15,11 @@ fn body(key: &str) -> Vec<u8> {
 }
 
 fn has_bytes_of(file: &Path, key: &str) -> Result<bool> {
-    let sample = &body(key)[1000..1032];
+    has_start_of(file, &body(key))
+}
+
+fn has_start_of(file: &Path, body: &[u8]) -> Result<bool> {
+    let sample = &body[1000..1032];
     Ok(fs::read(file)?.windows(sample.len()).any(|window| window == sample))
 }
 
@@ -29,23 +33,19 @@ fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
     let relay = DataRelay::install(&mut cluster.nodes[0])?;
     let rig = Rig::start(cluster)?;
     let client = Client::new(Config::new(rig.addresses(), "acme"))?.with_timeout(Duration::from_secs(2));
-    relay.hold_after(SIZE / 2);
-    std::thread::scope(|scope| {
-        let put = scope.spawn(|| client.put("secret", body("secret")));
-        let landed = eventually("some bytes to land", || has_bytes_of(&rig.nodes[0].data, "secret"));
-        // Should the put start over, it gets no further.
-        while !put.is_finished() {
-            relay.hold_after(0);
-        }
-        assert_eq!(put.join().unwrap()?.status, Status::Unavailable);
-        landed
+    // A node gathers chunks for each write to its drive. Half of this body is enough for several such writes.
+    let secret = Value::new(b"secret", 0).to_vec(8 * MB);
+    relay.hold_each_after(secret.len() / 2);
+    eventually("some bytes to land", || {
+        assert_eq!(client.put("secret", secret.clone())?.status, Status::Unavailable);
+        has_start_of(&rig.nodes[0].data, &secret)
     })?;
     drop(client);
     relay.release();
     assert_eq!(rig.status()?.tenants, []);
 
     rig.run(&["purge", "acme"]).succeeds();
-    assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);
+    assert!(!has_start_of(&rig.nodes[0].data, &secret)?);
     rig.finish()
 }
 

@@ -33,6 +33,8 @@ struct Trap {
     /// The first connection that has carried this many bytes, and is not held already, is caught.
     limit: Option<usize>,
     held: Vec<thread::ThreadId>,
+    /// Every connection is held once it has carried this many bytes.
+    limit_of_each: Option<usize>,
 }
 
 impl DataRelay {
@@ -54,7 +56,12 @@ impl DataRelay {
         if !trap.held.contains(&connection) && trap.limit.take_if(|limit| total >= *limit).is_some() {
             trap.held.push(connection);
         }
-        trap.held.contains(&connection)
+        trap.held.contains(&connection) || trap.limit_of_each.is_some_and(|limit| total >= limit)
+    }
+
+    /// No longer body gets through, however often its writer starts over.
+    pub fn hold_each_after(&self, bytes: usize) {
+        self.0.lock().unwrap().limit_of_each = Some(bytes);
     }
 
     pub fn hold_after(&self, bytes: usize) {
