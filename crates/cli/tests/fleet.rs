@@ -3,7 +3,7 @@
 //! These tests start hundreds of processes. Beside the other process tests on a busy machine, their leases really ran
 //! out, so they have a program to themselves.
 
-use std::{path::Path, process::Command, thread::sleep, time::Duration};
+use std::{path::Path, process::Command, thread::sleep};
 
 use anyhow::Result;
 use kvkeep_cluster::{Cluster, Spec, usage::Resources};
@@ -15,17 +15,17 @@ use kvkeep_fleet::{
 use kvkeep_protocol::{
     Epoch,
     admin::{ClusterStatus, NamespaceState},
+    limits::LEASE,
 };
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 const RECORDS: u64 = 20_000;
-const LEASE: Duration = Duration::from_secs(3);
 
 /// Each disk has room for `objects`.
 fn shape(nodes: usize, objects: u64) -> Shape {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
-    let master_args = ["--lease", "3s", "--snapshot-after", "256KiB"].map(Into::into).into();
+    let master_args = ["--snapshot-after", "256KiB"].map(Into::into).into();
     Shape {
         records: RECORDS,
         ballast: 0,

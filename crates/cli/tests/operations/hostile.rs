@@ -37,8 +37,23 @@ fn steps(usual: usize) -> usize {
     usual * std::env::var("KVKEEP_FUZZ_SCALE").map_or(1, |scale| scale.parse().unwrap())
 }
 
+const STEPS: usize = 30_000;
+
 #[test]
 fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
+    // A false mark ends the liar's own puts, so here it gets far before it shows one.
+    let (opened, saved) = send_nonsense_to_the_master(steps(STEPS) as u64 * 3 / 4);
+    assert!(opened > 0 && saved > 100, "it got only {opened} disks opened and {saved} objects saved");
+}
+
+#[test]
+fn nonsense_with_false_marks_from_the_start_harms_no_master() {
+    let (opened, _) = send_nonsense_to_the_master(0);
+    assert!(opened > 0, "it got no disk opened");
+}
+
+/// Returns how many disks the liar got opened, and how many objects were saved.
+fn send_nonsense_to_the_master(first_step_with_marks: u64) -> (usize, u64) {
     let mut site = site(2);
     let (rival, mut draw) = (RawTenant::new(&site, "rival"), Draw(SmallRng::seed_from_u64(0)));
     let port = kvkeep_cluster::Port::free().unwrap();
@@ -47,16 +62,15 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
     let address_of = |id| real.iter().find(|disk| disk.id == id).map_or(port.address(), |disk| disk.address.clone());
     let (mut mounts, mut next) = (std::collections::HashMap::new(), Vec::new());
     let (mut reserves, mut opened) = (std::collections::HashMap::new(), 0);
-    for step in 0..steps(30_000) as u64 {
+    for step in 0..steps(STEPS) as u64 {
         let mut message = next.pop().unwrap_or_else(|| match (draw.0.random(), draw.of(&disks)) {
             (true, disk) => {
                 ToMaster::Node(disk, draw.node_message(*mounts.entry(disk).or_default(), &tenants, &port.address()))
             }
             (false, _) => ToMaster::Request(RequestId(step), draw.request(&disks, address_of)),
         });
-        // A false mark ends the liar's own puts, so those are kept for the last quarter.
         if let ToMaster::Node(_, NodeMessage::Mount(mount)) = &mut message {
-            mount.seen.take_if(|_| step < steps(30_000) as u64 * 3 / 4);
+            mount.seen.take_if(|_| step < first_step_with_marks);
         }
         if let ToMaster::Request(id, Request::Reserve(reserve)) = &message {
             reserves.insert(*id, reserve.objects.clone());
@@ -95,7 +109,6 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
         }
     }
     let saved = site.cluster.status().unwrap().totals.saved;
-    assert!(opened > 0 && saved > 100, "it got only {opened} disks opened and {saved} objects saved");
     assert_unharmed(&mut site);
 
     drop(rival);
@@ -103,6 +116,7 @@ fn nonsense_from_a_tenant_and_its_lent_disks_harms_no_master() {
     site.cluster.masters[0].restart().unwrap();
     site.cluster.wait_ready().unwrap();
     assert!(holds(&site.client("acme"), "after"));
+    (opened, saved)
 }
 
 #[test]

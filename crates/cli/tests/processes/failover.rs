@@ -6,10 +6,7 @@ use std::{
 };
 
 use kvkeep_cluster::Cluster;
-use kvkeep_protocol::{
-    admin::{MasterStatus, Role},
-    mount::NodeMessage,
-};
+use kvkeep_protocol::{admin::Role, mount::NodeMessage};
 
 use crate::support::*;
 
@@ -188,19 +185,18 @@ fn every_client_recovers_when_the_primary_is_silently_cut_off() -> Result<()> {
 }
 
 #[test]
-fn each_master_in_turn_is_frozen_and_the_first_until_it_loses_its_vote() -> Result<()> {
+fn each_master_in_turn_is_frozen_until_it_loses_its_vote() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let load = Load::start(&rig)?;
-    for (turn, index) in rig.roles()?.into_iter().enumerate() {
+    for index in rig.roles()? {
         let began = Instant::now();
         rig.masters[index].freeze();
         load.goes_on()?;
         let frozen = rig.masters[index].address.clone();
-        let is_out = |master: &MasterStatus| if turn == 0 { !master.voter } else { master.role == Role::Unreachable };
-        rig.wait_for("the others to go on without it", |status| {
-            status.masters.iter().any(|master| master.address == frozen && is_out(master))
+        rig.wait_for("the demotion", |status| {
+            status.masters.iter().any(|master| master.address == frozen && !master.voter)
         })?;
-        assert!(turn > 0 || began.elapsed() >= Duration::from_secs(30), "it was only silent");
+        assert!(began.elapsed() >= Duration::from_secs(30), "it was only silent");
         rig.masters[index].wake();
         rig.wait_ready()?;
         let status = rig.wait_for("a primary", |_| true)?;

@@ -256,7 +256,7 @@ fn a_disk_that_stays_away_delays_a_restart_by_one_lease() -> Result<()> {
     rig.masters.iter_mut().try_for_each(|master| master.start())?;
     rig.nodes[0].start()?;
     rig.all_hit(&kept)?;
-    assert!(began.elapsed() >= kvkeep_protocol::limits::LEASE);
+    assert!(began.elapsed() >= LEASE);
     rig.finish()
 }
 

@@ -18,9 +18,10 @@ pub use firewall::Firewall;
 pub use kvkeep::Status;
 pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};
+pub use kvkeep_protocol::limits::LEASE;
 pub use load::Load;
 pub use relay::{DataRelay, NarrowPath, Switchboard};
-pub use rig::{LEASE, Rig, TENANT, as_shipped, crowded, spec};
+pub use rig::{Rig, TENANT, as_shipped, crowded, spec};
 
 pub const KB: usize = 1000;
 pub const MB: usize = 1_000_000;

@@ -4,7 +4,6 @@ use std::{
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -20,13 +19,11 @@ use super::{Objects, Ran, eventually, kvkeep};
 use crate::common::PROGRAM;
 
 pub const TENANT: &str = "default";
-/// Shorter than a real cluster's, since many tests wait for it to end.
-pub const LEASE: Duration = Duration::from_secs(3);
 
 /// Three masters that take snapshots often, and this many nodes.
 pub fn spec(nodes: usize) -> Spec {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
-    let master_args = ["--lease", &format!("{}s", LEASE.as_secs()), "--snapshot-after", "64KiB"].map(Into::into).into();
+    let master_args = ["--snapshot-after", "64KiB"].map(Into::into).into();
     Spec { nodes, disk_size: 96 << 20, master_args, ..Spec::default() }
 }
 
