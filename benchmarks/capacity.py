@@ -97,6 +97,8 @@ def brief(report: dict[str, Any]) -> dict[str, float]:
     figures["found_on_time"] = report["on_time_bytes"] / max(1, report["hit_bytes"])
     for way, use in (report.get("node_links") or {}).items():
         figures[f"{way}_mean"], figures[f"{way}_busiest"] = use["mean"], use["busiest"]
+    for way, use in (report.get("worker_links") or {}).items():
+        figures[f"workers_{way}_mean"], figures[f"workers_{way}_busiest"] = use["mean"], use["busiest"]
     figures["link_bytes_per_hit_byte"] = cost["network"]["bytes_to_workers"] / max(1, report["hit_bytes"])
     # A peer's processes are not counted.
     figures["cores"] = (cost["client_cpu_seconds"] + cost["server_cpu_seconds"]) / seconds

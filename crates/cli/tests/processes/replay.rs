@@ -44,3 +44,17 @@ fn the_recovery_benchmark_counts_what_was_kept() {
         assert_eq!(row["objects_kept"], 500);
     }
 }
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn as_root_a_replay_goes_on_without_a_tenth_of_its_worker_machines() {
+    let flags = "bench replay --json --worker-link 1Gbit --machines 3 --clients 3 --nodes 2 --disk-size 64MiB \
+                 --local-cache-size 16MiB --block-size 40KB --max-blocks 8 --sessions 4 --rate 20 --duration 2s \
+                 --prefill 20 --memory 64MiB --workers 8 --timeout 20s --worker-fault";
+    for fault in ["kill", "freeze", "firewall"] {
+        let report = kvkeep(flags.split_whitespace().chain([fault])).json();
+        assert!(report["wrong_bytes"] == 0 && report["hit_blocks"].as_u64() > Some(0), "{report}");
+        assert!(report["worker_links"]["receiving"]["mean"].as_f64() > Some(0.0), "{report}");
+    }
+    kvkeep(["bench", "replay", "--worker-fault", "kill"]).fails(1, "needs --deployed");
+}

@@ -226,6 +226,21 @@ impl Network {
         ends.into_iter().try_for_each(|sender| Link { sender, bits }.shape())
     }
 
+    /// Drops every packet to or from a worker machine, and tells no sender.
+    pub fn cut_off_worker(&self, machine: usize) -> Result<()> {
+        self.drop_packets_between(&self.workers[machine], "all")
+    }
+
+    /// The same, but only between it and the other workers.
+    pub fn part_from_other_workers(&self, machine: usize) -> Result<()> {
+        self.drop_packets_between(&self.workers[machine], &format!("{WORKERS}/16"))
+    }
+
+    fn drop_packets_between(&self, Machine { ip, .. }: &Machine, others: &str) -> Result<()> {
+        let rules = format!("rule add from {ip} to {others} blackhole\nrule add from {others} to {ip} blackhole\n");
+        self.core.configure("ip", &rules)
+    }
+
     /// Lifts every link's limit meanwhile, to fill a cache quickly.
     pub fn without_limits<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         self.shaped.iter().try_for_each(|link| link.set_queue("del", ""))?;
@@ -250,13 +265,12 @@ impl Network {
 
     /// The bytes that have crossed each node's own link so far: from the node, and to it.
     pub fn node_link_bytes(&self) -> Result<Vec<[u64; 2]>> {
-        let at_router = self.rack.read("dev")?;
-        let both_ways = |node: &Machine| {
-            let sent = received_on(&at_router, &node.ip.to_string());
-            let received = received_on(&node.read("dev")?, "uplink");
-            sent.zip(received).map(<[u64; 2]>::from).context("unexpected /proc format")
-        };
-        self.nodes.iter().map(both_ways).collect()
+        link_bytes(&self.rack, &self.nodes)
+    }
+
+    /// The same for each worker machine.
+    pub fn worker_link_bytes(&self) -> Result<Vec<[u64; 2]>> {
+        link_bytes(&self.core, &self.workers)
     }
 
     /// For a program that starts servers of its own: each machine's address and namespace.
@@ -299,6 +313,16 @@ impl Counters {
             segments_resent: join(self.segments_resent, other.segments_resent),
         }
     }
+}
+
+fn link_bytes(router: &Machine, machines: &[Machine]) -> Result<Vec<[u64; 2]>> {
+    let at_router = router.read("dev")?;
+    let both_ways = |machine: &Machine| {
+        let sent = received_on(&at_router, &machine.ip.to_string());
+        let received = received_on(&machine.read("dev")?, "uplink");
+        sent.zip(received).map(<[u64; 2]>::from).context("unexpected /proc format")
+    };
+    machines.iter().map(both_ways).collect()
 }
 
 /// The bytes that a device has received, from `/proc/net/dev`.

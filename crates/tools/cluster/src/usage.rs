@@ -36,16 +36,20 @@ impl Resources {
 pub struct Cost {
     pub client_cpu_seconds: f64,
     pub server_cpu_seconds: f64,
+    /// The masters' part of that.
+    pub master_cpu_seconds: f64,
     pub network: Option<Counters>,
 }
 
 impl Cost {
     pub fn so_far(cluster: Option<&Cluster>) -> Result<Self> {
         let servers = cluster.into_iter().flat_map(|cluster| cluster.masters.iter().chain(&cluster.nodes));
+        let masters = cluster.into_iter().flat_map(|cluster| &cluster.masters);
         let network = cluster.and_then(|cluster| cluster.network.as_ref());
         Ok(Self {
             client_cpu_seconds: cpu_seconds(&[std::process::id()])?,
             server_cpu_seconds: cpu_seconds(&Vec::from_iter(servers.filter_map(Process::pid)))?,
+            master_cpu_seconds: cpu_seconds(&Vec::from_iter(masters.filter_map(Process::pid)))?,
             network: network.map(Network::counters).transpose()?,
         })
     }
@@ -55,6 +59,7 @@ impl Cost {
             client_cpu_seconds: self.client_cpu_seconds - earlier.client_cpu_seconds,
             // A process that was killed takes its time with it.
             server_cpu_seconds: (self.server_cpu_seconds - earlier.server_cpu_seconds).max(0.0),
+            master_cpu_seconds: (self.master_cpu_seconds - earlier.master_cpu_seconds).max(0.0),
             network: self.network.zip(earlier.network).map(|(now, earlier)| now.since(earlier)),
         }
     }

@@ -10,7 +10,7 @@ use kvkeep_protocol::Address;
 use kvkeep_traffic::{Generator, Kind, Request, Shape, TimeUnit, read_trace};
 use kvkeep_units::{parse_duration, parse_size};
 
-use crate::{fault::Fault, sizes::SizeMix};
+use crate::{fault::Fault, sizes::SizeMix, worker_fault::WorkerFault};
 
 const GENERATED_FOR: Duration = Duration::from_secs(30);
 /// Each request is held in memory with its outcome: about 3 GB at this many.
@@ -96,6 +96,9 @@ pub struct Args {
     /// What to do halfway. It is not undone
     #[arg(long, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub fault: Option<Fault>,
+    /// What to do to a tenth of the worker machines, a quarter of the way through. It needs --deployed or a link
+    #[arg(long, conflicts_with_all = ["masters", "peer"], help_heading = OWN_CLUSTER)]
+    pub worker_fault: Option<WorkerFault>,
     /// Bytes a second, each way, that are left to a slow node
     #[arg(long, default_value = "200MB", value_parser = parse_size, requires = "fault", help_heading = OWN_CLUSTER)]
     pub slow_bandwidth: u64,
@@ -159,6 +162,9 @@ impl Args {
         ensure!(!lone, "a failover needs at least 3 masters");
         let can_strike_peer = self.fault.is_none_or(Fault::hits_primary);
         ensure!(self.peer.is_empty() || can_strike_peer, "with --peer, a fault must strike the primary");
+        let can_strike_workers = self.deployment.topology().is_some() && self.deployment.machines.min(self.clients) > 1;
+        let needs = "--worker-fault needs --deployed, and clients on two machines or more";
+        ensure!(self.worker_fault.is_none() || can_strike_workers, needs);
         let max_blocks = self.max_blocks.into();
         let (source, duration): (Box<dyn Iterator<Item = Request>>, _) = match &self.trace {
             Some(path) => {

@@ -14,16 +14,18 @@ use kvkeep::Status;
 use kvkeep_cluster::{Bodies, Value, interrupted};
 use kvkeep_traffic::Request;
 
-use crate::{Args, buffers::Pool, score::Outcome, store::Store};
+use crate::{Args, buffers::Pool, score::Outcome, store::Store, worker_fault::Clients};
 
 /// Lets the workers' threads start before the first request is due.
 const LEAD_IN: Duration = Duration::from_millis(200);
 /// The longest sleep between two looks at whether the replay has been called off.
 const NAP: Duration = Duration::from_millis(200);
+/// Few beside the sessions in progress, so that a session's turn seldom overtakes the one before.
+const PREFILL_WORKERS: usize = 8;
 
 pub struct Replay<'a> {
     args: &'a Args,
-    stores: Vec<Box<dyn Store>>,
+    clients: &'a Clients,
     pool: Pool<'a>,
     bodies: &'a Bodies,
     /// Part of every key, so that nothing which an earlier run left can hit.
@@ -34,14 +36,14 @@ pub struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(args: &'a Args, stores: Vec<Box<dyn Store>>, pool: Pool<'a>, bodies: &'a Bodies) -> Self {
+    pub fn new(args: &'a Args, clients: &'a Clients, pool: Pool<'a>, bodies: &'a Bodies) -> Self {
         let (saving_bytes, failed) = Default::default();
-        Self { args, stores, pool, bodies, run: rand::random(), saving_bytes, failed, start: Instant::now() }
+        Self { args, clients, pool, bodies, run: rand::random(), saving_bytes, failed, start: Instant::now() }
     }
 
-    /// Serves the requests back to back, with so few in flight that a run beside this one is not disturbed.
+    /// Serves the requests back to back.
     pub fn prefill(&self, requests: &[Request], label: &str) -> anyhow::Result<Vec<Outcome>> {
-        let (outcomes, ()) = self.play(requests, 2, label, || Ok(()))?;
+        let (outcomes, ()) = self.play(requests, PREFILL_WORKERS, label, || Ok(()))?;
         // As if all of it had been over by the time that the replay starts.
         let never = Duration::ZERO;
         let past =
@@ -107,8 +109,8 @@ impl<'a> Replay<'a> {
             let index = next.fetch_add(1, Relaxed);
             match requests.get(index) {
                 Some(request) if self.sleep_until(request.at) => {
-                    let client = if self.args.affinity { request.session as usize } else { index } % self.stores.len();
-                    done.push((index, self.serve(request, &*self.stores[client])?));
+                    let client = self.clients.pick(if self.args.affinity { request.session as usize } else { index });
+                    done.push((index, self.serve(request, client)?));
                     progress.inc(1);
                 }
                 _ => return Ok(done),

@@ -16,6 +16,7 @@ mod sizes;
 mod store;
 mod sweep;
 mod victim;
+mod worker_fault;
 
 use anyhow::ensure;
 use kvkeep_cluster::{Bodies, catch_interrupts};
@@ -87,7 +88,7 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         overlaps: runs().filter_map(|run| run.overlaps).reduce(|first, second| first + second),
         servers: measured.servers,
         cost: measured.cost,
-        node_links: measured.node_links,
+        links: measured.links,
         by_second: Second::all(outcomes, &lru[warmup..]),
     })
 }

@@ -1,13 +1,20 @@
-//! How much of each node's own link a replay used, after its warm-up.
+//! How much of each machine's own link a replay used, after its warm-up.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kvkeep_cluster::Cluster;
+use kvkeep_cluster::{Network, Topology};
 use serde::Serialize;
 
+/// Each is `None` unless those machines have links of a limited speed.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct AllLinks {
+    pub node_links: Option<Links>,
+    pub worker_links: Option<Links>,
+}
+
 #[derive(Clone, Copy, Serialize)]
-pub struct NodeLinks {
+pub struct Links {
     pub sending: Use,
     pub receiving: Use,
 }
@@ -22,23 +29,32 @@ pub struct Use {
 /// The links' counters at one time.
 pub struct Reading {
     at: Instant,
-    bytes: Vec<[u64; 2]>,
+    nodes: Vec<[u64; 2]>,
+    workers: Vec<[u64; 2]>,
 }
 
 impl Reading {
-    /// `None` unless the cluster is deployed.
-    pub fn take(cluster: Option<&Cluster>) -> Result<Option<Self>> {
-        let Some(network) = cluster.and_then(|cluster| cluster.network.as_ref()) else { return Ok(None) };
-        Ok(Some(Self { at: Instant::now(), bytes: network.node_link_bytes()? }))
+    pub fn take(network: &Network) -> Result<Self> {
+        Ok(Self { at: Instant::now(), nodes: network.node_link_bytes()?, workers: network.worker_link_bytes()? })
     }
 
-    pub fn since(&self, earlier: &Self, link_bits: u64) -> NodeLinks {
-        let could_carry = (self.at - earlier.at).as_secs_f64() * link_bits as f64 / 8.0;
+    pub fn since(&self, earlier: &Self, topology: Topology) -> AllLinks {
+        let period = self.at - earlier.at;
+        AllLinks {
+            node_links: topology.node_link.map(|bits| Links::of(&earlier.nodes, &self.nodes, period, bits)),
+            worker_links: topology.worker_link.map(|bits| Links::of(&earlier.workers, &self.workers, period, bits)),
+        }
+    }
+}
+
+impl Links {
+    fn of(before: &[[u64; 2]], after: &[[u64; 2]], period: Duration, link_bits: u64) -> Self {
+        let could_carry = period.as_secs_f64() * link_bits as f64 / 8.0;
         let [sending, receiving] = [0, 1].map(|way| {
-            let pairs = self.bytes.iter().zip(&earlier.bytes);
+            let pairs = after.iter().zip(before);
             let used: Vec<_> = pairs.map(|(now, then)| (now[way] - then[way]) as f64 / could_carry).collect();
             Use { mean: used.iter().sum::<f64>() / used.len() as f64, busiest: used.into_iter().fold(0.0, f64::max) }
         });
-        NodeLinks { sending, receiving }
+        Self { sending, receiving }
     }
 }

@@ -14,12 +14,13 @@ use crate::{
     buffers::{Arena, Pool},
     drive::Replay,
     fault::Fault,
-    links::{NodeLinks, Reading},
+    links::{AllLinks, Reading},
     peer::Peer,
     score::Outcome,
     servers::Servers,
     store::{Kvkeep, Store},
     victim::Victim,
+    worker_fault::Clients,
 };
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,8 +35,7 @@ pub struct Measured {
     pub overlaps: Option<usize>,
     pub servers: Option<Servers>,
     pub cost: Cost,
-    /// If each node has a link of its own.
-    pub node_links: Option<NodeLinks>,
+    pub links: AllLinks,
 }
 
 pub fn measure(
@@ -66,10 +66,12 @@ pub fn measure(
         None => connect(args, cluster.as_ref())?,
     };
     let pool = Pool::new(&mut arena.memory, args.memory as usize, &args.block_size);
-    let mut replay = Replay::new(args, stores, pool, bodies);
+    let clients = Clients::new(stores, args.deployment.machines.into());
+    let mut replay = Replay::new(args, &clients, pool, bodies);
+    let network = cluster.as_ref().and_then(|cluster| cluster.network.clone());
     let (early, timed) = requests.split_at(args.prefill as usize);
     let prefill = || replay.prefill(early, "filling");
-    let mut outcomes = match cluster.as_ref().and_then(|cluster| cluster.network.as_ref()) {
+    let mut outcomes = match &network {
         Some(network) => network.without_limits(prefill)?,
         None => prefill()?,
     };
@@ -80,7 +82,11 @@ pub fn measure(
     let (later, (cost, struck)) = replay.play(timed, args.workers.into(), label, || {
         replay.sleep_until(first);
         let cost = Cost::so_far(cluster.as_ref())?;
-        links_before = Reading::take(cluster.as_ref())?;
+        links_before = network.as_ref().map(Reading::take).transpose()?;
+        if let Some((worker_fault, network)) = args.worker_fault.zip(network.as_ref()) {
+            ensure!(replay.sleep_until(first + (last - first) / 4), "interrupted");
+            clients.strike(worker_fault, network)?;
+        }
         let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
         ensure!(replay.sleep_until((first + last) / 2), "interrupted");
         let mut sent = replay.now();
@@ -95,10 +101,9 @@ pub fn measure(
     })?;
     outcomes.extend(later);
     let cost = Cost::so_far(cluster.as_ref())?.since(cost);
-    let link_bits = args.deployment.topology().and_then(|topology| topology.node_link);
-    let node_links = match (links_before, Reading::take(cluster.as_ref())?, link_bits) {
-        (Some(before), Some(after), Some(bits)) => Some(after.since(&before, bits)),
-        _ => None,
+    let links = match (&network, links_before, args.deployment.topology()) {
+        (Some(network), Some(before), Some(topology)) => Reading::take(network)?.since(&before, topology),
+        _ => AllLinks::default(),
     };
 
     let (mut checked, mut servers) = (None, None);
@@ -107,7 +112,7 @@ pub fn measure(
         checked = Some(overlaps(&cluster.dump()?).len());
         servers = Some(Servers::since(&before, cluster)?);
     }
-    Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost, node_links })
+    Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost, links })
 }
 
 fn spec(args: &Args) -> Spec {

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     fault::Fault,
-    links::{NodeLinks, Use},
+    links::{AllLinks, Links, Use},
     losses::Losses,
     score::{ByNeed, Resumed, Second, Share, Times, Totals},
     servers::Servers,
@@ -35,7 +35,8 @@ pub struct Report {
     pub servers: Option<Servers>,
     /// After the warm-up, with the making and checking of bodies among the clients' CPU time.
     pub cost: Cost,
-    pub node_links: Option<NodeLinks>,
+    #[serde(flatten)]
+    pub links: AllLinks,
     /// With the LRU cache as the yardstick.
     pub by_second: Vec<Second>,
 }
@@ -122,9 +123,11 @@ impl Report {
                 [network.bytes_to_workers, network.bytes_to_nodes].map(|bytes| bytes as f64 / 1e9 / seconds);
             ("links", format!("{down:.2} GB/s to the workers, {up:.2} GB/s to the nodes"))
         }));
-        rows.extend(self.node_links.map(|NodeLinks { sending, receiving }| {
-            ("nodes' links", format!("sending {}; receiving {}", link_use(sending), link_use(receiving)))
-        }));
+        for (name, links) in [("nodes' links", self.links.node_links), ("workers' links", self.links.worker_links)] {
+            rows.extend(links.map(|Links { sending, receiving }| {
+                (name, format!("sending {}; receiving {}", link_use(sending), link_use(receiving)))
+            }));
+        }
         rows.extend(self.overlaps.map(|overlaps| ("overlaps", overlaps.to_string())));
         rows.push(("wrong bytes", format!("{} in {} checked", self.wrong_bytes, HumanBytes(totals.hit_bytes))));
         rows

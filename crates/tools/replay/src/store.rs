@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Instant};
 
-use anyhow::Result;
-use kvkeep::{Operation, PutOptions, Status};
+use anyhow::{Result, bail};
+use kvkeep::{Error, Operation, PutOptions, Status};
 use kvkeep_cluster::Worker;
 
 use crate::{Args, Key, victim::Victim};
@@ -22,6 +22,11 @@ pub trait Store: Sync {
 
     /// The buffers are the last blocks of the chain.
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>>;
+
+    /// As if its process had been killed. Calls under way then load and save nothing more.
+    fn close(&self) -> Result<()> {
+        bail!("this store's clients can't be killed")
+    }
 }
 
 pub struct Kvkeep {
@@ -40,16 +45,28 @@ impl Store for Kvkeep {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
         let client = self.worker.client()?;
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
-        let loaded = client.run(Operation::load_prefix(keys, buffers.iter_mut().map(|buffer| &mut buffer[..])))?;
-        let (ended, hits) = (Instant::now(), loaded.leading_hits());
-        let cut_short = loaded.answers?.get(hits).is_some_and(|gap| gap.status == Status::Unavailable);
+        let loaded = client.run(Operation::load_prefix(keys, buffers.iter_mut().map(|buffer| &mut buffer[..])));
+        let ended = Instant::now();
+        let answers = match loaded.and_then(|loaded| loaded.answers) {
+            Err(Error::Closed) => return Ok(Loaded { hits: 0, ended, cut_short: true, needed_victim: false }),
+            answers => answers?,
+        };
+        let hits = answers.iter().take_while(|answer| answer.is_hit()).count();
+        let cut_short = answers.get(hits).is_some_and(|gap| gap.status == Status::Unavailable);
         let served = self.victim.as_ref().map(|victim| victim.served(&client, keys, hits)).transpose()?;
         let needed_victim = served.is_some_and(|served| served || cut_short || held.get(hits) == Some(&true));
         Ok(Loaded { hits, ended, cut_short, needed_victim })
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
-        let answers = self.worker.client()?.save_prefix(keys, buffers.iter().map(|buffer| &buffer[..]))?;
-        Ok(answers.iter().map(|answer| answer.status).collect())
+        match self.worker.client()?.save_prefix(keys, buffers.iter().map(|buffer| &buffer[..])) {
+            Err(Error::Closed) => Ok(vec![Status::Unavailable; buffers.len()]),
+            answers => Ok(answers?.iter().map(|answer| answer.status).collect()),
+        }
+    }
+
+    fn close(&self) -> Result<()> {
+        self.worker.client()?.close();
+        Ok(())
     }
 }

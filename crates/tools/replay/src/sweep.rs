@@ -48,7 +48,8 @@ pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
         };
         let (offered, on_time, p99) = (totals.offered_gb_per_s, totals.on_time_gb_per_s, totals.load_p99_ms);
         let found_on_time = totals.found_on_time;
-        let links = report.node_links.map(|links| format!(", links {}", link_use(links.sending))).unwrap_or_default();
+        let links =
+            report.links.node_links.map(|links| format!(", links {}", link_use(links.sending))).unwrap_or_default();
         writeln!(
             progress,
             "{requests_per_s:>8.1} requests/s {offered:>7.2} GB/s offered {on_time:>7.2} on time {:>7} of LRU's \
