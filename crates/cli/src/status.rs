@@ -11,6 +11,7 @@ use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceStatus, Role},
     mount::Gauge,
+    outcomes::{Misses, Outcomes},
 };
 
 use crate::{
@@ -65,6 +66,7 @@ fn unreachable(masters: &[Address]) -> ClusterStatus {
         role: Role::Unreachable,
         voter: true,
         version: None,
+        busy: None,
     };
     ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
 }
@@ -85,10 +87,11 @@ fn render(status: &ClusterStatus) -> String {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
         parts.push(output::table(&lines.collect::<Vec<_>>()));
     }
-    let mut masters = vec![header("MASTER ROLE VERSION")];
+    let mut masters = vec![header("MASTER ROLE BUSY VERSION")];
     masters.extend(status.masters.iter().map(|master| {
         let role = format!("{:?}{}", master.role, if master.voter { "" } else { ", no vote" });
-        vec![master.address.to_string(), role.to_lowercase(), version(&master.version)]
+        let busy = master.busy.as_ref().map_or("-".into(), |busy| format!("{}% ({})", busy.percent, busy.part));
+        vec![master.address.to_string(), role.to_lowercase(), busy, version(&master.version)]
     }));
     let mut disks = vec![header(
         "NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES VERSION",
@@ -111,8 +114,26 @@ fn render(status: &ClusterStatus) -> String {
         let (hit_rate, on_time) = (share(tenant.outcomes.hit_rate()), share(tenant.outcomes.on_time_share()));
         vec![tenant.label(), size(tenant.used), quota, compression(tenant.uncompressed, tenant.used), hit_rate, on_time]
     }));
-    parts.extend([masters, disks, tenants].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
+    let mut misses = vec![header(
+        "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
+    )];
+    misses.extend(explain_misses("all tenants".into(), &status.misses, &status.outcomes));
+    misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label(), &it.misses, &it.outcomes)));
+    parts
+        .extend([masters, disks, tenants, misses].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
     parts.join("\n\n")
+}
+
+fn explain_misses(whose: String, misses: &Misses, got: &Outcomes) -> Option<Vec<String>> {
+    if *misses == Misses::default() {
+        return None;
+    }
+    let mut row = vec![whose];
+    row.extend(misses.by_cause().map(|(_, blocks)| share(misses.share(blocks))));
+    let age = misses.age_at_eviction().map(|age| Duration::from_secs(age.as_secs()));
+    row.push(age.map_or("-".into(), kvkeep_units::format_duration));
+    row.extend([got.hit_rate(), misses.hit_rate_at_twice_the_disks(got)].map(share));
+    Some(row)
 }
 
 fn takeover(status: &ClusterStatus) -> Option<String> {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
+use kvkeep_cluster::Spec;
 use kvkeep_protocol::{Address, limits::MAX_BATCH};
 
 use crate::support::*;
@@ -96,6 +97,33 @@ fn the_hit_rate_counts_each_block_of_each_prompt_once() {
             eventually("the prompt to be counted once", || totals() == expected);
         }
     }
+}
+
+#[test]
+fn a_new_primary_knows_what_was_evicted_and_how_busy_the_standbys_are() {
+    let mut site = Site::open(Spec { disk_size: 8 << 20, ..spec(3, 1) });
+    let client = site.client("acme");
+    let keys: Vec<_> = (0..60).map(|number| format!("block {number}")).collect();
+    keys.iter().for_each(|key| save(&client, key));
+    eventually("every master's slack", || {
+        site.cluster.status().is_ok_and(|status| status.masters.iter().all(|master| master.busy.is_some()))
+    });
+
+    let old = site.cluster.primary().unwrap();
+    site.cluster.masters[old].kill();
+    eventually("evicted and new keys to be told apart", || {
+        keys.iter().for_each(|key| _ = holds(&client, key));
+        assert!(!holds(&client, "new"));
+        let misses = site.cluster.status().map(|status| status.misses).unwrap_or_default();
+        misses.never_saved > 0 && misses.evicted > 10 * misses.never_saved && misses.avoidable > 0
+    });
+    eventually("the metrics", || {
+        let Ok(primary) = site.cluster.primary() else { return false };
+        let evicted = r#"kvkeep_tenant_misses_total{tenant="acme",cause="evicted"}"#;
+        sample(&site.cluster.masters[primary].address, evicted) > 0.0
+    });
+    let printed = site.run(&["status"]).succeeds();
+    assert!(printed.contains("AT-TWICE-THE-DISKS\nall tenants ") && printed.contains(" BUSY "), "{printed}");
 }
 
 #[test]

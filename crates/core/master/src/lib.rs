@@ -15,6 +15,7 @@ mod effect;
 mod job;
 mod log;
 mod lookups;
+mod misses;
 mod peers;
 mod primary;
 mod purge_notices;
@@ -24,6 +25,7 @@ mod requests;
 mod role;
 mod saving;
 mod secrets;
+mod slack;
 mod slow_disks;
 mod snapshot;
 mod snapshotting;
@@ -76,6 +78,7 @@ pub struct Master {
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
+    slack: slack::Slack,
     succession: succession::Succession,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
@@ -117,6 +120,7 @@ impl Master {
             problem_log: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
+            slack: Default::default(),
             succession: Default::default(),
             tenant_names: Default::default(),
             seed,
@@ -206,6 +210,8 @@ impl Master {
         self.pass_on_uses();
         self.slow_disks.tick(now);
         self.reports.tick(now);
+        self.slack.tick(now);
+        self.ranking.misses.tick(now, &self.lookups.read(), matches!(self.role, Role::Primary(_)));
         self.log_new_problems(now);
     }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_consensus::PeerMessage;
-use kvkeep_protocol::{Address, Time};
+use kvkeep_protocol::{Address, Time, admin::Busy};
 
 use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
 
@@ -13,6 +13,8 @@ pub enum ToPeer {
     Briefing(Briefing),
     /// To the primary. A driver may pass it straight to [`Lookups::add_uses`](crate::Lookups::add_uses).
     Uses(Uses),
+    /// To the primary.
+    Busy(Busy),
 }
 
 impl Master {
@@ -22,6 +24,7 @@ impl Master {
             ToPeer::Briefing(briefing) if self.consensus.primary() == Some(from) => briefing.add_to(&mut self.briefed),
             ToPeer::Briefing(_) => {}
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
+            ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
     }
 

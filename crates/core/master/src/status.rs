@@ -31,6 +31,7 @@ impl Master {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
             problems.extend(self.reports.problem());
+            problems.extend(self.slack.problems());
         }
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
@@ -87,6 +88,9 @@ impl Master {
         }
         namespaces.extend(primary.into_iter().flat_map(|primary| primary.unknown_and_ahead(catalog)));
         let mut masters = group.masters;
+        for master in &mut masters {
+            master.busy = self.slack.of(&master.address);
+        }
         // Until its first entry commits, an elected master has no epoch and serves nothing.
         let serving = |address: &_| primary.is_some() || *address != self.config.consensus.me;
         for master in
@@ -117,10 +121,12 @@ impl Master {
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
                     outcomes: self.reports.of_tenant(tenant.id),
+                    misses: self.ranking.misses.of_tenant(tenant.id),
                 })
                 .collect(),
             outcomes: self.reports.total(),
             recent: self.reports.recent(),
+            misses: self.ranking.misses.total(),
             saturated: Vec::new(),
             totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),
         }

@@ -9,11 +9,15 @@ pub use crate::problem::Problem;
 use crate::{
     Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId,
     mount::{Disk, Load},
-    outcomes::Outcomes,
+    outcomes::{Misses, Outcomes},
 };
 
 /// How far back [`ClusterStatus::recent`] goes.
 pub const RECENT: Duration = Duration::from_secs(10);
+/// How often a master measures how [`Busy`] it is.
+pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
+/// From this share of what it can do, a link, drive or thread keeps a queue.
+pub const SATURATED: f64 = 0.9;
 
 /// Any master answers `Status` and `Recover`. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -88,6 +92,8 @@ pub struct ClusterStatus {
     pub outcomes: Outcomes,
     /// The part of that from the last 10 s.
     pub recent: Outcomes,
+    /// What this master has counted while it was the primary.
+    pub misses: Misses,
     pub saturated: Vec<Saturation>,
 }
 
@@ -99,7 +105,7 @@ pub struct Takeover {
     pub has_successor: bool,
 }
 
-/// One kind of link or drive, of which some are full.
+/// One kind of link, drive or process, of which some are full.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Saturation {
     /// A plural noun.
@@ -115,6 +121,22 @@ pub struct MasterStatus {
     pub voter: bool,
     /// The release that it runs, if it can be heard.
     pub version: Option<String>,
+    /// A standby knows only its own.
+    pub busy: Option<Busy>,
+}
+
+/// The part of a master that has the least slack, over about the last second.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Busy {
+    /// Such as "core thread", or "CPUs" for all of them together.
+    pub part: String,
+    pub percent: u8,
+}
+
+impl Busy {
+    pub fn is_saturated(&self) -> bool {
+        f64::from(self.percent) / 100.0 >= SATURATED
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -208,6 +230,7 @@ pub struct TenantStatus {
     pub quota: Option<u64>,
     /// What its clients have reported to this master since it started.
     pub outcomes: Outcomes,
+    pub misses: Misses,
 }
 
 impl TenantStatus {

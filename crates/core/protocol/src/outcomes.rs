@@ -33,12 +33,13 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
+    fn asked_blocks(&self) -> u64 {
+        self.loaded_blocks.saturating_add(self.failed_blocks).saturating_add(self.missed_blocks)
+    }
+
     /// The blocks loaded, over all that were asked for.
     pub fn hit_rate(&self) -> Option<f64> {
-        share(
-            self.loaded_blocks,
-            self.loaded_blocks.saturating_add(self.failed_blocks).saturating_add(self.missed_blocks),
-        )
+        share(self.loaded_blocks, self.asked_blocks())
     }
 
     /// The bytes that came on time, over all that were found.
@@ -69,5 +70,53 @@ impl AddAssign for Outcomes {
         for (total, more) in sums {
             *total = total.saturating_add(more);
         }
+    }
+}
+
+/// Why blocks missed, as the masters estimate it from a sample of the keys. All but the last are numbers of blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Misses {
+    /// Or gone for so long that it is forgotten.
+    pub never_saved: u64,
+    pub evicted: u64,
+    /// Offered, and then declined or given up.
+    pub declined: u64,
+    /// Stored on a disk that does not serve, or behind a block that is.
+    pub hidden: u64,
+    /// Removed, purged, past its time to live, or lost by its disk.
+    pub removed: u64,
+    /// Those of the evicted that twice the disks would have kept.
+    pub avoidable: u64,
+    /// Blocks evicted, whether or not they were asked for again.
+    pub evictions: u64,
+    /// How long they had gone unread, in all.
+    pub unread_ms: u64,
+}
+
+impl Misses {
+    pub fn by_cause(&self) -> [(&'static str, u64); 5] {
+        [
+            ("never_saved", self.never_saved),
+            ("evicted", self.evicted),
+            ("declined", self.declined),
+            ("hidden", self.hidden),
+            ("removed", self.removed),
+        ]
+    }
+
+    /// The share of all misses that this many are.
+    pub fn share(&self, blocks: u64) -> Option<f64> {
+        share(blocks, self.by_cause().iter().map(|(_, blocks)| blocks).sum())
+    }
+
+    /// How long an evicted block had gone unread, on average.
+    pub fn age_at_eviction(&self) -> Option<Duration> {
+        self.unread_ms.checked_div(self.evictions).map(Duration::from_millis)
+    }
+
+    /// The hit rate that the clients who `got` that would have had with twice the disks.
+    pub fn hit_rate_at_twice_the_disks(&self, got: &Outcomes) -> Option<f64> {
+        let avoided = got.missed_blocks as f64 * self.share(self.avoidable).unwrap_or(0.0);
+        Some(got.hit_rate()? + avoided / got.asked_blocks() as f64)
     }
 }

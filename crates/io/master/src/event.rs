@@ -7,7 +7,11 @@ use std::{
 
 use kvkeep_consensus::{Stored, TransferDone};
 use kvkeep_master::{Finished, PolicyTurnDone, SnapshotWritten, State, ToPeer};
-use kvkeep_protocol::{Address, ConnectionId, Principal, admin::ClusterStatus, control::ToMaster};
+use kvkeep_protocol::{
+    Address, ConnectionId, Principal,
+    admin::{Busy, ClusterStatus},
+    control::ToMaster,
+};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::inbox::Inbox;
@@ -30,6 +34,7 @@ pub enum Event {
     SnapshotWritten(Box<SnapshotWritten>),
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
+    Busy(Busy),
     Status(SyncSender<ClusterStatus>),
 }
 

@@ -9,6 +9,7 @@
 
 mod args;
 mod background;
+mod busy;
 mod connections;
 mod driver;
 mod dumps;
@@ -84,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
     let stop = watch_signals(&threads, events.clone())?;
+    busy::start(&threads, events.clone(), cores)?;
     let outcome = runtime.block_on(async {
         tokio::select! {
             Err(error) = serve(args, config, threads.clone(), events, io.handle(), peer.handle()) => return Err(error),

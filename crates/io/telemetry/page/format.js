@@ -12,6 +12,11 @@ export function bytes(value) {
   return `${(value / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
 
+export function age(ms) {
+  const [length, unit] = [[3600, "h"], [60, "min"]].find(([seconds]) => ms >= 2000 * seconds) ?? [1, "s"];
+  return `${Math.floor(ms / 1000 / length)} ${unit}`;
+}
+
 export function groupBy(items, name) {
   const groups = new Map();
   for (const item of items) (groups.get(item[name]) ?? groups.set(item[name], []).get(item[name])).push(item);

@@ -2,7 +2,8 @@
 
 import { MAX_ROWS, drawDisks, expected, isServing } from "./disks.js";
 import { badges, byId, cell, element, keyed, show } from "./dom.js";
-import { adjective, bytes, count, groupBy, share, sum } from "./format.js";
+import { adjective, age, bytes, count, groupBy, share, sum } from "./format.js";
+import { drawMisses } from "./misses.js";
 import { askedBlocks, drawTraffic } from "./traffic.js";
 
 const POLL_MS = 500;
@@ -43,11 +44,6 @@ function bestView() {
   return [...views.values()].filter(Boolean).sort(rank)[0];
 }
 
-function age(ms) {
-  const [length, unit] = [[3600, "h"], [60, "min"]].find(([seconds]) => ms >= 2000 * seconds) ?? [1, "s"];
-  return `${Math.floor(ms / 1000 / length)} ${unit}`;
-}
-
 const compression = ({ used, uncompressed }) => (used ? `${(uncompressed / used).toFixed(2)}×` : "–");
 
 function drawContents(status) {
@@ -68,7 +64,9 @@ function drawContents(status) {
     return keyed(tenant.id, element("tr", "", cell("label", label(tenant)), ...numbers));
   };
   const largest = status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS);
-  show("tenants", ...largest.sort((a, b) => label(a).localeCompare(label(b))).map(row));
+  largest.sort((a, b) => label(a).localeCompare(label(b)));
+  show("tenants", ...largest.map(row));
+  drawMisses([{ ...status, id: "all", name: "All tenants" }, ...largest]);
 }
 
 // A master that is not the primary may be wrong about the others, so then each has only its own word, or none.
@@ -77,8 +75,11 @@ function drawMasters({ masters, epoch }, live) {
     const role = views.get(`http://${address}`)?.status.masters.find((own) => own.address === address)?.role;
     return role ?? (servedByWatch ? "unknown" : "unreachable");
   };
-  const item = ({ address, role, voter, version }) =>
-    keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), voter ? "" : "no vote ", element("span", "quiet", version ?? "")));
+  const item = ({ address, role, voter, version, busy }) => {
+    const load = element("span", "busy", live && busy ? `${busy.part} ${busy.percent}% busy ` : "");
+    const notes = [voter ? "" : "no vote ", load, element("span", "quiet", version ?? "")];
+    return keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), ...notes));
+  };
   show("masters", ...masters.map(item));
   show("epoch", `epoch ${epoch}`);
 }
@@ -86,7 +87,7 @@ function drawMasters({ masters, epoch }, live) {
 // One full link among idle ones calls for more time or copies, and all of them full for more nodes.
 function bottleneck(saturated) {
   const kinds = saturated.map(({ what, full, of }) => `${full === of ? "all" : "some"} ${what}`);
-  return kinds.length ? `${kinds.join(" and ")} are full` : "no node's link or drive is full";
+  return kinds.length ? `${kinds.join(" and ")} are full` : "no master, link or drive is full";
 }
 
 // It holds no figure that changes while the cluster's state does not, since each change is read aloud.
@@ -95,7 +96,7 @@ function health({ primary, problems, namespaces, saturated }) {
   const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
     if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
-    if (/^master_(unreachable|recovering)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
+    if (/^master_(unreachable|recovering|saturated)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
     if (kind === "no_failover") return "no master to spare";
     if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");

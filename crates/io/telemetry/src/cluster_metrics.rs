@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Write};
 
 use kvkeep_protocol::{
     admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus, Totals},
-    outcomes::Outcomes,
+    outcomes::{Misses, Outcomes},
 };
 
 struct Exposition(String);
@@ -59,6 +59,7 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     out.one("kvkeep_cluster_copies_made_total", "Copies repaired, moved or added.", totals.copied);
     lookup_latency(&mut out, totals);
     client_outcomes(&mut out, status);
+    misses(&mut out, status);
     if leads {
         describe_cluster(&mut out, status);
         disk_loads(&mut out, status);
@@ -90,6 +91,25 @@ fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
         }
     }
     out.family("kvkeep_tenant_load_blocks_total", "Blocks that a tenant asked for, by what it got.", by_tenant);
+}
+
+fn misses(out: &mut Exposition, status: &ClusterStatus) {
+    let tenants: Vec<_> = status.tenants.iter().map(|tenant| (tenant.label(), tenant.misses)).collect();
+    let help = "Blocks that missed, by cause. An estimate from a sample of the keys.";
+    out.by("kvkeep_cluster_misses_total", help, "cause", status.misses.by_cause());
+    let by_tenant = tenants.iter().flat_map(|(tenant, misses)| {
+        misses.by_cause().map(|(cause, blocks)| (labels(&[("tenant", tenant), ("cause", cause)]), blocks))
+    });
+    out.family("kvkeep_tenant_misses_total", help, by_tenant);
+
+    let mut each = |name, help, value: fn(&Misses) -> u64| {
+        out.one(&format!("kvkeep_cluster_{name}"), help, value(&status.misses));
+        let by_tenant = tenants.iter().map(|(tenant, misses)| (labels(&[("tenant", tenant)]), value(misses)));
+        out.family(&format!("kvkeep_tenant_{name}"), help, by_tenant);
+    };
+    each("avoidable_misses_total", "Misses that twice the disks would have made hits.", |misses| misses.avoidable);
+    each("evicted_blocks_total", "Blocks evicted. An estimate from a sample of the keys.", |misses| misses.evictions);
+    each("evicted_age_seconds_total", "How long those had gone unread, in all.", |misses| misses.unread_ms / 1000);
 }
 
 /// What each disk's drive and its node's link move and can move. A lent disk has no other metrics.

@@ -12,6 +12,7 @@ const HELP: &[(&str, &str)] = &[
     ("consensus_elections_total", "Elections that this master began."),
     ("consensus_snapshots_failed_total", "Snapshots that could not be written."),
     ("consensus_snapshots_taken_total", "Snapshots written."),
+    ("master_busy_ratio", "How busy the busiest thread was in the last second, or all the CPUs if they were busier."),
     ("master_busy_seconds_total", "Time that the core thread worked."),
     ("master_connections", "Open connections."),
     ("master_log_write_seconds", "How long a write to the log took."),

@@ -13,7 +13,7 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
         evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
     }
     status.problems.append(&mut evident);
-    status.saturated = saturation::find(&status.namespaces);
+    status.saturated = saturation::find(status);
 }
 
 fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Problem> {

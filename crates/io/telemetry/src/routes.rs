@@ -90,6 +90,7 @@ impl Subject {
             ("/dom.js", _) => ok("text/javascript", include_str!("../page/dom.js")),
             ("/disks.js", _) => ok("text/javascript", include_str!("../page/disks.js")),
             ("/format.js", _) => ok("text/javascript", include_str!("../page/format.js")),
+            ("/misses.js", _) => ok("text/javascript", include_str!("../page/misses.js")),
             ("/traffic.js", _) => ok("text/javascript", include_str!("../page/traffic.js")),
             _ => reply(StatusCode::NOT_FOUND, TEXT, "Not found. Try /metrics, /healthz or /readyz.\n"),
         }

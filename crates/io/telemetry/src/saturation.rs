@@ -1,22 +1,22 @@
-//! Which links and drives are full, judged once for the page and `kvkeep status`.
+//! Which links, drives and masters are full, judged once for the page and `kvkeep status`.
 
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
-    admin::{NamespaceState, NamespaceStatus, Saturation},
+    admin::{Busy, ClusterStatus, NamespaceState, NamespaceStatus, SATURATED, Saturation},
     mount::Gauge,
 };
 
-/// From this share of its rate on, a link or drive keeps a queue.
-const FULL: f64 = 0.9;
-
 /// The kinds of which some are full.
-pub(crate) fn find(disks: &[NamespaceStatus]) -> Vec<Saturation> {
-    let drives: Vec<_> = disks.iter().filter(|disk| disk.state == NamespaceState::Open && !disk.silent).collect();
+pub(crate) fn find(status: &ClusterStatus) -> Vec<Saturation> {
+    let drives: Vec<_> =
+        status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && !disk.silent).collect();
     // Each of a node's disks tells of the same link.
     let links: BTreeMap<_, _> = drives.iter().map(|disk| (&disk.address, *disk)).collect();
     let links: Vec<_> = links.into_values().collect();
+    let masters = status.masters.iter().map(|master| master.busy.as_ref().is_some_and(Busy::is_saturated));
     let kinds = [
+        count("masters", masters),
         judge("links out of nodes", &links, |disk| disk.load.send),
         judge("links into nodes", &links, |disk| disk.load.receive),
         judge("drives", &drives, |disk| disk.load.read),
@@ -26,7 +26,11 @@ pub(crate) fn find(disks: &[NamespaceStatus]) -> Vec<Saturation> {
 }
 
 fn judge(what: &str, disks: &[&NamespaceStatus], gauge: fn(&NamespaceStatus) -> Gauge) -> Option<Saturation> {
-    let full = disks.iter().filter(|disk| gauge(disk).fullness().is_some_and(|share| share >= FULL));
-    let full = full.count() as u64;
-    (full > 0).then(|| Saturation { what: what.into(), full, of: disks.len() as u64 })
+    count(what, disks.iter().map(|disk| gauge(disk).fullness().is_some_and(|share| share >= SATURATED)))
+}
+
+fn count(what: &str, are_full: impl ExactSizeIterator<Item = bool>) -> Option<Saturation> {
+    let of = are_full.len() as u64;
+    let full = are_full.filter(|&is_full| is_full).count() as u64;
+    (full > 0).then(|| Saturation { what: what.into(), full, of })
 }

@@ -89,6 +89,7 @@ impl Consensus {
             role: self.role(who),
             voter: self.members.is_voter(who),
             version: self.version(who),
+            busy: None,
         };
         let recovered = |who: &Address| self.standing(who).is_some_and(|standing| !standing.recovering);
         let stuck = self.primary().is_none() && !self.members.has_quorum(recovered);

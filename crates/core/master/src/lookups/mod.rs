@@ -26,7 +26,7 @@ pub use self::{
     usage::Uses,
 };
 pub(crate) use self::{source::Source, usage::Hits};
-use crate::{briefing::Briefed, clock::Reading};
+use crate::{briefing::Briefed, clock::Reading, misses::Missed};
 
 /// How long a standby keeps a lookup that it would answer with [`Found::Later`]. Mostly it is only a commit or a briefing
 /// behind the primary, and that is on its way.
@@ -70,13 +70,14 @@ impl Lookups {
         let published = self.published();
         let mut used = Vec::new();
         let found = published.source.find_all(&catalog, tenant, lookup, published.time.at(unix_s), &mut used)?;
+        let missed = Missed::by_lookup(&catalog, tenant, lookup, &found);
         drop(catalog);
 
         let is_standby = matches!(published.source, Source::Standby(_));
         if is_standby && waited < CATCH_UP_TIME && found.contains(&Found::Later) && !found.ends_with(&Found::EXPECTED) {
             return None;
         }
-        self.0.usage.lock().count(tenant, lookup, &found, &used, waited);
+        self.0.usage.lock().count(tenant, lookup, &found, &used, &missed, waited);
         Some(Reply::Found(found))
     }
 

@@ -11,6 +11,8 @@ use kvkeep_protocol::{
     objects::{Found, Lookup},
 };
 
+use crate::misses::Missed;
+
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 13;
 
@@ -26,6 +28,8 @@ pub(crate) struct Hits {
     /// With how many of the copies are theirs.
     chains: Vec<(TenantId, usize)>,
     copies: Vec<Used>,
+    /// A sample of the blocks that were not found.
+    pub missed: Vec<Missed>,
 }
 
 /// A standby's usage. It names keys, since each master keeps a record in a slot of its own choosing.
@@ -33,10 +37,20 @@ pub(crate) struct Hits {
 pub struct Uses {
     totals: Box<Totals>,
     chains: Vec<(TenantId, Vec<KeyDigest>)>,
+    missed: Vec<Missed>,
 }
 
 impl Usage {
-    pub fn count(&mut self, tenant: TenantId, lookup: &Lookup, found: &[Found], used: &[Used], took: Duration) {
+    pub fn count(
+        &mut self,
+        tenant: TenantId,
+        lookup: &Lookup,
+        found: &[Found],
+        used: &[Used],
+        missed: &[Missed],
+        took: Duration,
+    ) {
+        self.hits.push_missed(missed);
         self.totals.lookup_took(took);
         let asked = lookup.asked as usize;
         if lookup.prefix {
@@ -68,6 +82,7 @@ impl Usage {
 
     pub fn add(&mut self, totals: &Totals, hits: &Hits) {
         self.totals.add_lookups(totals);
+        self.hits.push_missed(&hits.missed);
         hits.chains().for_each(|(tenant, chain)| self.hits.push(tenant, chain));
     }
 
@@ -82,7 +97,7 @@ impl Usage {
         let Self { totals, hits } = mem::take(self);
         let keys = |chain| by_key(chain).map(|copies| copies[0].key).collect();
         let chains = hits.chains().map(|(tenant, chain)| (tenant, keys(chain))).collect();
-        Some(Uses { totals: Box::new(totals), chains })
+        Some(Uses { totals: Box::new(totals), chains, missed: hits.missed })
     }
 }
 
@@ -100,7 +115,7 @@ impl Uses {
         let names =
             self.chains.iter().flat_map(|&(tenant, ref keys)| keys.iter().map(move |&key| Name { tenant, key }));
         let held = catalog.find_all(names);
-        let mut hits = Hits::default();
+        let mut hits = Hits { missed: self.missed.clone(), ..Hits::default() };
         let mut first = 0;
         for (tenant, keys) in &self.chains {
             let slots = (first..first + keys.len()).flat_map(|at| held.copies(at));
@@ -118,6 +133,12 @@ impl Hits {
         if self.copies.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
             self.chains.push((tenant, chain.len()));
             self.copies.extend(chain);
+        }
+    }
+
+    fn push_missed(&mut self, missed: &[Missed]) {
+        if self.missed.len() < MAX_UNNOTED_KEYS {
+            self.missed.extend(missed);
         }
     }
 

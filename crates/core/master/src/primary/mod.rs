@@ -163,6 +163,7 @@ impl Primary {
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
         hits.chains().for_each(|(tenant, chain)| cx.ranking.used(tenant, chain, false));
+        hits.missed.iter().for_each(|missed| cx.ranking.misses.missed(cx.catalog, missed));
     }
 
     /// The policy has ended a turn on another thread.

@@ -24,7 +24,7 @@ pub(crate) use self::{
     queues::Scope,
     ranker::Ranker,
 };
-use crate::Effect;
+use crate::{Effect, misses::MissTracker};
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
@@ -37,6 +37,7 @@ const MAX_NOTES_FOR_PUTS: usize = 1 << 18;
 
 pub(crate) struct Ranking {
     pub view: View,
+    pub misses: MissTracker,
     /// `None` during a turn.
     ranker: Option<Box<Ranker>>,
     notes: Notes,
@@ -60,6 +61,7 @@ impl Ranking {
         ranker.load(catalog, ranks, run_all);
         Self {
             view: ranker.policy.view(),
+            misses: MissTracker::default(),
             ranker: Some(ranker),
             notes: Notes::default(),
             spare_notes: Notes::default(),
@@ -135,6 +137,7 @@ impl Ranking {
     }
 
     pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
+        self.misses.observe(catalog, change);
         match *change {
             Change::Inserted { slot, hint: Some(hint) } => self.saved(catalog, slot, hint),
             Change::Inserted { slot, hint: None } => {
@@ -211,13 +214,14 @@ impl Ranking {
     fn read(&mut self, chain: impl Iterator<Item = Used>, pin: bool, news_of: Option<TenantId>) {
         if pin || self.notes.weight() < MAX_NOTES_FOR_READS {
             let before = self.notes.copies_read.len();
-            self.notes.copies_read.extend(chain);
+            self.notes.copies_read.extend(chain.inspect(|copy| self.misses.used(&copy.key)));
             self.note(Note::Read { copies: (self.notes.copies_read.len() - before) as u32, pin, news_of });
         }
     }
 
     /// A block was offered and is not stored.
     pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
+        self.misses.declined(&key);
         self.note(Note::Declined(Hint { key, rank, parent: None }));
     }
 

@@ -4,6 +4,7 @@ mod crowd;
 mod eviction;
 mod lagging_policy;
 mod mounts;
+mod operators;
 mod placement;
 mod puts;
 mod relief;

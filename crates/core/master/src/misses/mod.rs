@@ -1,0 +1,183 @@
+//! Why blocks missed, how long evicted ones had gone unread, and which misses twice the disks would have avoided.
+//!
+//! Every master follows a sample of the keys through the log, so the memory of them outlives a failover. Only the primary
+//! counts. It only informs operators, and steers nothing.
+//!
+//! Invariant: it takes under 2 MB whatever the cluster's size, and a key outside the sample costs one multiplication.
+
+mod doubled;
+mod sample;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use kvkeep_catalog::{Catalog, Cause, Change, Removal};
+use kvkeep_protocol::{KeyDigest, TenantId, Time, outcomes::Misses};
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::sample::Missed;
+use self::{
+    doubled::{Doubled, Stay},
+    sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State},
+};
+
+/// More than a fair sample holds. It bounds what a tenant can cause by choosing its keys.
+const MAX_STORED: usize = 3 * SAMPLED_OBJECTS as usize;
+/// At least this many keys that have gone are remembered: three times what the cache holds. Older ones count as never saved.
+const REMEMBERED: usize = 6 * SAMPLED_OBJECTS as usize;
+/// A standby reports a miss a tick or two late. A save that is declined meanwhile must not be taken for its cause.
+const REPORT_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+enum Fate {
+    Evicted,
+    Declined,
+    Removed,
+}
+
+#[derive(Clone, Copy)]
+struct LastUse {
+    key: KeyDigest,
+    time: Time,
+    saves: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct MissTracker {
+    /// It only gets sparser, since nothing is known of the keys that a denser one would add.
+    sample: Sample,
+    now: Time,
+    is_primary: bool,
+    /// The copies saved so far.
+    saves: u64,
+    /// Lacks what came from a snapshot.
+    stored: FxHashMap<Fingerprint, LastUse>,
+    /// How each key last went. It is not cleared by a save, and is only asked about a key that was absent.
+    fates: FxHashMap<Fingerprint, Fate>,
+    earlier_fates: FxHashMap<Fingerprint, Fate>,
+    just_declined: VecDeque<(Time, Fingerprint)>,
+    doubled: Doubled,
+    total: Misses,
+    /// Only of tenants that the log knows, since a client without credentials can take any name.
+    by_tenant: BTreeMap<TenantId, Misses>,
+}
+
+impl MissTracker {
+    pub fn tick(&mut self, now: Time, catalog: &Catalog, is_primary: bool) {
+        self.now = now;
+        self.is_primary = is_primary;
+        self.thin_out(catalog);
+        while let Some((_, key)) = self.just_declined.pop_front_if(|(at, _)| *at + REPORT_DELAY <= now) {
+            if !self.stored.contains_key(&key) {
+                self.remember(key, Fate::Declined);
+            }
+        }
+    }
+
+    fn thin_out(&mut self, catalog: &Catalog) {
+        let sample = Sample::for_cache_of(catalog.objects());
+        if sample > self.sample {
+            self.sample = sample;
+            self.stored.retain(|_, last_use| sample.pick(&last_use.key).is_some());
+        }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
+        match change {
+            &Change::Inserted { slot, hint: Some(_) } => self.saved(catalog.record(slot).key),
+            Change::Removed(removal) if removal.heir.is_none() => {
+                if let Some(key) = self.sample.pick(&removal.record.key) {
+                    self.lost_last_copy(catalog, key, removal);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn saved(&mut self, key: KeyDigest) {
+        self.saves += 1;
+        if let Some(fingerprint) = self.sample.pick(&key).filter(|_| self.stored.len() < MAX_STORED) {
+            self.stored.insert(fingerprint, LastUse { key, time: self.now, saves: self.saves });
+        }
+    }
+
+    #[inline]
+    pub fn used(&mut self, key: &KeyDigest) {
+        if let Some(last_use) = self.sample.pick(key).and_then(|key| self.stored.get_mut(&key)) {
+            last_use.time = self.now;
+            last_use.saves = self.saves;
+        }
+    }
+
+    pub fn declined(&mut self, key: &KeyDigest) {
+        if let Some(key) = self.sample.pick(key).filter(|_| self.just_declined.len() < MAX_STORED) {
+            self.just_declined.push_back((self.now, key));
+        }
+    }
+
+    #[cold]
+    fn lost_last_copy(&mut self, catalog: &Catalog, key: Fingerprint, removal: &Removal) {
+        let last_use = self.stored.remove(&key);
+        if removal.cause != Cause::Evicted {
+            self.doubled.forget(key);
+            return self.remember(key, Fate::Removed);
+        }
+        self.remember(key, Fate::Evicted);
+        let stay = Stay { last_used: last_use.map_or(0, |last_use| last_use.saves), evicted: self.saves };
+        let room = (catalog.objects() / self.sample.weight()).min(MAX_STORED as u64) as usize;
+        self.doubled.evicted(key, stay, room, |key| self.stored.contains_key(key));
+        if let Some(last_use) = last_use.filter(|_| self.is_primary) {
+            let unread_ms = (self.now - last_use.time).as_millis() as u64;
+            self.count(Some(catalog.tenant(removal.record.tenant).id), |counts, weight| {
+                counts.evictions += weight;
+                counts.unread_ms = counts.unread_ms.saturating_add(weight * unread_ms);
+            });
+        }
+    }
+
+    fn remember(&mut self, key: Fingerprint, fate: Fate) {
+        if self.fates.len() >= REMEMBERED {
+            self.earlier_fates = mem::take(&mut self.fates);
+        }
+        self.fates.insert(key, fate);
+    }
+
+    /// On the primary, for its own lookups and the standbys'.
+    pub fn missed(&mut self, catalog: &Catalog, &Missed { name: (tenant, key), state }: &Missed) {
+        let Some(key) = self.sample.pick(&key) else { return };
+        let fate = self.fates.get(&key).or(self.earlier_fates.get(&key)).copied();
+        let is_spared = self.doubled.holds(key);
+        self.count(catalog.tenant_number(tenant).map(|_| tenant), |counts, weight| {
+            let (cause, is_avoidable) = match (state, fate) {
+                (State::Hidden, _) => (&mut counts.hidden, false),
+                // The blocks behind an evicted one are the next to go, so that one went only just now.
+                (State::CutOff, _) => (&mut counts.evicted, true),
+                (State::Absent, Some(Fate::Evicted)) => (&mut counts.evicted, is_spared),
+                (State::Absent, Some(Fate::Declined)) => (&mut counts.declined, false),
+                (State::Absent, Some(Fate::Removed)) => (&mut counts.removed, false),
+                (State::Absent, None) => (&mut counts.never_saved, false),
+            };
+            *cause += weight;
+            counts.avoidable += if is_avoidable { weight } else { 0 };
+        });
+    }
+
+    fn count(&mut self, tenant: Option<TenantId>, add: impl Fn(&mut Misses, u64)) {
+        add(&mut self.total, self.sample.weight());
+        if let Some(tenant) = tenant {
+            add(self.by_tenant.entry(tenant).or_default(), self.sample.weight());
+        }
+    }
+
+    pub fn total(&self) -> Misses {
+        self.total
+    }
+
+    pub fn of_tenant(&self, tenant: TenantId) -> Misses {
+        self.by_tenant.get(&tenant).copied().unwrap_or_default()
+    }
+}

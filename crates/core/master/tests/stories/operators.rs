@@ -1,0 +1,100 @@
+//! What the status says of misses, and of the master's slack.
+
+use kvkeep_protocol::{Time, admin::Busy, objects::*, outcomes::Misses};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::stage::*;
+
+/// Returns how many leading keys were hits.
+fn ask_for(stage: &mut Stage, keys: impl IntoIterator<Item = u128>) -> usize {
+    let keys: Vec<_> = keys.into_iter().map(Into::into).collect();
+    let lookup = Lookup { prefix: true, asked: keys.len() as u32, ..Lookup::of(keys) };
+    let Some(Reply::Found(found)) = stage.try_ask(CLIENT, Request::Lookup(lookup)) else { panic!() };
+    found.iter().take_while(|found| matches!(found, Found::Hit(_))).count()
+}
+
+fn by_cause(stage: &Stage) -> [u64; 5] {
+    let status = stage.master.status();
+    assert_eq!(status.tenants[0].misses, status.misses);
+    status.misses.by_cause().map(|(_, blocks)| blocks)
+}
+
+#[test]
+fn each_block_of_a_prompt_misses_for_its_own_cause() {
+    let mut stage = Stage::with_nodes(1);
+    let (declined, removed, new) = (1001, 1002, 1003);
+    for key in 0..BLOCKS.into() {
+        stage.put(key);
+    }
+    stage.pass_ms(5000);
+    for key in BLOCKS.into()..80 {
+        stage.put(key);
+    }
+    stage.put(removed);
+    let Found::Hit(Stored { object, .. }) = stage.find(removed) else { panic!() };
+    stage.try_ask(CLIENT, Request::Remove { key: removed.into(), object: Some(object) });
+    let given_up = stage.wanted(declined, SMALL).objects;
+    stage.try_ask(CLIENT, Request::Unsaved(given_up));
+    stage.pass_ms(500);
+    let evicted = (0..80).find(|&key| stage.find(key) == Found::Miss).unwrap();
+    let stored = (0..80).rfind(|&key| stage.find(key) != Found::Miss).unwrap();
+
+    assert_eq!(ask_for(&mut stage, [stored, evicted, declined, removed, new, new + 1]), 1);
+    assert_eq!(by_cause(&stage), [2, 1, 1, 0, 1]);
+    let misses = stage.master.status().misses;
+    assert_eq!((misses.avoidable, misses.evictions), (1, stage.master.status().totals.evicted));
+    assert!((3..=5).contains(&misses.age_at_eviction().unwrap().as_secs()), "{misses:?}");
+
+    stage.node(0).beating = false;
+    stage.pass_ms(2000);
+    assert_eq!(ask_for(&mut stage, [stored, new]), 0);
+    assert_eq!(by_cause(&stage), [3, 1, 1, 1, 1]);
+}
+
+/// The hits and the misses of skewed traffic, after the cache has filled.
+fn play(blocks: u64, requests: u64) -> (u64, Misses) {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), blocks * 4096, 2 * blocks);
+    let (mut rng, mut hits) = (SmallRng::seed_from_u64(1), 0);
+    for request in 0..requests {
+        let key = (100_000.0 * rng.random::<f64>().powi(3)) as u128;
+        if ask_for(&mut stage, [key]) == 1 {
+            hits += 1;
+        } else {
+            stage.put(key);
+        }
+        stage.pass_ms(if request % 100 == 0 { 10 } else { 0 });
+    }
+    (hits, stage.master.status().misses)
+}
+
+#[test]
+fn a_sample_of_the_keys_tells_what_twice_the_disks_would_hit() {
+    const REQUESTS: u64 = 150_000;
+    let ((hits, misses), (hits_at_twice, _)) = (play(10_000, REQUESTS), play(20_000, REQUESTS));
+    let counted = misses.never_saved + misses.evicted;
+    assert!(counted.abs_diff(REQUESTS - hits) < REQUESTS / 50, "{counted} of {}", REQUESTS - hits);
+    let gain = hits_at_twice - hits;
+    assert!(gain > REQUESTS / 20 && misses.avoidable.abs_diff(gain) < gain / 5, "{gain} against {misses:?}");
+}
+
+#[test]
+fn a_master_is_a_problem_while_it_stays_saturated_and_not_after_one_burst() {
+    let mut stage = Stage::with_nodes(1);
+    let mut run = |seconds, percent| {
+        for _ in 0..seconds {
+            stage.master.set_busy(Time(stage.now), Busy { part: "core thread".into(), percent });
+            stage.pass_ms(1000);
+        }
+        let status = stage.master.status();
+        assert_eq!(status.masters[0].busy.as_ref().unwrap().percent, percent);
+        status.problems.into_iter().map(|problem| problem.message).collect::<Vec<_>>()
+    };
+    assert!(run(20, 89).is_empty());
+    assert!(run(9, 100).is_empty());
+    assert!(run(1, 50).is_empty());
+    assert_eq!(run(11, 90), ["Master master:1 has no slack left in its core thread."]);
+    stage.pass_ms(3000);
+    let status = stage.master.status();
+    assert!(status.problems.is_empty() && status.masters[0].busy.is_none());
+}
