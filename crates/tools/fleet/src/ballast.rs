@@ -37,6 +37,9 @@ const MEAN_BYTES: u64 = 4 << 20;
 const RECENT_KEYS: usize = 1 << 17;
 /// A host offers no more lone puts while it has this many under way.
 const LONE_IN_FLIGHT: usize = 4096;
+/// A host writes its lone requests this often, as a standby relays its clients'. With a system call for each request,
+/// the hosts would fill the machine before the masters did.
+const LONE_WRITE_PERIOD: Duration = Duration::from_millis(1);
 
 pub struct Ballast {
     hosts: Vec<(Arc<Mutex<Host>>, MasterLinks)>,
@@ -60,6 +63,8 @@ struct Host {
     hits: u64,
     /// Prefixes are kept under way, this many at a time, until `saved` reaches the second.
     wanted: (usize, u64),
+    /// What waits for the next write, while lone requests are offered.
+    unwritten: Option<Vec<(ConnectionId, ToMaster)>>,
 }
 
 struct Disk {
@@ -103,12 +108,16 @@ impl Ballast {
             let (host, links, running) = (host.clone(), links.sender().clone(), Arc::downgrade(&running));
             thread::spawn(move || {
                 let mut offered = [0; 2];
+                host.lock().unwritten = Some(Vec::new());
                 while running.strong_count() > 0 {
                     let due = rates.map(|rate| (began.elapsed().as_secs_f64() * rate / hosts) as u64);
-                    host.lock().offer_lone(&links, due[0] - offered[0], due[1] - offered[1]);
+                    let messages = host.lock().offer_lone(&links, due[0] - offered[0], due[1] - offered[1]);
+                    links.send_all(&messages);
                     offered = due;
-                    thread::sleep(Duration::from_micros(100));
+                    thread::sleep(LONE_WRITE_PERIOD);
                 }
+                let host = &mut *host.lock();
+                links.send_all(&host.unwritten.take().unwrap_or_default());
             });
         }
         running
@@ -153,6 +162,14 @@ impl Host {
         self.primary.map(|(connection, _)| links.send(connection, &message));
     }
 
+    fn ask(&mut self, links: &LinkSender, id: RequestId, request: Request) {
+        let message = ToMaster::Request(id, request);
+        match (&mut self.unwritten, self.primary) {
+            (Some(unwritten), Some((primary, _))) => unwritten.push((primary, message)),
+            _ => self.send(links, message),
+        }
+    }
+
     fn hear(&mut self, links: &LinkSender, event: LinkEvent) {
         match event {
             LinkEvent::Message(from, FromMaster::Announce(announce)) => {
@@ -187,20 +204,23 @@ impl Host {
         }
     }
 
-    fn offer_lone(&mut self, links: &LinkSender, puts: u64, lookups: u64) {
+    /// Gives all that is to be written now.
+    fn offer_lone(&mut self, links: &LinkSender, puts: u64, lookups: u64) -> Vec<(ConnectionId, ToMaster)> {
         (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1));
+        let mut messages = self.unwritten.replace(Vec::new()).unwrap_or_default();
         // Like a client's, its lookups go to a standby if there is one.
         let primary = self.primary.map(|(connection, _)| connection);
         let standbys = Vec::from_iter(self.connections.iter().copied().filter(|&it| Some(it) != primary));
         let Some(master) = standbys.get(rand::random_range(0..standbys.len().max(1))).copied().or(primary) else {
-            return;
+            return messages;
         };
         for _ in 0..lookups {
-            let Some(&key) = self.recent.get(rand::random_range(0..self.recent.len().max(1))) else { return };
+            let Some(&key) = self.recent.get(rand::random_range(0..self.recent.len().max(1))) else { break };
             let lookup =
                 Lookup { keys: vec![key], prefix: false, probe: false, asked: 1, wait_ms: 1000, yields: false };
-            links.send(master, &ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
+            messages.push((master, ToMaster::Request(RequestId(0), Request::Lookup(lookup))));
         }
+        messages
     }
 
     fn save(&mut self, links: &LinkSender, blocks: usize) {
@@ -217,7 +237,7 @@ impl Host {
         self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
         let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
         let reserve = Reserve { objects, copies: 1, own_disk, avoid, hold_ms: 5000, ttl_s: 0, pin: false };
-        self.send(links, ToMaster::Request(request, Request::Reserve(reserve)));
+        self.ask(links, request, Request::Reserve(reserve));
     }
 
     /// Blocks that get no grant are given up. A prefix that got none is replaced only at the next heartbeat or commit.
@@ -233,7 +253,7 @@ impl Host {
                 let written: Vec<_> = blocks.iter().zip(answers).filter_map(write).collect();
                 if !written.is_empty() {
                     self.saves.insert(request, (disk, blocks));
-                    self.send(links, ToMaster::Request(request, Request::Commit(written)));
+                    self.ask(links, request, Request::Commit(written));
                 }
             }
             Reply::Committed(verdicts) => {

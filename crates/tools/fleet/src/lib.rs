@@ -43,6 +43,9 @@ pub struct Args {
     /// and 40 here. There is then no record limit, and it is for space that each put evicts.
     #[arg(long, default_value_t = 0, value_name = "RECORDS", value_parser = clap::value_parser!(u64).range(..=500_000_000))]
     ballast: u64,
+    /// Before the cold phase, put ballast until a snapshot is due, so that the start replays the most log that it can.
+    #[arg(long, requires = "ballast")]
+    longest_log: bool,
     /// With one, the phases that need a standby are skipped.
     #[arg(long, default_value_t = 3, value_parser = PossibleValuesParser::new(["1", "3", "5", "7", "9"]).try_map(|count| count.parse::<usize>()))]
     masters: usize,

@@ -407,8 +407,29 @@ impl<'a> Run<'a> {
         self.fleet.start_nodes(killed)
     }
 
+    /// Offers lone puts, the slowest to replay, until the primary begins a snapshot.
+    fn lengthen_log(&mut self, primary: usize) -> Result<()> {
+        let is_writing = |fleet: &Fleet| fleet.cluster.masters[primary].snapshots().map(|it| it.is_writing);
+        self.fleet.wait("the last snapshot", |fleet| Ok(!is_writing(fleet)?))?;
+        let finished = self.fleet.cluster.masters[primary].snapshots()?.finished;
+        // A small snapshot may begin and end between two looks.
+        let has_begun = |fleet: &Fleet| {
+            let snapshots = fleet.cluster.masters[primary].snapshots()?;
+            anyhow::Ok(snapshots.is_writing || !snapshots.finished.is_subset(&finished))
+        };
+        let _offering = self.fleet.ballast.offer_lone([3.0 * PEAK_PUTS, 0.0]);
+        while !has_begun(&self.fleet)? {
+            let saved = self.fleet.ballast.saved();
+            self.fleet.wait("more puts", |fleet| Ok(fleet.ballast.saved() > saved))?;
+        }
+        Ok(())
+    }
+
     fn cold(&mut self) -> Result<()> {
         let (primary, epoch) = self.fleet.primary()?;
+        if self.args.longest_log {
+            self.lengthen_log(primary)?;
+        }
         let masters = &mut self.fleet.cluster.masters;
         let before = Resources::of(&masters[primary])?;
         self.report.measured(
