@@ -7,9 +7,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Allocation, Catalog, Cause, Command, CopyName, Doubts, Frozen, MAX_TENANTS, Mounted, Name, Namespace,
-    NamespaceNumber, PolicyHint, Record, Save, Slot, Tenant, TenantNumber, Trust, Usage, command::well_formed,
-    history::RECOVERY,
+    Allocation, Catalog, Cause, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber,
+    PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Trust, Usage, command::well_formed, history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -44,7 +43,7 @@ pub enum Change {
 #[non_exhaustive]
 pub struct Confirmed {
     pub namespace: NamespaceNumber,
-    pub records: Box<Frozen>,
+    pub records: Taken,
 }
 
 /// Whether a put or a further copy has become a record. Only the catalog makes one, so a refusal is proof that its
@@ -108,6 +107,8 @@ impl Catalog {
                     position: previous,
                     nonce,
                 });
+                // The new primary is about to ask what is taken of every disk.
+                self.namespaces.iter_mut().flatten().for_each(|namespace| namespace.occupied.share());
                 changes.push(Change::Promoted { nonce });
             }
             Command::Mount { namespace, instance, replaces, ref disk, owner } => {
@@ -116,8 +117,8 @@ impl Catalog {
             Command::Reported { namespace, mount } => {
                 if let Some((number, mounted)) = self.mounted_mut(namespace, Some(mount)) {
                     mounted.reported = true;
-                    let records = Box::new(self.freeze(number));
-                    changes.push(Change::Reported(Confirmed { namespace: number, records }));
+                    self.namespace_mut(number).occupied.share();
+                    changes.push(Change::Reported(Confirmed { namespace: number, records: self.taken(number) }));
                 }
             }
             Command::Expire { namespace, mount, unix_s } => {

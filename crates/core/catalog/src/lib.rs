@@ -17,6 +17,7 @@ mod prefetch;
 mod record;
 mod rows;
 mod section;
+mod taken;
 mod unapplied;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -39,6 +40,7 @@ pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
 pub use load::Ranks;
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
+pub use taken::Taken;
 pub use unapplied::Unapplied;
 
 use crate::{

@@ -51,12 +51,12 @@
 //! ```
 //! ```compile_fail,E0639
 //! # fn wrong(namespace: kvkeep_catalog::NamespaceNumber, empty: kvkeep_catalog::Catalog) {
-//! let forged = kvkeep_catalog::Confirmed { namespace, records: Box::new(empty.freeze(namespace)) };
+//! let forged = kvkeep_catalog::Confirmed { namespace, records: empty.taken(namespace) };
 //! # }
 //! ```
 //! Rebuilding from other records, or altering the result:
 //! ```compile_fail,E0616
-//! # fn wrong(mut rebuild: kvkeep_namespace::Rebuild, other: kvkeep_catalog::Frozen) {
+//! # fn wrong(mut rebuild: kvkeep_namespace::Rebuild, other: kvkeep_catalog::Taken) {
 //! rebuild.records = other;
 //! # }
 //! ```

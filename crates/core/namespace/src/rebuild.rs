@@ -1,11 +1,7 @@
 //! Deriving a free map from a namespace's records, on any thread.
 
-use kvkeep_catalog::{CopyName, Frozen, NamespaceNumber};
-use kvkeep_protocol::{
-    Extent, MountGeneration,
-    data::GrantKey,
-    probe::{self, Guard},
-};
+use kvkeep_catalog::{CopyName, NamespaceNumber, Taken};
+use kvkeep_protocol::{Extent, MountGeneration, data::GrantKey};
 use kvkeep_space::FreeMap;
 
 /// Tells a rebuild from any other, of this primary or an earlier one.
@@ -20,7 +16,7 @@ pub(crate) struct Ticket {
 pub(crate) struct Occupancy {
     pub mount: MountGeneration,
     /// Until a rebuild takes them.
-    pub records: Option<Frozen>,
+    pub records: Option<Taken>,
     /// The rebuild that has taken them, and the key that its node was fenced with.
     pub rebuild: Option<(Ticket, GrantKey)>,
     /// Of records that have gone since they were frozen.
@@ -28,15 +24,15 @@ pub(crate) struct Occupancy {
 }
 
 impl Occupancy {
-    pub fn of(records: Frozen) -> Self {
-        Self { mount: records.mounted.mount, records: Some(records), rebuild: None, freed: Vec::new() }
+    pub fn of(records: Taken) -> Self {
+        Self { mount: records.mount, records: Some(records), rebuild: None, freed: Vec::new() }
     }
 }
 
 #[must_use]
 pub struct Rebuild {
     pub(crate) ticket: Ticket,
-    pub(crate) records: Frozen,
+    pub(crate) records: Taken,
 }
 
 #[must_use]
@@ -48,14 +44,6 @@ pub struct Rebuilt {
 
 impl Rebuild {
     pub fn run(self) -> Rebuilt {
-        let Self { ticket, records } = self;
-        let extents = records.extents().filter(|_| !probe::broken(Guard::RebuildFromRecords));
-        let free =
-            FreeMap::excluding(records.mounted.disk.geometry.data, extents.map(|(slot, extent)| (extent, slot.0)));
-        let free = free.map_err(|conflict| {
-            let involved = records.records().filter(|(slot, _)| conflict.tags.binary_search(&slot.0).is_ok());
-            involved.map(|(_, record)| records.name_of(record)).collect()
-        });
-        Rebuilt { ticket, free }
+        Rebuilt { ticket: self.ticket, free: self.records.free_map() }
     }
 }

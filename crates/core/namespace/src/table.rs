@@ -50,7 +50,7 @@ impl Namespaces {
         for (number, logged) in catalog.namespaces() {
             namespaces.reset(now, number, &logged.mounted);
             if logged.mounted.is_confirmed() {
-                namespaces.at(number).state = State::Quarantined(Some(Occupancy::of(catalog.freeze(number))));
+                namespaces.at(number).state = State::Quarantined(Some(Occupancy::of(catalog.taken(number))));
             }
         }
         namespaces
@@ -127,7 +127,7 @@ impl Namespaces {
     /// The namespace's report is in the log, so it can be rebuilt.
     pub fn confirmed(&mut self, confirmed: &Confirmed) {
         if let State::Quarantined(occupancy @ None) = &mut self.at(confirmed.namespace).state {
-            *occupancy = Some(Occupancy::of((*confirmed.records).clone()));
+            *occupancy = Some(Occupancy::of(confirmed.records.clone()));
         }
     }
 

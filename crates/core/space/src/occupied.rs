@@ -1,13 +1,23 @@
 //! The ranges that a namespace's records cover, merged where they touch. Every master keeps this, to refuse an entry
-//! that overlaps. It can't allocate: the primary's free map is built from the records themselves.
+//! that overlaps. It can't allocate, but a new primary builds its free maps from it.
+//!
+//! Invariant: every block in it belongs to a record. So if it holds as many bytes as the records do, it is exactly their
+//! ranges, and none of them overlap.
 
-use kvkeep_protocol::Extent;
+use std::{mem, sync::Arc};
+
+use kvkeep_protocol::{Extent, limits::BLOCK_BYTES};
 
 use crate::runs::{Run, Runs};
 
 /// Every extent given to it must be whole blocks of some valid disk.
 #[derive(Clone, Debug, Default)]
-pub struct Occupied(Runs);
+pub struct Occupied {
+    /// Empty while `shared` has the runs.
+    own: Runs,
+    shared: Option<Arc<Runs>>,
+    blocks: u32,
+}
 
 impl Occupied {
     pub fn of(extents: impl Iterator<Item = Extent>) -> Self {
@@ -20,29 +30,64 @@ impl Occupied {
             }
             touches
         });
-        Self(Runs::of_sorted(&runs))
+        Self { own: Runs::of_sorted(&runs), shared: None, blocks: runs.iter().map(|run| run.length()).sum() }
+    }
+
+    /// Makes clones free until the next change, which copies the runs if a clone is still alive.
+    ///
+    /// They are not always shared, because every change would then pay for an atomic instruction and a cache miss.
+    pub fn share(&mut self) {
+        self.shared.get_or_insert_with(|| Arc::new(mem::take(&mut self.own)));
+    }
+
+    #[inline]
+    fn runs(&self) -> &Runs {
+        self.shared.as_deref().unwrap_or(&self.own)
+    }
+
+    #[inline]
+    fn runs_mut(&mut self) -> &mut Runs {
+        if self.shared.is_some() {
+            self.own = self.shared.take().map(Arc::unwrap_or_clone).unwrap_or_default();
+        }
+        &mut self.own
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.blocks) * BLOCK_BYTES
+    }
+
+    pub fn lies_within(&self, bounds: Extent) -> bool {
+        let outermost = [self.runs().iter_from(0).next(), self.runs().last_before(u32::MAX)];
+        outermost.into_iter().flatten().all(|run| run.extent().fits(bounds))
+    }
+
+    /// In order of offset.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> + Clone + use<> {
+        self.runs().to_vec().into_iter().map(Run::extent)
     }
 
     /// Reads ahead for any call on these ranges, so that their cache misses overlap. The extents may be nonsense.
     pub fn prefetch<'a>(ranges: impl Iterator<Item = (&'a Self, Extent)>) {
-        Runs::prefetch(ranges.map(|(occupied, extent)| (&occupied.0, extent)));
+        Runs::prefetch(ranges.map(|(occupied, extent)| (occupied.runs(), extent)));
     }
 
     #[inline]
     pub fn overlaps(&self, extent: Extent) -> bool {
         let range = Run::of(extent);
-        self.0.last_before(range.end).is_some_and(|run| run.end > range.start)
+        self.runs().last_before(range.end).is_some_and(|run| run.end > range.start)
     }
 
     /// # Panics
     /// If the extent overlaps anything.
     pub fn add(&mut self, extent: Extent) {
-        assert!(extent.length == 0 || self.0.add(Run::of(extent)).is_some(), "{extent:?} is occupied");
+        assert!(extent.length == 0 || self.runs_mut().add(Run::of(extent)).is_some(), "{extent:?} is occupied");
+        self.blocks += Run::of(extent).length();
     }
 
     /// Part of the extent may be vacant already, when corrupt records that overlap are dropped one by one.
     pub fn subtract(&mut self, extent: Extent) {
-        self.0.subtract(Run::of(extent));
+        self.blocks -= self.runs_mut().subtract(Run::of(extent));
     }
 
     /// Percent in use of each of `slices` equal parts of `bounds`, judged by the first runs of each so that a
@@ -52,8 +97,8 @@ impl Occupied {
         let Run { start: first, end } = Run::of(bounds);
         let edge = |slice: u64| first + (u64::from(end - first) * slice / slices) as u32;
         let percent = |from: u32, mut to: u32| {
-            let mut used = self.0.last_before(from).map_or(0, |run| run.end.min(to).saturating_sub(from));
-            for (seen, Run { start, end }) in self.0.iter_from(from).enumerate() {
+            let mut used = self.runs().last_before(from).map_or(0, |run| run.end.min(to).saturating_sub(from));
+            for (seen, Run { start, end }) in self.runs().iter_from(from).enumerate() {
                 if seen == SAMPLE_RUNS || start >= to {
                     to = start.min(to);
                     break;
@@ -81,6 +126,10 @@ mod tests {
                 let extent = Extent { offset: offset * BLOCK_BYTES, length: length * BLOCK_BYTES };
                 let bits = &mut bitmap[offset as usize..(offset + length) as usize];
                 prop_assert_eq!(occupied.overlaps(extent), bits.contains(&true));
+                if offset % 4 == 0 {
+                    occupied.share();
+                }
+                let (clone, extents_then) = (occupied.clone(), Vec::from_iter(occupied.extents()));
                 if !add {
                     occupied.subtract(extent);
                     bits.fill(false);
@@ -88,6 +137,8 @@ mod tests {
                     occupied.add(extent);
                     bits.fill(true);
                 }
+                prop_assert!(clone.extents().eq(extents_then));
+                prop_assert_eq!(occupied.bytes() / BLOCK_BYTES, bitmap.iter().filter(|&&used| used).count() as u64);
             }
             let expected = bitmap.map(|used| u8::from(used) * 100);
             prop_assert_eq!(occupied.picture(Extent { offset: 0, length: 64 * BLOCK_BYTES }, 64), expected);

@@ -48,6 +48,12 @@ impl Runs {
         self.0.iter_from(block).map(|(start, end)| Run { start, end })
     }
 
+    pub fn to_vec(&self) -> Vec<Run> {
+        let mut runs = Vec::new();
+        self.0.for_each(&mut |start, end| runs.push(Run { start, end }));
+        runs
+    }
+
     /// The last run that starts before this block.
     #[inline]
     pub fn last_before(&self, block: u32) -> Option<Run> {
@@ -113,8 +119,9 @@ impl Runs {
         }
     }
 
-    /// Removes whatever part of `range` is in the set.
-    pub fn subtract(&mut self, range: Run) {
+    /// Removes whatever part of `range` is in the set, and gives how many blocks that was.
+    pub fn subtract(&mut self, range: Run) -> u32 {
+        let mut removed = 0;
         let mut more = range.start < range.end;
         while more {
             more = self.0.edit(range.end - 1, |mut leaf, rank| {
@@ -122,6 +129,7 @@ impl Runs {
                     return false;
                 };
                 let (start, end) = (leaf.page.keys[at], leaf.page.values[at]);
+                removed += end.min(range.end) - start.max(range.start);
                 match (start < range.start, range.end < end) {
                     (false, false) => leaf.remove(at),
                     (false, true) => leaf.page.keys[at] = range.end,
@@ -134,6 +142,7 @@ impl Runs {
                 start > range.start
             });
         }
+        removed
     }
 }
 
@@ -156,7 +165,7 @@ mod tests {
                 let to = BLOCKS.min(from + rng.random_range(1..=longest));
                 let (range, bits) = (Run { start: FIRST + from, end: FIRST + to }, from as usize..to as usize);
                 if !rng.random_bool(add_share) {
-                    runs.subtract(range);
+                    assert_eq!(runs.subtract(range) as usize, bitmap[bits.clone()].iter().filter(|&&set| set).count());
                     bitmap[bits].fill(false);
                 } else if bitmap[bits.clone()].contains(&true) {
                     assert_eq!(runs.add(range), None);
@@ -170,6 +179,7 @@ mod tests {
             let mut rest = Run { start: FIRST, end: u32::MAX };
             let stretches = bitmap.chunk_by(|a, b| a == b).map(|same| (same[0], rest.cut(same.len() as u32)));
             assert!(runs.iter_from(0).eq(stretches.filter_map(|(set, run)| set.then_some(run))));
+            assert!(runs.iter_from(0).eq(runs.to_vec()));
         }
     }
 }

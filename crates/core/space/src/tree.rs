@@ -107,6 +107,23 @@ impl<K: Key, V: Copy + Default> Tree<K, V> {
         iter::successors(first, |entry| self.first_above(entry.0))
     }
 
+    /// Every entry in order, far faster than [`Self::iter_from`].
+    pub fn for_each(&self, visit: &mut impl FnMut(K, V)) {
+        match self {
+            Self::Empty => {}
+            Self::Leaf(len, page) => (0..usize::from(*len)).for_each(|at| visit(page.keys[at], page.values[at])),
+            Self::Inner(len, page) => {
+                let children = &page.values[..usize::from(*len)];
+                for child in children {
+                    if let Self::Leaf(_, leaf) = child {
+                        prefetch_whole(&**leaf);
+                    }
+                }
+                children.iter().for_each(|child| child.for_each(visit));
+            }
+        }
+    }
+
     /// Hands `change` the leaf for `key`, and how many of its entries are not above that. It may add or remove one entry,
     /// and may alter keys so long as all stay in order.
     #[inline]
