@@ -39,11 +39,12 @@ class Client:
         credentials: The tenant's file from `kvkeep credentials`. Defaults to `$KVKEEP_CREDENTIALS`.
         disk: A file to lend to the cluster. It takes this client's puts.
         disk_size: The file's size, in bytes or as text such as "16GB". Needed to create it.
-        listen: Where other clients read the lent disk from.
+        listen: Where other clients read the lent disk and the local cache from. By default, any free port.
         advertise: How they reach `listen`, if not by that address.
         streams: How many reads run at once, and as many writes.
         local_cache: A folder, in memory or on a local drive, through which this machine's clients share objects.
         local_cache_size: The most that the folder holds for all of them, in bytes or as text.
+        serve_peers: Whether the tenant's other workers may read the local cache, when a node is busy.
     """
 
     def __init__(
@@ -60,9 +61,14 @@ class Client:
         streams: int | None = None,
         local_cache: str | os.PathLike[str] | None = None,
         local_cache_size: int | str | None = None,
+        serve_peers: bool = True,
     ) -> None:
-        if disk is None and (disk_size, listen, advertise) != (None, None, None):
-            raise ConfigError("disk_size, listen and advertise describe a lent disk, so they need disk=")
+        if disk is None and disk_size is not None:
+            raise ConfigError("disk_size describes a lent disk, so it needs disk=")
+        if disk is None and local_cache is None and (listen, advertise) != (None, None):
+            raise ConfigError("listen and advertise say where a client serves, so they need disk= or local_cache=")
+        if not isinstance(serve_peers, bool):
+            raise ConfigError(f"serve_peers must be True or False, not {serve_peers!r}")
         addresses = masters.split(",") if isinstance(masters, str) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
         # Paths often come from an engine's JSON or YAML, where no shell has expanded them.
@@ -73,7 +79,9 @@ class Client:
         local_size = _size("local_cache_size", local_cache_size)
         if (local_cache is None) != (local_size is None):
             raise ConfigError("local_cache and local_cache_size go together: give both or neither")
-        local = None if local_cache is None or local_size is None else (local_cache, local_size)
+        local = None
+        if local_cache is not None and local_size is not None:
+            local = (local_cache, local_size, serve_peers, listen, advertise)
         streams = _positive("streams", streams)
         self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams, local)
         self._timeout = timeout

@@ -58,7 +58,9 @@ class Origin(enum.IntEnum):
 
     LOCAL = 1
     """This machine's local cache."""
-    NODE = 2
+    PEER = 2
+    """Another worker's local cache. Only a read can tell, since it is a busy node that names peers."""
+    NODE = 3
 
 
 class Result(NamedTuple):

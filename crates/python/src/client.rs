@@ -64,6 +64,9 @@ struct Ended {
     prefix: kvkeep::Prefix,
 }
 
+/// The path and size, whether to serve peers, the listen address and the advertised address.
+type CacheFolder = (PathBuf, u64, bool, Option<String>, Option<String>);
+
 /// The path, size, listen address and advertised address.
 type LentDisk = (PathBuf, Option<u64>, Option<String>, Option<String>);
 
@@ -100,7 +103,7 @@ impl Client {
         credentials: Option<PathBuf>,
         disk: Option<LentDisk>,
         streams: Option<usize>,
-        local_cache: Option<(PathBuf, u64)>,
+        local_cache: Option<CacheFolder>,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -110,11 +113,14 @@ impl Client {
         if let Some(streams) = streams {
             (config.settings.streams, config.settings.streams_per_node) = (streams, streams.div_ceil(2));
         }
+        let parsed = |text: Option<String>| text.as_deref().map(address).transpose();
         if let Some((path, size, listen, advertise)) = disk {
-            let parsed = |text: Option<String>| text.as_deref().map(address).transpose();
             config.disk = Some(Disk { path, size, listen: parsed(listen)?, advertise: parsed(advertise)? });
         }
-        config.local_cache = local_cache.map(|(folder, size)| LocalCache::new(folder, size));
+        if let Some((folder, size, serve_peers, listen, advertise)) = local_cache {
+            config.local_cache =
+                Some(LocalCache { folder, size, serve_peers, listen: parsed(listen)?, advertise: parsed(advertise)? });
+        }
         py.detach(|| kvkeep::Client::new(config)).map(Self).map_err(raised)
     }
 

@@ -71,6 +71,9 @@ class LoadClock:
         return list(totals.values())
 
     def _end(self, began: float, sizes: Sizes) -> None:
+        # Whether peers will send a node's bytes is not known before a load, so one rate has to cover both.
+        if Origin.PEER in sizes:
+            sizes[Origin.NODE] += sizes.pop(Origin.PEER)
         with self._lock:
             now = time.monotonic()
             counters.add(loaded_bytes=sizes.total(), load_seconds=self._busy.add(began, now))

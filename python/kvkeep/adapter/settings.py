@@ -28,6 +28,7 @@ class Settings:
     advertise: str | None = None
     local_cache: str | None = None
     local_cache_size: int | str | None = None
+    serve_peers: bool = True
     trace: str | None = None
     #: Read by `Release`, before the adapter is imported.
     try_release: str | Sequence[str] | None = None
@@ -55,10 +56,13 @@ class Settings:
             raise Unsupported(f'"ttl" must be a positive number of seconds, not {settings.ttl!r}')
         if type(settings.copies) is not int or settings.copies < 1:
             raise Unsupported(f'"copies" must be a whole number from 1, not {settings.copies!r}')
+        if not isinstance(settings.serve_peers, bool):
+            raise Unsupported(f'"serve_peers" must be true or false, not {settings.serve_peers!r}')
+        for name in ("listen", "advertise"):
+            if name in options and "disk" not in options and "local_cache" not in options:
+                raise Unsupported(f'"{name}" needs "disk" or "local_cache"')
         for name, needed in (
             ("disk_size", "disk"),
-            ("listen", "disk"),
-            ("advertise", "disk"),
             ("local_cache_size", "local_cache"),
             ("local_cache", "local_cache_size"),
         ):
@@ -69,13 +73,17 @@ class Settings:
     def connect(self, rank: int | None = 0) -> Client:
         """A client for the engine's process of this `rank`, or with None for one that saves nothing.
 
-        All ranks share the local cache. A disk file has one owner, so rank N lends `<disk>.N`, N ports further on.
+        All ranks share the local cache. A disk file and a port have one owner, so rank N lends `<disk>.N`, and serves
+        N ports further on. A process without a rank has no port of its own, so it serves peers only if any will do.
         """
         options: dict[str, Any] = {"tenant": self.tenant, "timeout": self.timeout, "credentials": self.credentials}
         if self.local_cache is not None:
             options |= {"local_cache": self.local_cache, "local_cache_size": self.local_cache_size}
+            has_port = rank is not None or (self.listen, self.advertise) == (None, None)
+            options["serve_peers"] = self.serve_peers and has_port
         if self.disk is not None and rank is not None:
             options |= {"disk": f"{self.disk}.{rank}" if rank else self.disk, "disk_size": self.disk_size}
+        if rank is not None:
             options |= {"listen": _shift_port(self.listen, rank), "advertise": _shift_port(self.advertise, rank)}
         return Client(list(self.masters), **options)
 

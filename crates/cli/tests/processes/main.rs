@@ -21,6 +21,7 @@ mod lost_history;
 mod master_disks;
 mod membership;
 mod node_disks;
+mod peers;
 mod placement;
 mod purges;
 mod replay;

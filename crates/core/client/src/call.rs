@@ -194,6 +194,18 @@ impl From<Cause> for Answer {
     }
 }
 
+/// Where an object's bytes come from, nearest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[non_exhaustive]
+pub enum Origin {
+    /// This machine's local cache.
+    Local = 1,
+    /// Another worker's local cache. Only a read can tell, since it is a busy node that names peers.
+    Peer,
+    /// Also what came through the local cache while another worker was fetching it, as that took the network's time.
+    Node,
+}
+
 /// Why a key was unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Cause {

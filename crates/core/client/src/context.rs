@@ -7,8 +7,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, Cause, Effect, Failure, Outcome, masters::Masters, matches::Matches, tally::Tally, timing::Terms,
-    transfers::Transfers,
+    CallError, Cause, Effect, Failure, Job, Outcome, masters::Masters, matches::Matches, peers::Peers, tally::Tally,
+    timing::Terms, transfers::Transfers,
 };
 
 /// The parts of the machine that calls share.
@@ -16,6 +16,7 @@ pub(crate) struct Context {
     pub now: Time,
     pub masters: Masters,
     pub transfers: Transfers,
+    pub peers: Peers,
     pub matches: Matches,
     pub tally: Tally,
     pub effects: Vec<Effect>,
@@ -38,7 +39,12 @@ impl Context {
         node: Option<Address>,
         request: DataRequest,
     ) -> TransferId {
-        self.transfers.begin(self.now, terms, buffer, node, request, &mut self.effects)
+        let job = self.transfers.job(terms, buffer, node, request);
+        self.begin_job(terms, job)
+    }
+
+    pub fn begin_job(&mut self, terms: &Terms, job: Job) -> TransferId {
+        self.transfers.begin(self.now, terms, job, &mut self.effects)
     }
 
     pub fn stop(&mut self, id: TransferId) {
@@ -64,6 +70,8 @@ pub(crate) trait Task: Send {
     fn tried_local_cache(&mut self, _: &mut Context, _buffer: usize, _loaded: bool) {}
 
     fn queued(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Backlog) {}
+
+    fn referred(&mut self, _: &mut Context, _buffer: usize, _peers: Vec<Address>) {}
 
     fn transferred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Result<(), Failure>) {}
 

@@ -3,7 +3,7 @@
 use kvkeep_protocol::{
     Address, ConnectionId, ExtentGeneration, Identity,
     control::ToMaster,
-    data::{Begin, Refusal, TransferId},
+    data::{Begin, HolderNews, Refusal, TransferId},
 };
 
 use crate::{CallError, Cause, Outcome};
@@ -30,6 +30,8 @@ pub enum Effect {
     Stop(TransferId),
     /// Open a session to this node, unless one is open or opening, and send a ping on it.
     Ping(Address),
+    /// Send this on the node's session, if one is open.
+    Tell(Address, HolderNews),
     /// This many lanes of the node's session should now carry large objects.
     Width(Address, usize),
     /// Close this node's session, without reporting that.
@@ -57,7 +59,7 @@ pub struct Job {
     pub call: CallId,
     /// Which of the call's buffers.
     pub buffer: usize,
-    /// `None` for a read of the disk that this client lends, which needs no session.
+    /// A node or a peer. `None` for a read of the disk that this client lends, which needs no session.
     pub node: Option<Address>,
     pub begin: Begin,
 }

@@ -12,6 +12,8 @@ mod machine;
 mod masters;
 mod matches;
 mod nodes;
+mod peers;
+mod referral;
 mod remove;
 mod save;
 mod slot;
@@ -19,6 +21,6 @@ mod tally;
 mod timing;
 mod transfers;
 
-pub use call::{Answer, Call, CallError, Cause, Location, Outcome, PutOptions, Status};
+pub use call::{Answer, Call, CallError, Cause, Location, Origin, Outcome, PutOptions, Status};
 pub use effect::{CallId, Effect, Failure, Job, Sign};
 pub use machine::{Machine, Settings};

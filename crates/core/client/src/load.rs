@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_protocol::{
-    KeyDigest, RequestId, Time,
+    Address, KeyDigest, RequestId, Time,
     data::{Backlog, DataRequest, Read, Refusal, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK},
     objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
@@ -14,10 +14,10 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Answer, CallError, Cause, Effect, Failure, Location, Outcome, Status,
+    Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status,
     context::{Context, Step, Task, unexpected_reply},
+    referral::{self, Referral},
     slot::Slot,
-    tally::Source,
     timing::{Backoff, Terms, earliest},
 };
 
@@ -44,6 +44,8 @@ pub(crate) struct Load {
     terms: Terms,
     goal: Goal,
     prefix: bool,
+    /// Its objects come from its own lookup. Only then may a local cache give them, since those keep what has been removed.
+    is_fresh: bool,
     slots: Vec<Slot>,
     /// How many leading slots count toward the hit rate if they miss.
     asked: usize,
@@ -59,7 +61,7 @@ pub(crate) struct Load {
     backoff: Backoff,
     to_read: BTreeSet<usize>,
     reading: BTreeSet<usize>,
-    /// When to look for overdue reads, if any has another copy.
+    /// When to look for overdue reads, if any has another copy or is from a peer.
     watch_at: Option<Time>,
     /// The block that a prefix is waiting for, until when, and its answer if it does not come.
     awaited: Option<(usize, Time, Answer)>,
@@ -80,6 +82,7 @@ impl Load {
             terms,
             goal,
             prefix,
+            is_fresh: true,
             slots,
             asked: open,
             open,
@@ -99,6 +102,7 @@ impl Load {
         load.slots[0].location = Some(location);
         load.unasked_from = 1;
         // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
+        load.is_fresh = cx.has_local_cache;
         if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
         load
     }
@@ -123,6 +127,9 @@ impl Load {
         for (index, slot) in (index..).zip(&mut self.slots[index..end]) {
             self.open -= usize::from(slot.answer.replace(answer).is_none());
             slot.read.take().into_iter().for_each(|(id, _)| cx.stop(id));
+            if let Some(referral) = &mut slot.referral {
+                referral.stop(cx);
+            }
             if mem::take(&mut slot.asked_locally) {
                 cx.effects.push(Effect::LeaveLocalCache(self.terms.id, index));
             }
@@ -209,13 +216,32 @@ impl Load {
         if location.copies.len() > 1 {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         }
-        slot.read = Some((cx.begin(&self.terms, (index, slot.bytes_ahead), node, DataRequest::Read(read)), copy));
+        let mut job = cx.transfers.job(&self.terms, (index, slot.bytes_ahead), node, DataRequest::Read(read));
+        let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
+        job.begin.may_refer = self.is_fresh && slot.referral.is_none() && has_time_for_peers;
+        slot.read = Some((cx.begin_job(&self.terms, job), copy));
         self.reading.insert(index);
     }
 
-    /// Leaves copies that take much longer than they should.
+    /// Reads a referred object from its next peer, or from a node once there is none.
+    fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
+        let slot = &mut self.slots[index];
+        let referral = slot.referral.as_mut().expect("it was referred");
+        if referral.ask_next(cx, &self.terms, (index, slot.bytes_ahead)) {
+            self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
+        } else {
+            self.reading.remove(&index);
+            self.to_read.insert(index);
+        }
+    }
+
+    /// Leaves copies and peers that take much longer than they should.
     fn move_overdue_reads(&mut self, cx: &mut Context) {
         for index in self.reading.clone() {
+            if self.slots[index].referral.as_mut().is_some_and(|referral| referral.leave_if_late(cx)) {
+                self.ask_next_peer(cx, index);
+                continue;
+            }
             let slot = &self.slots[index];
             let (Some(&(id, _)), Some(other)) = (slot.read.as_ref(), slot.best_copy(cx, self.terms.salt).cloned())
             else {
@@ -231,8 +257,8 @@ impl Load {
         }
     }
 
-    fn arrived(&mut self, cx: &mut Context, index: usize, size: u64, source: Source) {
-        self.slots[index].arrived = Some((cx.now, source));
+    fn arrived(&mut self, cx: &mut Context, index: usize, size: u64, origin: Origin) {
+        self.slots[index].arrived = Some((cx.now, origin));
         self.settle(cx, index, Answer::hit(size));
     }
 
@@ -273,6 +299,10 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
+        if self.watch_at.is_some_and(|at| at <= cx.now) {
+            self.watch_at = Some(cx.now + TRANSFER_TICK);
+            self.move_overdue_reads(cx);
+        }
         let mut to_try_locally = Vec::new();
         while self.unasked_from == self.slots.len()
             && self.reading.len() < MAX_BATCH
@@ -290,10 +320,6 @@ impl Task for Load {
         }
         if !to_try_locally.is_empty() {
             cx.effects.push(Effect::TryLocalCache(self.terms.id, to_try_locally));
-        }
-        if self.watch_at.is_some_and(|at| at <= cx.now) {
-            self.watch_at = Some(cx.now + TRANSFER_TICK);
-            self.move_overdue_reads(cx);
         }
         if self.lookup.is_none() {
             self.look_up(cx);
@@ -336,7 +362,7 @@ impl Task for Load {
         let Slot { answer: None, location: Some(Location { size, .. }), .. } = self.slots[index] else { return };
         if loaded {
             metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(size);
-            self.arrived(cx, index, size, Source::LocalCache);
+            self.arrived(cx, index, size, Origin::Local);
         } else {
             metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(size);
             self.to_read.insert(index);
@@ -345,6 +371,12 @@ impl Task for Load {
 
     fn queued(&mut self, cx: &mut Context, id: TransferId, index: usize, backlog: Backlog) {
         let slot = &mut self.slots[index];
+        if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
+            if referral.leave_if_busier(cx, backlog) {
+                self.ask_next_peer(cx, index);
+            }
+            return;
+        }
         let Some(other) = slot.less_busy_copy(cx, self.terms.salt, backlog).cloned() else { return };
         probe::reached("client: left a queue for a shorter one");
         slot.moves += 1;
@@ -352,9 +384,24 @@ impl Task for Load {
         self.read(cx, index, other);
     }
 
+    fn referred(&mut self, cx: &mut Context, index: usize, peers: Vec<Address>) {
+        let slot = &mut self.slots[index];
+        let (Some(location), Some((id, copy))) = (&slot.location, slot.read.take()) else { return };
+        cx.stop(id);
+        slot.referral = Some(Referral::new(cx, copy.address, location.identity(), peers));
+        self.ask_next_peer(cx, index);
+    }
+
     fn transferred(&mut self, cx: &mut Context, id: TransferId, index: usize, result: Result<(), Failure>) {
         let slot = &mut self.slots[index];
         let Some(size) = slot.location.as_ref().map(|location| location.size) else { return };
+        if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
+            referral.ended(cx, result);
+            return match result {
+                Ok(()) => self.arrived(cx, index, size, Origin::Peer),
+                Err(_) => self.ask_next_peer(cx, index),
+            };
+        }
         if slot.read.as_ref().is_none_or(|(read, _)| *read != id) {
             return;
         }
@@ -364,7 +411,7 @@ impl Task for Load {
         if is_late && result.is_ok() || is_overloaded {
             slot.report_slow(cx);
         }
-        let Err(failure) = result else { return self.arrived(cx, index, size, Source::Node) };
+        let Err(failure) = result else { return self.arrived(cx, index, size, Origin::Node) };
         probe::reached("client: a read failed");
         metrics::counter!("kvkeep_client_failed_reads_total").increment(1);
         slot.read_failed(failure);

@@ -8,12 +8,13 @@ use std::{
 use kvkeep_protocol::{
     Address, ConnectionId, NamespaceId, Time,
     control::FromMaster,
-    data::{Backlog, TransferId},
+    data::{Backlog, HolderNews, MAX_PEERS, Refusal, TransferId},
+    limits::BULK_BYTES,
     objects::{Reply, Request},
 };
 
 use crate::{
-    Call, CallError, CallId, Cause, Effect, Failure, Outcome, Sign,
+    Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Sign,
     context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
@@ -61,6 +62,7 @@ impl Machine {
         let mut salt = [0; 8];
         random.fill(&mut salt);
         let cx = Context {
+            peers: Default::default(),
             matches: Default::default(),
             tally: Default::default(),
             now: Time::default(),
@@ -82,6 +84,11 @@ impl Machine {
     /// Has every load try the machine's cache before it reads from a node.
     pub fn use_local_cache(&mut self) {
         self.cx.has_local_cache = true;
+    }
+
+    /// Has the client tell nodes that its local cache is served at this address, so that they can name it to other readers.
+    pub fn serve_peers_at(&mut self, address: Address) {
+        self.cx.peers.own_address = Some(address);
     }
 
     pub fn start(&mut self, now: Time, call: Call, timeout: Duration) -> Result<CallId, CallError> {
@@ -188,6 +195,9 @@ impl Machine {
     /// Say what has come from each node at least before each [`Self::tick`].
     pub fn heard(&mut self, node: &Address, sign: Sign) {
         self.cx.transfers.nodes.heard(node, sign);
+        if sign == Sign::Pong {
+            self.cx.peers.ponged(node);
+        }
     }
 
     /// This node's session has broken, or if not `was_open`, could not be opened.
@@ -203,12 +213,42 @@ impl Machine {
         let Some((call, buffer)) = self.cx.transfers.queued(now, id, backlog) else { return };
         let Some(active) = self.calls.get_mut(&call) else { return };
         active.task.queued(&mut self.cx, id, buffer, backlog);
+        self.advance(call);
+    }
+
+    /// A busy node has ended a read, and named peers that may have its object.
+    pub fn referred(&mut self, now: Time, id: TransferId, backlog: Backlog, mut peers: Vec<Address>) {
+        if self.cx.transfers.get(id).is_some_and(|job| !job.begin.may_refer) {
+            return self.transferred(now, id, Err(Failure::Refused(Refusal::Malformed)));
+        }
+        self.cx.now = now;
+        let Some((call, buffer)) = self.cx.transfers.queued(now, id, backlog) else { return };
+        let Some(active) = self.calls.get_mut(&call) else { return };
+        peers.truncate(MAX_PEERS);
+        active.task.referred(&mut self.cx, buffer, peers);
+        self.advance(call);
     }
 
     /// A transfer has ended, and will not touch its buffer again.
     pub fn transferred(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
         self.cx.now = now;
+        if result.is_ok() {
+            self.offer_to_serve(id);
+        }
         self.cx.transfers.finish(now, id, result, &mut self.cx.effects);
+    }
+
+    /// What has just come from a node or gone to one is in the local cache too. A small object is not worth a referral.
+    fn offer_to_serve(&mut self, id: TransferId) {
+        if let Some(own_address) = &self.cx.peers.own_address
+            && let Some(Job { node: Some(node), begin, .. }) = self.cx.transfers.get(id)
+            && begin.request.namespace().is_some()
+            && begin.request.identity().size >= BULK_BYTES
+        {
+            let object = begin.request.identity().object;
+            let news = HolderNews { object, holding: vec![own_address.clone()], gone: Vec::new() };
+            self.cx.effects.push(Effect::Tell(node.clone(), news));
+        }
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -141,6 +141,12 @@ impl Nodes {
         self.doubt(address) + Duration::from_secs_f64((node.bytes + bytes) as f64 / node.rate.per_second())
     }
 
+    /// How long a node should take over a transfer, and over all that this client already has under way with a peer.
+    pub fn expected_instead(&self, now: Time, node: &Address, peer: &Address, bytes: u64) -> Duration {
+        let at_peer = self.nodes.get(peer).map_or(0, |peer| peer.bytes);
+        self.expected(node, at_peer + bytes).max(self.backlog(now, node))
+    }
+
     /// How long a read that began now should wait, by the node's word. One that has said nothing lately is taken to be
     /// free, since asking it costs only a round trip.
     pub fn backlog(&self, now: Time, address: &Address) -> Duration {
@@ -172,7 +178,21 @@ impl Nodes {
     }
 
     pub fn is_quiet(&self, address: &Address) -> bool {
-        self.nodes.get(address).is_some_and(|node| node.quiet_for >= QUIET_AFTER)
+        self.quiet_for(address) >= QUIET_AFTER
+    }
+
+    pub fn quiet_for(&self, address: &Address) -> Duration {
+        self.nodes.get(address).map_or(Duration::ZERO, |node| node.quiet_for)
+    }
+
+    /// Whether it did. A peer may also lend a disk, and so be in use as a node.
+    pub fn forget_if_idle(&mut self, address: &Address) -> bool {
+        let has_transfers = self.nodes.get(address).is_some_and(|node| node.transfers > 0);
+        let is_idle = !has_transfers && !self.unreachable.contains_key(address);
+        if is_idle {
+            self.nodes.remove(address);
+        }
+        is_idle
     }
 
     pub fn begin(&mut self, now: Time, address: &Address, bytes: u64) {

@@ -1,7 +1,5 @@
 //! One key of a load: the object that it was found to hold, and the copies of it that have failed.
 
-use std::time::Duration;
-
 use kvkeep_protocol::{
     KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
@@ -9,12 +7,12 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Answer, Cause, Failure, Location, Status, context::Context, tally::Source};
+use crate::{Answer, Cause, Failure, Location, Origin, Status, context::Context, referral::Referral};
 
 /// Broken sessions for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
 /// Copies that differ by less than this are as good as each other.
-const TIE_MILLIS: u128 = 10;
+pub(crate) const TIE_MILLIS: u128 = 10;
 
 #[derive(Default)]
 pub(crate) struct Slot {
@@ -28,8 +26,10 @@ pub(crate) struct Slot {
     /// The local cache has been asked for it. It is not read from a node before the answer.
     pub asked_locally: bool,
     /// When its bytes were all in its buffer, and where they came from.
-    pub arrived: Option<(Time, Source)>,
+    pub arrived: Option<(Time, Origin)>,
     pub read: Option<(TransferId, CopyAt)>,
+    /// Set once, if a node names peers. While one of them is being asked, there is no `read`.
+    pub referral: Option<Referral>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
     /// As of the last lookup.
@@ -55,8 +55,7 @@ impl Slot {
         })
     }
 
-    /// A copy whose node should be done with the read sooner than the one that has just queued it. The gain must exceed
-    /// the read's own time, or readers would chase each other between nodes that are about as busy.
+    /// A copy whose node should be done with the read sooner than the one that has just queued it.
     pub fn less_busy_copy(&self, cx: &Context, salt: u64, backlog: Backlog) -> Option<&CopyAt> {
         // Each move learns of one more node, so as many as there are copies find the best.
         if self.moves >= self.location.as_ref()?.copies.len() {
@@ -64,8 +63,7 @@ impl Slot {
         }
         let wait = |copy: &CopyAt| cx.transfers.nodes.backlog(cx.now, &copy.address);
         let best = self.untried_copies().min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
-        let [here, own] = [backlog.micros, backlog.own_micros].map(|micros| Duration::from_micros(micros.into()));
-        (wait(best) + 2 * own < here).then_some(best)
+        backlog.is_worse_than(wait(best)).then_some(best)
     }
 
     fn untried_copies(&self) -> impl Iterator<Item = &CopyAt> {

@@ -8,13 +8,7 @@ use kvkeep_protocol::{
     time_for,
 };
 
-use crate::{Answer, Cause, Status, load::ON_TIME, slot::Slot};
-
-#[derive(Clone, Copy)]
-pub(crate) enum Source {
-    LocalCache,
-    Node,
-}
+use crate::{Answer, Cause, Origin, Status, load::ON_TIME, slot::Slot};
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -39,14 +33,15 @@ impl Tally {
         for (index, slot) in slots.iter().enumerate() {
             let Some(answer) = slot.answer else { continue };
             match (size(slot), slot.arrived.filter(|_| answer.is_hit())) {
-                (Some(size), Some((arrived, source))) => {
+                (Some(size), Some((arrived, origin))) => {
                     head_arrived = if is_prefix { head_arrived.max(arrived) } else { arrived };
                     outcomes.loaded_blocks += 1;
                     outcomes.found_bytes += size;
                     outcomes.on_time_bytes += if head_arrived <= due { size } else { 0 };
-                    match source {
-                        Source::LocalCache => outcomes.local_bytes += size,
-                        Source::Node => outcomes.node_bytes += size,
+                    match origin {
+                        Origin::Local => outcomes.local_bytes += size,
+                        Origin::Peer => outcomes.peer_bytes += size,
+                        Origin::Node => outcomes.node_bytes += size,
                     }
                 }
                 // Its caller lost interest while it could still have come on time.

@@ -72,7 +72,10 @@ impl Transfer {
 
     fn width(&self, nodes: &Nodes) -> Option<Effect> {
         let node = self.job.node.as_ref().filter(|_| self.needs_turn())?;
-        Some(Effect::Width(node.clone(), nodes.width(node)))
+        let width = nodes.width(node);
+        // A first further lane is for writes, which a peer never gets.
+        let is_peer = matches!(self.job.begin.request, DataRequest::Cached(_));
+        (width > 1 || !is_peer).then(|| Effect::Width(node.clone(), width))
     }
 
     fn leave_turn(&mut self, directions: &mut [Direction; 2]) {
@@ -91,18 +94,21 @@ impl Transfers {
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
-    pub fn begin(
+    pub fn job(
         &mut self,
-        now: Time,
         terms: &Terms,
         (buffer, bytes_ahead): (usize, u64),
         node: Option<Address>,
         request: DataRequest,
-        out: &mut Vec<Effect>,
-    ) -> TransferId {
+    ) -> Job {
         self.last_id += 1;
-        let (id, call, priority) = (TransferId(self.last_id), terms.id, request.priority());
-        let job = Job { call, buffer, node, begin: Begin { id, call: call.0, bytes_ahead, time_left_ms: 0, request } };
+        let id = TransferId(self.last_id);
+        let begin = Begin { id, call: terms.id.0, bytes_ahead, time_left_ms: 0, may_refer: false, request };
+        Job { call: terms.id, buffer, node, begin }
+    }
+
+    pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
+        let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
         let transfer = Transfer { job, running: None, keeps_turn: false };
         let (Direction { moving, waiting }, needs_turn) =
             (&mut self.directions[transfer.direction()], transfer.needs_turn());
@@ -121,7 +127,7 @@ impl Transfers {
         if let Some(node) = &transfer.job.node {
             running.expected = self.nodes.expected(node, bytes);
             self.nodes.begin(now, node, bytes);
-            if let DataRequest::Read(_) = transfer.job.begin.request {
+            if let DataRequest::Read(_) | DataRequest::Cached(_) = transfer.job.begin.request {
                 self.nodes.add_to_backlog(now, node, bytes);
             }
         }
@@ -153,6 +159,15 @@ impl Transfers {
                 }
             }
         }
+    }
+
+    /// `None` once the transfer has ended.
+    pub fn get(&self, id: TransferId) -> Option<&Job> {
+        self.all.get(&id).map(|transfer| &transfer.job)
+    }
+
+    pub fn is_running(&self, id: TransferId) -> bool {
+        self.all.get(&id).is_some_and(|transfer| transfer.running.is_some())
     }
 
     /// Whether a read has taken twice as long as it should have, and as it would from `other`.
@@ -199,7 +214,7 @@ impl Transfers {
         for (id, disk) in running.map(|it| (it.job.begin.id, it.job.begin.request.namespace())).collect::<Vec<_>>() {
             out.push(Effect::Stop(id));
             self.finish(now, id, Err(failure), out);
-            if is_unreachable {
+            if let Some(disk) = disk.filter(|_| is_unreachable) {
                 self.nodes.could_not_reach(now, node, disk);
             }
         }

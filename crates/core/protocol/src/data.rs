@@ -9,14 +9,22 @@
 //! ```
 //!
 //! Either end may end a transfer early, and the other ignores whatever more it hears of it.
+//!
+//! A busy node may answer a read with [`FromNode::Referred`], which names **peers**: workers that have the object in their
+//! local caches. A peer serves it as a node would, over a session of its own.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher24;
 
 use crate::{
-    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, TenantId, few, footprint,
+    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, ObjectId, TenantId, few, footprint,
     limits::MAX_OBJECT_BYTES,
 };
+
+/// The most peers that a node remembers and names for one object.
+pub const MAX_PEERS: usize = 4;
 
 /// Chosen by the client, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -38,9 +46,28 @@ pub enum ToNode {
     End(TransferId),
     /// Asks for a [`FromNode::Pong`]. [`PING_PADDING`] follows the frame.
     Ping,
+    Holders(HolderNews),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What a client has learnt of the local caches that hold one of the node's objects.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HolderNews {
+    pub object: ObjectId,
+    /// Where they are served. The likeliest to keep the object comes first.
+    pub holding: Vec<Address>,
+    /// Peers that were asked for it in vain.
+    pub gone: Vec<Address>,
+}
+
+impl HolderNews {
+    /// A node keeps these addresses and passes them on, so it takes only a few, and only real ones.
+    pub fn is_well_formed(&self) -> bool {
+        let is_address = |address: &Address| address.as_str().parse().is_ok_and(|parsed: Address| parsed == *address);
+        self.holding.len() <= MAX_PEERS && self.gone.len() <= MAX_PEERS && self.holding.iter().all(is_address)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FromNode {
     /// Its bytes follow the frame.
     Chunk(ChunkHeader),
@@ -58,6 +85,8 @@ pub enum FromNode {
     },
     /// [`PING_PADDING`] follows the frame.
     Pong,
+    /// Ends a read that [may be referred](Begin::may_refer). With how long it would have waited here.
+    Referred(TransferId, Backlog, Vec<Address>),
 }
 
 /// The reads that a drive or its node's link has yet to serve, whichever will take longer.
@@ -67,6 +96,15 @@ pub struct Backlog {
     pub micros: u32,
     /// The part of that for the read that this answers.
     pub own_micros: u32,
+}
+
+impl Backlog {
+    /// Whether the read should move to where it would wait for this long. The gain must exceed the read's own time, or
+    /// readers would chase each other between servers that are about as busy.
+    pub fn is_worse_than(self, wait: Duration) -> bool {
+        let [here, own] = [self.micros, self.own_micros].map(|micros| Duration::from_micros(micros.into()));
+        wait + 2 * own < here
+    }
 }
 
 /// More than a jumbo frame holds. A path that drops large packets passes every other short message, and so looks well.
@@ -81,6 +119,8 @@ pub struct Begin {
     pub bytes_ahead: u64,
     /// Until the call's deadline.
     pub time_left_ms: u32,
+    /// A busy node may name peers instead of serving this read. It then does not check that it has the object.
+    pub may_refer: bool,
     pub request: DataRequest,
 }
 
@@ -88,12 +128,16 @@ pub struct Begin {
 pub enum DataRequest {
     Read(Read),
     Write(Write),
+    /// A read from a peer's local cache.
+    Cached(Identity),
 }
 
 impl DataRequest {
     pub fn identity(&self) -> &Identity {
         match self {
-            Self::Read(Read { identity, .. }) | Self::Write(Write { identity, .. }) => identity,
+            Self::Read(Read { identity, .. }) | Self::Write(Write { identity, .. }) | Self::Cached(identity) => {
+                identity
+            }
         }
     }
 
@@ -101,10 +145,11 @@ impl DataRequest {
         if let Self::Write(write) = self { write.grant.priority } else { 0 }
     }
 
-    pub fn namespace(&self) -> NamespaceId {
+    pub fn namespace(&self) -> Option<NamespaceId> {
         match self {
-            Self::Read(read) => read.namespace,
-            Self::Write(write) => write.grant.namespace,
+            Self::Read(read) => Some(read.namespace),
+            Self::Write(write) => Some(write.grant.namespace),
+            Self::Cached(_) => None,
         }
     }
 }

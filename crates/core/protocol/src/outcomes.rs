@@ -23,6 +23,8 @@ pub struct Outcomes {
     pub on_time_bytes: u64,
     /// Loaded from the machine's local cache.
     pub local_bytes: u64,
+    /// Loaded from another worker's local cache.
+    pub peer_bytes: u64,
     /// Loaded from a node, or from a lent disk.
     pub node_bytes: u64,
     /// Saved, or found to be saved or being saved already.
@@ -62,6 +64,7 @@ impl AddAssign for Outcomes {
             (&mut self.found_bytes, more.found_bytes),
             (&mut self.on_time_bytes, more.on_time_bytes),
             (&mut self.local_bytes, more.local_bytes),
+            (&mut self.peer_bytes, more.peer_bytes),
             (&mut self.node_bytes, more.node_bytes),
             (&mut self.saved_blocks, more.saved_blocks),
             (&mut self.declined_blocks, more.declined_blocks),

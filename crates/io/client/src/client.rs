@@ -14,6 +14,8 @@ use kvkeep_protocol::TenantId;
 use crate::{
     Completion, Config, Error, Operation, Origin, Prefix, Sink, Source, Ticket,
     driver::{Driver, OnDone},
+    local_cache::Local,
+    server,
 };
 
 /// How often a blocked [`Client::run_while`] asks whether to go on.
@@ -71,14 +73,15 @@ impl Client {
         }
         let security = Security::new(config.credentials.as_deref());
         let endpoint = Endpoint::new(&security, Role::Tenant(config.tenant.clone()))?;
-        let node = config.disk.as_ref().map(|disk| disk.lend(&endpoint, &config.masters)).transpose()?;
         let threads = Threads::start("kvkeep-lane", config.settings.streams)?;
+        let open = |cache| Local::open(cache, &config, threads.handle().clone());
+        let local = config.local_cache.as_ref().map(open).transpose()?;
+        let node = server::start(&config, &endpoint, local.as_deref())?;
         let local_disks = node.as_ref().map(Node::local_disks);
-        let (driver, links) = Driver::start(&config, endpoint, threads.handle().clone(), local_disks)?;
+        let (driver, links) = Driver::start(&config, endpoint, threads.handle().clone(), local, local_disks)?;
         let tenant = TenantId::of(&config.tenant);
-        let lends = node.is_some();
         let services = Arc::new(Mutex::new(Some((links, node, threads))));
-        if lends {
+        if config.disk.is_some() {
             let services = Arc::downgrade(&services);
             driver.follow_own_disk(Box::new(move || match &*services.upgrade()?.lock().unwrap() {
                 Some((_, Some(node), _)) if !node.has_failed() => Some(node.namespaces()[0]),

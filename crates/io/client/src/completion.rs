@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kvkeep_client_core::{Answer, CallError, Location, Outcome, Status};
+use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Status};
 
 use crate::{Error, Ticket};
 
@@ -20,16 +20,6 @@ pub struct Completion {
     pub prefix: Prefix,
     /// The buffers that were given as vectors, in order.
     pub buffers: Vec<Vec<u8>>,
-}
-
-/// Where an object's bytes come from, nearest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[non_exhaustive]
-pub enum Origin {
-    /// This machine's local cache.
-    Local = 1,
-    /// Also what came through the local cache while another worker was fetching it, as that took a node's time.
-    Node,
 }
 
 /// A load of a prefix that has had its lookup. Its blocks can be read, in any parts, until that load's deadline.
@@ -66,15 +56,15 @@ pub(crate) enum Question {
 }
 
 impl Completion {
-    /// `is_local` says of each answer whether the local cache holds its object, or gave its bytes.
+    /// `origins` says of each answer where its bytes came from, or whether the local cache holds its object.
     pub(crate) fn new(
         ticket: Ticket,
         question: Question,
         result: Result<Outcome, CallError>,
-        is_local: &[bool],
+        mut origins: Vec<Origin>,
         buffers: Vec<Vec<u8>>,
     ) -> Self {
-        let is_local = |index: usize| is_local.get(index) == Some(&true);
+        let is_local = |index: usize| origins.get(index) == Some(&Origin::Local);
         let mut location = None;
         let mut prefix = Prefix::default();
         let answers = result.map_err(Error::from).map(|outcome| match outcome {
@@ -88,8 +78,7 @@ impl Completion {
                 answers
             }
         });
-        let origin = |index| if is_local(index) { Origin::Local } else { Origin::Node };
-        let origins = (0..answers.as_ref().map_or(0, Vec::len)).map(origin).collect();
+        origins.resize(answers.as_ref().map_or(0, Vec::len), Origin::Node);
         Self { ticket, answers, origins, location, prefix, buffers }
     }
 

@@ -3,11 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use kvkeep_client_core::Settings;
-use kvkeep_net::Endpoint;
-use kvkeep_node_server::{DiskConfig, Node};
 use kvkeep_protocol::Address;
-
-use crate::Error;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -37,6 +33,10 @@ impl Config {
             settings: Settings::default(),
         }
     }
+
+    pub(crate) fn served_cache(&self) -> Option<&LocalCache> {
+        self.local_cache.as_ref().filter(|cache| cache.serve_peers)
+    }
 }
 
 /// A cache on this machine. Clients that name the same folder share it.
@@ -46,11 +46,16 @@ pub struct LocalCache {
     pub folder: PathBuf,
     /// In bytes, for all of its clients together.
     pub size: u64,
+    /// Whether the tenant's other workers may read from it when a node is busy. They may by default.
+    pub serve_peers: bool,
+    /// As for a [`Disk`]. A client has one port, so one that also lends a disk uses the disk's settings, where it has any.
+    pub listen: Option<Address>,
+    pub advertise: Option<Address>,
 }
 
 impl LocalCache {
     pub fn new(folder: impl Into<PathBuf>, size: u64) -> Self {
-        Self { folder: folder.into(), size }
+        Self { folder: folder.into(), size, serve_peers: true, listen: None, advertise: None }
     }
 }
 
@@ -69,14 +74,5 @@ pub struct Disk {
 impl Disk {
     pub fn new(path: impl Into<PathBuf>, size: u64) -> Self {
         Self { path: path.into(), size: Some(size), listen: None, advertise: None }
-    }
-
-    /// Starts the same node that `kvkeep node` runs, so a client's restart is an ordinary remount.
-    pub(crate) fn lend(&self, endpoint: &Endpoint, masters: &[Address]) -> Result<Node, Error> {
-        let disks = vec![DiskConfig { path: self.path.clone(), size: self.size }];
-        let mut config = kvkeep_node_server::Config::new(endpoint.clone(), masters.to_vec(), disks);
-        config.listen = self.listen.as_ref().map(Address::to_string);
-        config.advertise = self.advertise.clone();
-        Node::start(config).map_err(|error| Error::Disk(error.to_string()))
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Outcome, Settings, Sign,
+    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Settings, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
@@ -52,7 +52,9 @@ pub(crate) struct Driver {
     tenant: TenantId,
     settings: Settings,
     threads: Handle,
+    /// The client's own server, of its lent disk or its local cache.
     local_disks: Option<LocalDisks>,
+    serves_peers: bool,
 }
 
 struct State {
@@ -76,8 +78,8 @@ struct Pending {
     encodings: Vec<Arc<Encoding>>,
     /// The buffers of a load for which the local cache has been tried.
     blocks: HashMap<usize, Arc<Block>>,
-    /// For each buffer, whether the local cache filled it without waiting for a fetch.
-    loaded_locally: Vec<bool>,
+    /// For each buffer, where it was last read from. The local cache counts only if it did not wait for a fetch.
+    origins: Vec<Origin>,
     question: Question,
     patience: Patience,
     on_done: OnDone,
@@ -116,6 +118,7 @@ impl Driver {
         config: &Config,
         endpoint: Endpoint,
         threads: Handle,
+        local: Option<Arc<Local>>,
         local_disks: Option<LocalDisks>,
     ) -> Result<(Arc<Self>, MasterLinks), Error> {
         let (mut seed, mut session) = ([0; 32], [0; 16]);
@@ -123,7 +126,6 @@ impl Driver {
             getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
         }
         let mut machine = Machine::new(config.settings, seed);
-        let local = config.local_cache.as_ref().map(|cache| Local::open(cache, config, threads.clone())).transpose()?;
         if local.is_some() {
             machine.use_local_cache();
         }
@@ -146,6 +148,7 @@ impl Driver {
             settings: config.settings,
             threads,
             local_disks,
+            serves_peers: config.served_cache().is_some(),
         });
         let (listener, timer) = (driver.clone(), driver.clone());
         let links = MasterLinks::start(endpoint, &config.masters, move |links, event| listener.heard(links, event))?;
@@ -170,13 +173,17 @@ impl Driver {
         timeout: Duration,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
-        let loaded_locally = vec![false; buffers.len()];
+        let origins = vec![Origin::Node; buffers.len()];
         let buffers = buffers.into_iter().map(|buffer| (Arc::new(buffer.spans), buffer.owner)).collect();
         let mut state = self.lock();
         if state.closed {
             return Err(Error::Closed);
         }
         state.check_own_disk();
+        // The address may be known only once the masters' names resolve.
+        if let Some(address) = self.local_disks.as_ref().and_then(LocalDisks::address).filter(|_| self.serves_peers) {
+            state.machine.serve_peers_at(address.clone());
+        }
         let call = match call {
             // There is nowhere to put what it would fetch.
             Call::Prefetch { keys } if state.local.is_none() => Call::Identify { keys, prefix: true },
@@ -191,7 +198,7 @@ impl Driver {
             planning: None,
             encodings: Vec::new(),
             blocks: HashMap::new(),
-            loaded_locally,
+            origins,
             question,
             patience,
             on_done,
@@ -293,8 +300,10 @@ impl Driver {
             let driver = self.clone();
             local.load(blocks, patience, is_prefetch, move |buffer, loaded| {
                 let mut state = driver.lock();
-                if let Some(pending) = state.calls.get_mut(&call).filter(|_| loaded) {
-                    pending.loaded_locally[buffer] = pending.blocks.get(&buffer).is_some_and(|block| block.was_held());
+                if let Some(pending) = state.calls.get_mut(&call).filter(|_| loaded)
+                    && pending.blocks.get(&buffer).is_some_and(|block| block.was_held())
+                {
+                    pending.origins[buffer] = Origin::Local;
                 }
                 state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
                 driver.carry_out(state);
@@ -358,6 +367,9 @@ impl Driver {
                     Event::Ended(id, outcome) => self.transferred(id, outcome),
                     Event::Queued(id, backlog) => {
                         self.on_session(session, |state| state.machine.queued(self.now(), id, backlog))
+                    }
+                    Event::Referred(id, backlog, peers) => {
+                        self.on_session(session, |state| state.machine.referred(self.now(), id, backlog, peers))
                     }
                     Event::Ponged => self.on_session(session, |state| state.machine.heard(node, Sign::Pong)),
                 };
@@ -446,6 +458,12 @@ impl State {
                 session.ping();
                 deferred.flush(session);
             }
+            Effect::Tell(node, news) => {
+                if let Some(session) = self.sessions.get(&node) {
+                    session.tell(news);
+                    deferred.flush(session.clone());
+                }
+            }
             Effect::Width(node, width) => self.sessions.widen(&node, width),
             Effect::Disconnect(node) => self.sessions.close(&node),
             Effect::Done(call, result) => {
@@ -457,9 +475,11 @@ impl State {
     }
 
     fn start(&mut self, Job { call, buffer, node, begin }: Job, deferred: &mut Deferred) {
-        let (pending, identity, id) = (&self.calls[&call], *begin.request.identity(), begin.id);
+        let pending = self.calls.get_mut(&call).expect("the call is not done");
+        let (identity, id) = (*begin.request.identity(), begin.id);
+        pending.origins[buffer] = if let DataRequest::Cached(_) = begin.request { Origin::Peer } else { Origin::Node };
         let body = match begin.request {
-            DataRequest::Read(_) => Body::Read(Download::new(identity)),
+            DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(identity)),
             DataRequest::Write(_) => Body::Write(pending.encodings[buffer].clone()),
         };
         #[allow(unsafe_code)]
@@ -475,7 +495,7 @@ impl State {
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
-            (None, DataRequest::Write(_)) => unreachable!("a write always goes through a session"),
+            (None, _) => unreachable!("all else goes through a session"),
             (Some(session), _) => {
                 session.begin(transfer.clone(), begin);
                 deferred.flush(session.clone());
@@ -508,20 +528,23 @@ impl Pending {
         match local.zip(objects) {
             Some((local, objects)) => {
                 let after_writes = self.question != Question::Origins;
-                local.holds(objects, after_writes, self.patience, move |held| self.report(call, result, &held));
+                local.holds(objects, after_writes, self.patience, move |held| {
+                    let origins = held.into_iter().map(|is_held| if is_held { Origin::Local } else { Origin::Node });
+                    self.report(call, result, origins.collect());
+                });
             }
             None => {
-                let loaded_locally = mem::take(&mut self.loaded_locally);
-                self.report(call, result, &loaded_locally);
+                let origins = mem::take(&mut self.origins);
+                self.report(call, result, origins);
             }
         }
     }
 
-    fn report(self, call: CallId, result: Result<Outcome, CallError>, is_local: &[bool]) {
+    fn report(self, call: CallId, result: Result<Outcome, CallError>, origins: Vec<Origin>) {
         let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Vector(vector) => Some(vector),
             Owner::Caller | Owner::Shared(_) => None,
         });
-        (self.on_done)(Completion::new(call.into(), self.question, result, is_local, vectors.collect()));
+        (self.on_done)(Completion::new(call.into(), self.question, result, origins, vectors.collect()));
     }
 }

@@ -19,7 +19,7 @@ use kvkeep_client_core::{Failure, Sign};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address, chunk_count,
-    data::{Backlog, Begin, FromNode, PING_PADDING, ToNode, TransferId},
+    data::{Backlog, Begin, FromNode, HolderNews, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
 use tokio::sync::Notify;
@@ -32,6 +32,7 @@ pub(crate) enum Event {
     /// Not for a transfer that was stopped first.
     Ended(TransferId, Result<(), Failure>),
     Queued(TransferId, Backlog),
+    Referred(TransferId, Backlog, Vec<Address>),
     Ponged,
 }
 
@@ -120,6 +121,11 @@ impl Session {
         state.unsent.push(ToNode::Begin(begin));
     }
 
+    /// Nothing is sent until [`Self::flush`].
+    pub fn tell(&self, news: HolderNews) {
+        self.state().unsent.push(ToNode::Holders(news));
+    }
+
     /// How many lanes large objects may take, each way.
     pub fn set_width(&self, width: u8) {
         let mut state = self.state();
@@ -173,6 +179,11 @@ impl Session {
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
                 FromNode::Credit(id) => self.credit(id),
                 FromNode::Queued(id, backlog) => on_event(Event::Queued(id, backlog)),
+                FromNode::Referred(id, backlog, peers) => {
+                    if Self::forget(&mut self.state(), id) {
+                        on_event(Event::Referred(id, backlog, peers));
+                    }
+                }
                 FromNode::Ended(id, reply) => {
                     let mut state = self.state();
                     // Only its chunks can make a read a hit.

@@ -28,6 +28,10 @@ impl Sessions {
         self.open.values().map(|(session, _)| session)
     }
 
+    pub fn get(&self, node: &Address) -> Option<&Arc<Session>> {
+        self.open.get(node).map(|(session, _)| session)
+    }
+
     /// Opens a session if there is none. Past three quarters of the descriptors, an idle one makes room.
     pub fn to(&mut self, node: &Address) -> Arc<Session> {
         if let Some((session, _)) = self.open.get(node) {

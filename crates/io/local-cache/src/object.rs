@@ -125,6 +125,11 @@ impl Hit {
     ///
     /// `None` if the object was damaged or has been evicted since the lookup. The cache then forgets it.
     pub fn read<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.read_with_checksum(index, staging).map(|(stored, _)| stored)
+    }
+
+    /// The same, with its [`Identity::checksum`].
+    pub fn read_with_checksum<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
         let stored = self.read_verified(index, staging);
         if stored.is_none() {
             self.place.discard();
@@ -132,7 +137,7 @@ impl Hit {
         stored
     }
 
-    fn read_verified<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<&'a [u8]> {
+    fn read_verified<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
         let Place { identity, .. } = &self.place;
         let table = self.table.get_or_init(|| {
             let mut table = vec![0; row_count(identity) * ROW_BYTES];
@@ -142,7 +147,7 @@ impl Hit {
         let (offset, len, checksum): Row = borsh::from_slice(row).ok()?;
         let stored = staging[..chunk_bytes(identity, index)].get_mut(..len as usize)?;
         self.place.read(offset as usize, stored).ok()?;
-        (identity.checksum(index, stored) == checksum).then_some(stored)
+        (identity.checksum(index, stored) == checksum).then_some((stored, checksum))
     }
 }
 

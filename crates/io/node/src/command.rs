@@ -92,6 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         })
     })?;
     let node = Arc::new(Node::start(Config {
+        local_cache: None,
         endpoint: endpoint.clone(),
         masters: args.masters,
         disks: args.disks.into_iter().map(|path| DiskConfig { path, size: args.disk_size }).collect(),

@@ -8,6 +8,8 @@ use std::{
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::Address;
 
+use crate::ServedCache;
+
 pub(crate) const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug)]
@@ -16,6 +18,8 @@ pub struct Config {
     pub endpoint: Endpoint,
     pub masters: Vec<Address>,
     pub disks: Vec<DiskConfig>,
+    /// A worker's local cache, to serve to its tenant's other workers.
+    pub local_cache: Option<ServedCache>,
     /// `host:port`. The default is a free port on the interface that leads to the masters.
     pub listen: Option<String>,
     /// What clients dial. The default is the address listened on.
@@ -43,6 +47,7 @@ impl Config {
             endpoint,
             masters,
             disks,
+            local_cache: None,
             listen: None,
             advertise: None,
             host: None,

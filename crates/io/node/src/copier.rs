@@ -60,7 +60,14 @@ async fn fetch(
     let (request, time_left_ms) = (DataRequest::Read(read), MAX_RESERVATION.as_millis() as u32);
     lane.sender.send(&ToNode::Join { session: random_id()?, lane: 0 }).await?;
     lane.sender
-        .send(&ToNode::Begin(Begin { id: TransferId(0), call: 0, bytes_ahead: 0, time_left_ms, request }))
+        .send(&ToNode::Begin(Begin {
+            id: TransferId(0),
+            call: 0,
+            bytes_ahead: 0,
+            time_left_ms,
+            may_refer: false,
+            request,
+        }))
         .await?;
     lane.sender.flush().await?;
     // On a single lane the chunks come in order.

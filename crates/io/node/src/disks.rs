@@ -57,6 +57,11 @@ enum Stage {
 pub struct LocalDisks(Arc<OnceLock<Served>>);
 
 impl LocalDisks {
+    /// The address that clients dial, once it is known.
+    pub fn address(&self) -> Option<&Address> {
+        self.0.get().map(|Served(address, _)| address)
+    }
+
     pub fn read(&self, tenant: TenantId, read: &Read) -> Result<Arc<Reading>, Refusal> {
         Reading::begin(
             &self.0.get().and_then(|Served(_, shared)| shared.upgrade()).ok_or(Refusal::UnknownNamespace)?,
@@ -85,11 +90,11 @@ impl Node {
         if let Some(listening) = listening {
             serve(config, listening, &node.stage, &node.served)?;
         } else {
-            tracing::warn!("no master's name resolves, so this disk is not lent until one does");
+            tracing::warn!("no master's name resolves, so this client serves nothing until one does");
             let (stage, served) = (Arc::downgrade(&node.stage), node.served.clone());
             thread::Builder::new().name("kvkeep-resolve".into()).spawn(move || {
                 if let Err(error) = serve_once_resolved(config, &stage, &served) {
-                    tracing::error!("this disk is not lent: {error}");
+                    tracing::error!("this client serves nothing: {error}");
                 }
             })?;
         }

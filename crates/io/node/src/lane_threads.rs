@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 /// One moves 2 to 4 GB/s.
-const MAX_THREADS: usize = 16;
+pub(crate) const MAX_THREADS: usize = 16;
 /// A runtime takes up to four descriptors, so the threads take at most a sixteenth of what the process may open.
 const DESCRIPTOR_LIMIT_PER_THREAD: usize = 64;
 
@@ -39,11 +39,11 @@ struct Runtimes {
 
 impl LaneThreads {
     /// At most one for each core. All start here, so they have this thread's cores and network namespace.
-    pub fn start() -> io::Result<Self> {
+    pub fn start(most: usize) -> io::Result<Self> {
         let cores = available_parallelism().map_or(1, NonZero::get);
         let affordable = open_file_limit() / DESCRIPTOR_LIMIT_PER_THREAD;
         let (mut runtimes, stop) = (Runtimes::default(), CancellationToken::new());
-        for _ in 0..MAX_THREADS.min(cores).min(affordable).max(1) {
+        for _ in 0..most.min(cores).min(affordable).max(1) {
             let ((sender, receiver), stop) = (mpsc::channel::<Runtime>(), stop.clone());
             thread::Builder::new().name("kvkeep-lane".into()).stack_size(512 << 10).spawn(move || {
                 let Ok(runtime) = receiver.recv() else { return };

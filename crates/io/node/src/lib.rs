@@ -1,4 +1,5 @@
 //! The storage node: exports disk files over TCP, as `kvkeep node` or inside a client that lends a disk.
+//! It also serves a client's local cache to its peers, with or without a disk.
 //!
 //! Every decision is [`kvkeep_node`]'s. This crate moves the bytes, and holds that crate's lock across no I/O.
 
@@ -18,6 +19,7 @@ mod lane;
 mod lane_threads;
 mod node;
 mod pacer;
+mod peer_cache;
 mod ram_cache;
 mod read;
 mod session;
@@ -35,6 +37,7 @@ pub use disks::{LocalDisks, Node};
 pub use error::{DiskProblem, Error};
 pub use file::audit;
 pub use kvkeep_node::Audit;
+pub use peer_cache::ServedCache;
 pub use read::Reading;
 pub use source::Chunk;
 pub use status::{DiskState, DiskStatus};

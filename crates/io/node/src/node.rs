@@ -18,7 +18,8 @@ use crate::{
     connections::Connections,
     copier,
     fork::ParentOnly,
-    lane_threads::LaneThreads,
+    lane_threads::{LaneThreads, MAX_THREADS},
+    peer_cache::SERVING_THREADS,
     shared::Shared,
     status::{DiskState, DiskStatus, status},
     system::spawn,
@@ -32,7 +33,7 @@ const STOP_WAIT: Duration = Duration::from_secs(6);
 /// Dropping it stops the threads. In a forked child it does nothing.
 pub(crate) struct Server {
     process: u32,
-    running: Option<(Arc<Shared>, MasterLinks, Thread, LaneThreads)>,
+    running: Option<(Arc<Shared>, Option<MasterLinks>, Thread, LaneThreads)>,
 }
 
 impl Server {
@@ -42,9 +43,11 @@ impl Server {
         volumes: Vec<Arc<Volume>>,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
-        let shared = Arc::new(Shared::new(&config, volumes));
+        let shared = Arc::new(Shared::new(&config, volumes)?);
         let connections = Arc::new(Connections::new(shared.clone()));
-        let threads = LaneThreads::start()?;
+        // With no disk it only serves a local cache, which the masters know nothing of.
+        let has_disks = !shared.volumes.is_empty();
+        let threads = LaneThreads::start(if has_disks { MAX_THREADS } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (ParentOnly::new(listener.try_into()?)?, threads.spawner());
@@ -55,7 +58,7 @@ impl Server {
 
         let for_links = shared.clone();
         let sink = move |links: &LinkSender, event| on_link_event(&for_links, links, event);
-        let links = MasterLinks::start(config.endpoint, &config.masters, sink)?;
+        let links = has_disks.then(|| MasterLinks::start(config.endpoint, &config.masters, sink)).transpose()?;
         let heartbeat = spawn("kvkeep-beat", &connections, keep_beating)?;
         // From here on, a failure stops what has been started.
         let running = Some((shared, links, heartbeat, threads));

@@ -15,7 +15,7 @@ use std::{
 use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
-    data::{Begin, DataRequest, FromNode, Refusal, TransferId, Write, WriteReply},
+    data::{Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
     limits::BULK_BYTES,
 };
 use rustc_hash::FxHashMap;
@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     buffer::SPAN,
+    peer_cache::CachedReading,
     read::Reading,
     shared::Shared,
     source::Source,
@@ -147,12 +148,35 @@ impl Session {
         state.wake(state.width);
     }
 
+    pub fn hear_of_holders(&self, news: HolderNews) {
+        if let Principal::Tenant(tenant) = self.peer {
+            self.shared.holders.lock().unwrap().hear(tenant, news);
+        }
+    }
+
+    /// The answer to a read that workers' local caches should serve instead, as its drive or the link is busy.
+    fn referral(&self, begin: &Begin) -> Option<FromNode> {
+        let (true, DataRequest::Read(read), &Principal::Tenant(tenant)) = (begin.may_refer, &begin.request, &self.peer)
+        else {
+            return None;
+        };
+        let drive = self.shared.drive(read.namespace).ok().filter(|drive| self.turns.is_busy(*drive))?;
+        let backlog = self.turns.backlog(drive, read.identity.size)?;
+        let holders = self.shared.holders.lock().unwrap().of(tenant, read.identity.object).to_vec();
+        (!holders.is_empty()).then_some(FromNode::Referred(begin.id, backlog, holders))
+    }
+
     pub fn begin(self: &Arc<Self>, begin: &Begin) -> io::Result<()> {
-        let (transfer, bytes) = match self.admit(&begin.request) {
+        if let Some(referral) = self.referral(begin) {
+            metrics::counter!("kvkeep_node_referrals_total").increment(1);
+            self.say(self.state(), referral);
+            return Ok(());
+        }
+        let (transfer, bytes, cached) = match self.admit(&begin.request) {
             Ok(admitted) => admitted,
             Err(refusal) => {
-                let is_read = matches!(begin.request, DataRequest::Read(_));
-                count_refusal(if is_read { Direction::Read } else { Direction::Write }, refusal);
+                let is_write = matches!(begin.request, DataRequest::Write(_));
+                count_refusal(if is_write { Direction::Write } else { Direction::Read }, refusal);
                 self.say(self.state(), FromNode::Ended(begin.id, Err(refusal)));
                 return Ok(());
             }
@@ -163,6 +187,10 @@ impl Session {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
         }
         self.turns.step(line, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
+        if let Some(cached) = cached {
+            let (session, id) = (Arc::downgrade(self), begin.id);
+            cached.if_absent(move || _ = session.upgrade().map(|session| session.end(id, Some(Err(Refusal::Absent)))));
+        }
         if bytes >= BULK_BYTES {
             self.say_if_queued(begin.id, bytes);
         }
@@ -178,19 +206,24 @@ impl Session {
         }
     }
 
-    /// Gives a request's transfer, and its bytes. A write is checked only at its turn.
-    fn admit(&self, request: &DataRequest) -> Result<(Transfer, u64), Refusal> {
-        let drive = self.shared.drive(request.namespace())?;
+    /// Gives a request's transfer, its bytes, and its reading if that is of the local cache. A write is checked only at its turn.
+    fn admit(&self, request: &DataRequest) -> Result<(Transfer, u64, Option<Arc<CachedReading>>), Refusal> {
+        let drive = request.namespace().map_or(Ok(self.shared.cache_drive()), |disk| self.shared.drive(disk))?;
+        let mut cached = None;
         let (direction, bytes, stage) = match request {
             DataRequest::Read(read) => {
                 let reading = Reading::begin(&self.shared, &self.peer, read)?;
                 (Direction::Read, reading.footprint(), Stage::WaitingRead(reading))
             }
+            DataRequest::Cached(identity) => {
+                let reading = cached.insert(CachedReading::begin(&self.shared, &self.peer, *identity)?);
+                (Direction::Read, reading.footprint(), Stage::WaitingRead(reading.clone()))
+            }
             DataRequest::Write(write) => {
                 (Direction::Write, write.grant.footprint(), Stage::WaitingWrite(Box::new(write.clone())))
             }
         };
-        Ok((Transfer { line: (drive, direction), began: Instant::now(), stage }, bytes))
+        Ok((Transfer { line: (drive, direction), began: Instant::now(), stage }, bytes, cached))
     }
 
     /// It is this transfer's turn.

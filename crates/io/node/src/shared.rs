@@ -1,19 +1,25 @@
 //! What all of a node's reads and writes share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use kvkeep_net::Endpoint;
+use kvkeep_node::Holders;
 use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
-use crate::{Config, buffer::Buffers, pacer::Pacer, ram_cache::RamCache, volume::Volume};
+use crate::{Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, volume::Volume};
 
 pub(crate) struct Shared {
     pub endpoint: Endpoint,
     pub volumes: Vec<Arc<Volume>>,
+    pub peer_cache: Option<PeerCache>,
+    pub holders: Mutex<Holders>,
     pub buffers: Buffers,
     pub cache: RamCache,
     pub read_seconds: Histogram,
@@ -24,10 +30,12 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: &Config, volumes: Vec<Arc<Volume>>) -> Self {
-        Self {
+    pub fn new(config: &Config, volumes: Vec<Arc<Volume>>) -> io::Result<Self> {
+        Ok(Self {
             endpoint: config.endpoint.clone(),
             volumes,
+            peer_cache: config.local_cache.clone().map(PeerCache::start).transpose()?,
+            holders: Mutex::default(),
             buffers: Buffers::new(),
             cache: RamCache::new(config.cache_bytes),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
@@ -35,12 +43,17 @@ impl Shared {
             sending: Pacer::new(config.bandwidth, counter!("kvkeep_node_read_bytes_total")),
             receiving: Pacer::new(config.bandwidth, counter!("kvkeep_node_written_bytes_total")),
             stopping: AtomicBool::new(false),
-        }
+        })
     }
 
     /// A disk's place among the node's.
     pub fn drive(&self, namespace: NamespaceId) -> Result<usize, Refusal> {
         self.volumes.iter().position(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
+    }
+
+    /// The local cache is scheduled as one more drive, after the disks.
+    pub fn cache_drive(&self) -> usize {
+        self.volumes.len()
     }
 
     pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {

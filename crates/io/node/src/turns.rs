@@ -5,7 +5,7 @@
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -32,6 +32,8 @@ pub(crate) struct Turns {
     /// Bytes a second as last measured, or zero: each drive's reads, and the link's sends.
     read_rates: Vec<AtomicU64>,
     send_rate: AtomicU64,
+    /// By drive, as last measured: whether its reads are better left to peers.
+    busy: Vec<AtomicBool>,
 }
 
 impl Turns {
@@ -43,6 +45,7 @@ impl Turns {
             unread_bytes: zeros(),
             read_rates: zeros(),
             send_rate: AtomicU64::new(0),
+            busy: (0..drives).map(|_| AtomicBool::new(false)).collect(),
         }
     }
 
@@ -89,6 +92,10 @@ impl Turns {
         backlogs.max_by_key(|backlog| backlog.micros)
     }
 
+    pub fn is_busy(&self, drive: usize) -> bool {
+        self.busy[drive].load(Relaxed)
+    }
+
     /// Each drive's load since the last call. A backlog is its drive's if that was full, and otherwise the link's.
     pub fn measure(&self, shared: &Shared) -> Vec<Load> {
         let now = self.now();
@@ -106,10 +113,15 @@ impl Turns {
                 gauge
             }));
         }
+        if let Some([reads, _]) = self.by_drive.get(shared.cache_drive()) {
+            link_backlogs[Direction::Read as usize] += reads.lock().unwrap().backlog(now);
+        }
         let send = shared.sending.measure(now, link_backlogs[Direction::Read as usize]);
         let receive = shared.receiving.measure(now, link_backlogs[Direction::Write as usize]);
         self.send_rate.store(send.rate, Relaxed);
         self.read_rates.iter().zip(&drives).for_each(|(rate, [read, _])| rate.store(read.rate, Relaxed));
-        drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect()
+        let loads: Vec<_> = drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect();
+        self.busy.iter().zip(&loads).for_each(|(busy, load)| busy.store(kvkeep_node::is_busy(load), Relaxed));
+        loads
     }
 }

@@ -37,6 +37,9 @@ pub struct Deployment {
     /// The cache that the clients of each worker machine share [default: none]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub local_cache_size: Option<u64>,
+    /// Whether the clients serve their local caches to each other
+    #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
+    serve_peers: bool,
 }
 
 /// Bits a second.
@@ -69,7 +72,8 @@ impl Deployment {
     pub fn worker(&self, mut config: Config, cluster: Option<&Cluster>, number: usize) -> Result<Worker> {
         if let Some((size, cluster)) = self.local_cache_size.zip(cluster) {
             let folder = cluster.dir().join(format!("local-cache-{}", number % usize::from(self.machines)));
-            config.local_cache = Some(kvkeep::LocalCache::new(folder, size));
+            config.local_cache =
+                Some(kvkeep::LocalCache { serve_peers: self.serve_peers, ..kvkeep::LocalCache::new(folder, size) });
         }
         Worker::new(config, cluster.and_then(|cluster| cluster.machine_of(number)))
     }

@@ -62,7 +62,11 @@ impl Peer {
     pub fn begin(&mut self, request: DataRequest) -> TransferId {
         self.last_id += 1;
         let (id, time_left_ms) = (TransferId(self.last_id), PATIENCE.as_millis() as u32);
-        self.send(&ToNode::Begin(Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, request }), &[]).unwrap();
+        self.send(
+            &ToNode::Begin(Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request }),
+            &[],
+        )
+        .unwrap();
         id
     }
 

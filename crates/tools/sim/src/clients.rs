@@ -234,7 +234,7 @@ impl World {
                     self.start_job(host, job, body);
                 }
                 Effect::Ping(node) => self.ping(host, node),
-                Effect::Width(..) | Effect::PurgeLocalCache(_) | Effect::Disconnect(_) => {}
+                Effect::Tell(..) | Effect::Width(..) | Effect::PurgeLocalCache(_) | Effect::Disconnect(_) => {}
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }

@@ -83,6 +83,7 @@ impl World {
                 let bytes = reader.access().footprint();
                 (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
             }
+            DataRequest::Cached(_) => return self.answer(id, host, Err(Refusal::Absent)),
             DataRequest::Write(write) => {
                 let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
                 (1, bytes, Box::new(move |world| world.give_credit(id, (from, host), &principal, write, body)))

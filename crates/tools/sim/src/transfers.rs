@@ -210,7 +210,12 @@ impl World {
         let (node, request) = (host_at(&copy.address), DataRequest::Read(read));
         if let Some(id) = self.open_transfer(host, node, Purpose::Fetch { order, source, chunks: BTreeMap::new() }) {
             let (time_left_ms, stall) = (MAX_RESERVATION.as_millis() as u32, self.stall());
-            self.request((host, node), Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, request }, None, stall);
+            self.request(
+                (host, node),
+                Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request },
+                None,
+                stall,
+            );
         }
     }
 

@@ -189,5 +189,5 @@ fn the_clients_own_disk_is_read_first_and_with_no_session() {
     stage.machine.set_own_disk(Some(2.into()));
     stage.get(&[MIB], false);
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1, 2, 3])]));
-    assert_eq!((stage.running[0].node.clone(), stage.running[0].begin.request.namespace()), (None, 2.into()));
+    assert_eq!((stage.running[0].node.clone(), stage.running[0].begin.request.namespace()), (None, Some(2.into())));
 }

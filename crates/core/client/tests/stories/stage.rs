@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_client_core::*;
 use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
-    data::Grant,
+    data::{Grant, HolderNews},
     objects::*,
     relay::Relay,
     *,
@@ -21,6 +21,7 @@ pub struct Stage {
     pub width: usize,
     pub pinged: Vec<Address>,
     pub disconnected: Vec<Address>,
+    pub told: Vec<(Address, HolderNews)>,
     /// The sizes of each put.
     sizes: Vec<(CallId, Vec<u64>)>,
     done: Vec<(CallId, Result<Outcome, CallError>)>,
@@ -70,8 +71,8 @@ impl Stage {
     /// Master 0 leads epoch 1.
     pub fn new() -> Self {
         let machine = Machine::new(Settings::default(), [7; 32]);
-        let (now, sent, running, pinged, disconnected, sizes, done) = Default::default();
-        let mut stage = Self { machine, now, sent, running, width: 0, pinged, disconnected, sizes, done };
+        let (now, sent, running, pinged, disconnected, told, sizes, done) = Default::default();
+        let mut stage = Self { machine, now, sent, running, width: 0, pinged, disconnected, told, sizes, done };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
         stage
     }
@@ -87,6 +88,7 @@ impl Stage {
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Ping(node) => self.pinged.push(node),
+                Effect::Tell(node, news) => self.told.push((node, news)),
                 Effect::PurgeLocalCache(_) => {}
                 Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),

@@ -66,7 +66,7 @@ impl Link {
         self.calls.push(Call { peer, began: self.now, block, arrived: 0, refused_at: None, ended: self.now });
         for index in 0..BLOCKS {
             let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
-            let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, request };
+            let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, may_refer: false, request };
             self.scheduler.begin(self.now, tenant(peer), &peer, &begin, block);
         }
     }

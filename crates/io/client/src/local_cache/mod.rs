@@ -15,6 +15,7 @@ use std::{
 
 use kvkeep_local_cache::LocalCache;
 use kvkeep_net::Threads;
+use kvkeep_node_server::ServedCache;
 use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
 use rustix::io::Errno;
 use tokio::{runtime::Handle, sync::oneshot, time};
@@ -42,7 +43,7 @@ pub(crate) struct Local {
 
 struct Shared {
     /// Empty until the folder has opened.
-    cache: OnceLock<LocalCache>,
+    cache: Arc<OnceLock<LocalCache>>,
     /// The tenant's latest purge, for a folder that opens only after it.
     purge: Mutex<Option<ExtentGeneration>>,
     waits: Waits,
@@ -54,7 +55,7 @@ impl Local {
     pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
         let most_readers = config.settings.streams;
         let shared =
-            Arc::new(Shared { cache: OnceLock::new(), purge: Mutex::default(), waits: Waits::default(), most_readers });
+            Arc::new(Shared { cache: Arc::default(), purge: Mutex::default(), waits: Waits::default(), most_readers });
         let local = Self {
             writer: Writer::start(shared.clone())?,
             readers: Threads::start("kvkeep-local", most_readers)?,
@@ -78,6 +79,10 @@ impl Local {
             }
         }
         Ok(Arc::new(local))
+    }
+
+    pub fn to_serve(&self) -> ServedCache {
+        ServedCache(self.shared.cache.clone())
     }
 
     /// A block of a load, with nothing asked about it yet.

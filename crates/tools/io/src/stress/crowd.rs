@@ -123,6 +123,7 @@ async fn load(lane: &mut Lane, number: u64, reads: &[Read], timeout: Duration) -
             call: number,
             bytes_ahead: block * read.identity.size,
             time_left_ms: timeout.as_millis() as u32,
+            may_refer: false,
             request: DataRequest::Read(*read),
         };
         lane.sender.send(&ToNode::Begin(begin)).await?;

@@ -1,0 +1,138 @@
+//! One read that a busy node has referred to peers. They are asked one at a time, and after them comes the node again.
+//!
+//! Nothing that a peer says or does reaches the masters or the caller's answer.
+
+use std::time::Duration;
+
+use kvkeep_protocol::{
+    Address, Identity, Time,
+    data::{Backlog, DataRequest, HolderNews, Refusal, TransferId},
+    limits::TRANSFER_TICK,
+    probe,
+};
+
+use crate::{Effect, Failure, context::Context, load::ON_TIME, slot::TIE_MILLIS, timing::Terms};
+
+/// A peer with reads says something at every tick, so it has missed at least one.
+const SILENT_AFTER: Duration = TRANSFER_TICK.saturating_mul(3);
+/// With less time than this left, a call could not wait for a silent peer and still read from the node.
+pub(crate) const LEAST_TIME: Duration = SILENT_AFTER.saturating_mul(2);
+
+pub(crate) struct Referral {
+    node: Address,
+    identity: Identity,
+    /// In the node's order.
+    untried: Vec<Address>,
+    /// Those that lack the object, or have failed.
+    gone: Vec<Address>,
+    asked: Option<Asked>,
+}
+
+struct Asked {
+    id: TransferId,
+    peer: Address,
+    give_up_at: Time,
+}
+
+impl Referral {
+    pub fn new(cx: &mut Context, node: Address, identity: Identity, peers: Vec<Address>) -> Self {
+        cx.peers.tidy(cx.now, &mut cx.transfers.nodes, &mut cx.effects);
+        for peer in &peers {
+            cx.peers.named(cx.now, peer, &mut cx.effects);
+        }
+        Self { node, identity, untried: peers, gone: Vec::new(), asked: None }
+    }
+
+    pub fn is_asking(&self, id: TransferId) -> bool {
+        self.asked.as_ref().is_some_and(|asked| asked.id == id)
+    }
+
+    /// The untried peer that should be quickest, with how long a read should wait there.
+    fn best_peer(&self, cx: &Context) -> Option<(usize, Duration)> {
+        let usable = self.untried.iter().enumerate().filter(|(_, peer)| cx.peers.is_usable(peer));
+        let waits = usable.map(|(place, peer)| (place, peer, cx.transfers.nodes.backlog(cx.now, peer)));
+        let best = waits.min_by_key(|(_, peer, wait)| (wait.as_millis() / TIE_MILLIS, !cx.peers.has_session(peer)));
+        best.map(|(place, _, wait)| (place, wait))
+    }
+
+    /// Starts a read from the next peer. If there is none, the caller goes back to the node.
+    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64)) -> bool {
+        let time_left = terms.deadline - cx.now;
+        let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {
+            probe::reached("client: went back from peers to the node");
+            self.tell_node(cx, Vec::new());
+            return false;
+        };
+        let peer = self.untried.remove(place);
+        // A peer is slow if it takes twice as long as the node would. Half of the call's time is kept for the node.
+        let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.identity.size);
+        let give_up_at = cx.now + (ON_TIME + 2 * at_node).min(time_left / 2);
+        cx.peers.asking(cx.now, &peer);
+        let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.identity));
+        self.asked = Some(Asked { id, peer, give_up_at });
+        true
+    }
+
+    /// The read from a peer has ended.
+    pub fn ended(&mut self, cx: &mut Context, result: Result<(), Failure>) {
+        let Some(Asked { peer, .. }) = self.asked.take() else { return };
+        match result {
+            Ok(()) => {
+                probe::reached("client: read from a peer");
+                cx.peers.served(&peer);
+                let holding = cx.peers.own_address.clone().into_iter().chain([peer]).collect();
+                self.tell_node(cx, holding);
+            }
+            Err(Failure::Refused(Refusal::Overloaded)) => {}
+            Err(Failure::Refused(Refusal::Absent)) => {
+                probe::reached("client: a peer lacked the object");
+                metrics::counter!("kvkeep_client_peer_misses_total").increment(1);
+                cx.peers.answered(&peer);
+                self.gone.push(peer);
+            }
+            Err(_) => {
+                cx.peers.failed(cx.now, &peer);
+                self.gone.push(peer);
+            }
+        }
+    }
+
+    /// The peer has said that the read must wait. Leaves it if another peer, or else the node, should be done sooner.
+    pub fn leave_if_busier(&mut self, cx: &mut Context, backlog: Backlog) -> bool {
+        let elsewhere = self.best_peer(cx).map_or(cx.transfers.nodes.backlog(cx.now, &self.node), |(_, wait)| wait);
+        let is_busier = backlog.is_worse_than(elsewhere);
+        if is_busier {
+            self.stop(cx);
+        }
+        is_busier
+    }
+
+    /// Leaves a peer that is silent or slow, and with it all the others, so that a read waits in vain only once.
+    pub fn leave_if_late(&mut self, cx: &mut Context) -> bool {
+        let Some(Asked { id, peer, give_up_at }) = &self.asked else { return false };
+        if cx.now < *give_up_at && cx.transfers.nodes.quiet_for(peer) < SILENT_AFTER {
+            return false;
+        }
+        // A read that still waits for its call's turn has not reached the peer.
+        if cx.transfers.is_running(*id) {
+            cx.peers.failed(cx.now, peer);
+            self.gone.push(peer.clone());
+        }
+        self.untried.clear();
+        self.stop(cx);
+        true
+    }
+
+    pub fn stop(&mut self, cx: &mut Context) {
+        if let Some(asked) = self.asked.take() {
+            cx.stop(asked.id);
+        }
+    }
+
+    fn tell_node(&mut self, cx: &mut Context, holding: Vec<Address>) {
+        let news = HolderNews { object: self.identity.object, holding, gone: std::mem::take(&mut self.gone) };
+        if !news.holding.is_empty() || !news.gone.is_empty() {
+            cx.effects.push(Effect::Tell(self.node.clone(), news));
+        }
+    }
+}

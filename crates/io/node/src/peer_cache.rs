@@ -1,0 +1,120 @@
+//! A worker's local cache, as a source of chunks for its tenant's other workers.
+//!
+//! The cache's folder may hang. So only threads of this module touch it, and a disk that the worker lends is not held up.
+
+use std::{
+    fmt, io,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use kvkeep_local_cache::{Hit, LocalCache};
+use kvkeep_net::Threads;
+use kvkeep_protocol::{Identity, Principal, chunk_count, data::Refusal, limits::MAX_OBJECT_BYTES};
+use tokio::runtime::Handle;
+
+use crate::{
+    buffer::Buffer,
+    ram_cache::{Held, Memory, Pending},
+    shared::Shared,
+    source::{Chunk, Source},
+};
+
+/// Serving is a favour, so it gets this many threads to read the folder, and as many to send. They move about 4 GB/s.
+pub(crate) const SERVING_THREADS: usize = 2;
+
+/// The local cache that a worker serves. It is empty until its folder has opened.
+#[derive(Clone)]
+pub struct ServedCache(pub Arc<OnceLock<LocalCache>>);
+
+impl fmt::Debug for ServedCache {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ServedCache(..)")
+    }
+}
+
+pub(crate) struct PeerCache {
+    cache: ServedCache,
+    readers: Threads,
+}
+
+impl PeerCache {
+    pub fn start(cache: ServedCache) -> io::Result<Self> {
+        Ok(Self { cache, readers: Threads::start("kvkeep-serve", SERVING_THREADS)? })
+    }
+}
+
+/// A peer's read of one object, which the cache may turn out not to hold.
+pub(crate) struct CachedReading {
+    shared: Arc<Shared>,
+    readers: Handle,
+    object: Arc<Object>,
+}
+
+/// All that the readers hold, so that one that hangs does not keep the server from stopping.
+struct Object {
+    cache: ServedCache,
+    identity: Identity,
+    hit: OnceLock<Option<Hit>>,
+}
+
+impl CachedReading {
+    /// Only the worker's own tenant may read. The cache's handle is that tenant's too, so it finds no other's objects.
+    pub fn begin(shared: &Arc<Shared>, peer: &Principal, identity: Identity) -> Result<Arc<Self>, Refusal> {
+        let is_own_tenant = matches!(peer, Principal::Tenant(_)) && *peer == shared.endpoint.role().principal();
+        let PeerCache { cache, readers } =
+            shared.peer_cache.as_ref().filter(|_| is_own_tenant).ok_or(Refusal::Absent)?;
+        if identity.size > MAX_OBJECT_BYTES {
+            return Err(Refusal::Malformed);
+        }
+        let object = Arc::new(Object { cache: cache.clone(), identity, hit: OnceLock::new() });
+        Ok(Arc::new(Self { shared: shared.clone(), readers: readers.handle().clone(), object }))
+    }
+
+    /// Looks the object up now, so that a read that is in vain does not wait for its turn.
+    pub fn if_absent(&self, then: impl FnOnce() + Send + 'static) {
+        let object = self.object.clone();
+        self.readers.spawn(async move {
+            if object.hit().is_none() {
+                then();
+            }
+        });
+    }
+}
+
+impl Object {
+    fn hit(&self) -> Option<&Hit> {
+        self.hit.get_or_init(|| self.cache.0.get()?.get(&self.identity)).as_ref()
+    }
+
+    /// An object that is damaged, or has been evicted since its lookup, fails its checksum and is absent.
+    fn read(&self, index: u32, mut buffer: Buffer) -> Result<Held, Refusal> {
+        let chunk = self.hit().and_then(|hit| hit.read_with_checksum(index, &mut buffer));
+        let (length, checksum) = chunk.map(|(stored, checksum)| (stored.len(), checksum)).ok_or(Refusal::Absent)?;
+        metrics::counter!("kvkeep_client_served_bytes_total").increment(length as u64);
+        Ok(Held { memory: Memory::Pooled(Arc::new(buffer), 0..length), checksum })
+    }
+}
+
+impl Source for CachedReading {
+    fn chunks(&self) -> u32 {
+        chunk_count(self.object.identity.size)
+    }
+
+    fn footprint(&self) -> u64 {
+        self.object.identity.size
+    }
+
+    fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
+        let reads: Vec<_> = span.map(|index| (index, self.shared.buffers.take(1), Pending::default())).collect();
+        let chunks = reads.iter().map(|(.., outcome)| Chunk::from(outcome.clone()).boxed()).collect();
+        let object = self.object.clone();
+        self.readers.spawn(async move {
+            for (index, buffer, outcome) in reads {
+                _ = outcome.set(buffer.and_then(|buffer| object.read(index, buffer)));
+            }
+        });
+        chunks
+    }
+}
