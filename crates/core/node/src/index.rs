@@ -35,7 +35,7 @@ pub(crate) struct Entry {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Slot {
+struct StoredSlot {
     generation: ExtentGeneration,
     tenant: TenantId,
     key: KeyDigest,
@@ -90,7 +90,7 @@ impl Entry {
                 *blocks = ((extent.offset / BLOCK_BYTES) as u32, (extent.length / BLOCK_BYTES) as u32);
             }
             let Identity { key, object, size } = self.identity;
-            let slot = Slot {
+            let slot = StoredSlot {
                 generation: self.generation,
                 tenant: self.tenant,
                 key,
@@ -109,7 +109,7 @@ impl Entry {
     }
 
     /// Joins the slots of one copy, in order. `None` if one is missing, or the result is not valid.
-    fn join(parts: &[(Slot, u32)], data: Extent) -> Option<Self> {
+    fn join(parts: &[(StoredSlot, u32)], data: Extent) -> Option<Self> {
         let first = &parts[0].0;
         let blocks = parts.iter().flat_map(|(slot, _)| slot.extents.iter().take_while(|(_, count)| *count > 0));
         let bytes = |blocks: u32| u64::from(blocks) * BLOCK_BYTES;
@@ -153,7 +153,7 @@ pub(crate) fn scan(
             let (checked, tail) = bytes.split_at(CHECKED_BYTES);
             if *bytes == CLEARED {
             } else if tail == checksum(superblock.namespace, checked) {
-                let part = [(borsh::from_slice::<Slot>(checked)?, number)];
+                let part = [(borsh::from_slice::<StoredSlot>(checked)?, number)];
                 match Entry::join(&part, data) {
                     Some(entry) => found(entry, [number].into()),
                     None => parts.extend(part),

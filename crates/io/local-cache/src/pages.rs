@@ -1,4 +1,7 @@
 //! Which pages of the data file are free.
+//!
+//! Each sharer replays the log by itself, and all must pick the same pages. So the masters' free map won't do here: to
+//! be fast among millions of holes, it passes over short ones in a way that depends on its history.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -10,11 +10,10 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use kvkeep_host::HUGE_PAGE_BYTES;
 use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
 use memmap2::{Advice, MmapMut, MmapRaw};
-
-use crate::huge_pages::HUGE_PAGE;
 
 /// The chunks in a large I/O. That is a megabyte, past which a drive gains nothing, and a core's cache still holds it.
 pub(crate) const SPAN: u32 = 4;
@@ -109,14 +108,14 @@ impl Pool {
 
 /// Whole huge pages that hold at least three pieces, so that little is left over.
 fn mapping_bytes(piece_bytes: usize) -> usize {
-    (3 * piece_bytes).next_multiple_of(HUGE_PAGE)
+    (3 * piece_bytes).next_multiple_of(HUGE_PAGE_BYTES)
 }
 
 fn cut_huge_pages(piece_bytes: usize) -> Option<Vec<Piece>> {
     // One page more leaves room to align the others. The rest is never touched.
     let bytes = mapping_bytes(piece_bytes);
-    let mapping = Arc::new(MmapRaw::from(MmapMut::map_anon(bytes + HUGE_PAGE).ok()?));
-    let first = mapping.as_ptr().align_offset(HUGE_PAGE);
+    let mapping = Arc::new(MmapRaw::from(MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).ok()?));
+    let first = mapping.as_ptr().align_offset(HUGE_PAGE_BYTES);
     // Otherwise an engine's fork would make the next write to each page copy it.
     mapping.advise(Advice::DontFork).ok()?;
     // Only a hint: small pages work too.

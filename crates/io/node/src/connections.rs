@@ -63,7 +63,7 @@ impl Connections {
                 Ok((socket, _)) => {
                     self.count.fetch_add(1, Relaxed);
                     // The socket leaves this thread's runtime for that of the thread that serves it.
-                    let (mut place, socket) = (Place(self.clone(), None), socket.into_std());
+                    let (mut place, socket) = (Admitted(self.clone(), None), socket.into_std());
                     threads.spawn(async move {
                         match async { serve(&mut place, socket?.try_into()?).await }.await {
                             Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -98,9 +98,9 @@ impl Connections {
 }
 
 /// One connection's place, and its session once it has joined one. The session ends with any of its lanes.
-struct Place(Arc<Connections>, Option<Arc<Session>>);
+struct Admitted(Arc<Connections>, Option<Arc<Session>>);
 
-impl Drop for Place {
+impl Drop for Admitted {
     fn drop(&mut self) {
         let connections = &self.0;
         connections.count.fetch_sub(1, Relaxed);
@@ -113,7 +113,7 @@ impl Drop for Place {
     }
 }
 
-async fn serve(Place(connections, joined): &mut Place, socket: TcpStream) -> Result<(), Error> {
+async fn serve(Admitted(connections, joined): &mut Admitted, socket: TcpStream) -> Result<(), Error> {
     let Connections { shared, turns, sessions, .. } = &**connections;
     let mut lane = Box::pin(shared.endpoint.accept_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;

@@ -13,9 +13,7 @@ use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 
-use crate::{
-    DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, huge_pages, system::random_id,
-};
+use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -257,8 +255,9 @@ impl Disk for Descriptor<'_> {
         if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size.saturating_sub(before) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        if rustix::fs::fstatfs(self.0)?.f_type == libc::TMPFS_MAGIC
-            && let Err(error) = huge_pages::allocate(self.0, size)
+        let mut huge_pages = 0..size / kvkeep_host::HUGE_PAGE_BYTES as u64;
+        if kvkeep_host::is_in_memory(self.0)
+            && let Err(error) = huge_pages.try_for_each(|page| kvkeep_host::make_huge_page(self.0, page))
         {
             tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }

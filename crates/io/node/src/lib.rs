@@ -14,7 +14,6 @@ mod disks;
 mod error;
 mod file;
 mod fork;
-mod huge_pages;
 mod lane;
 mod lane_threads;
 mod node;
