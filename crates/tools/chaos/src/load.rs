@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kvkeep::{Address, Client, Config, Disk, LocalCache};
-use kvkeep_cluster::{catch_interrupts, dump, interrupted};
+use kvkeep_cluster::{Driver, catch_interrupts, dump, interrupted, side_by_side};
 use kvkeep_net::{Admin, ConnectArgs};
 use kvkeep_units::{parse_duration, parse_size};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -80,21 +80,15 @@ pub fn run(args: &Args) -> Result<()> {
     let admin = args.dumps.then(|| args.connect.admin()).transpose()?;
     let recorder = Recorder::create(&args.out, args.evicting)?;
     let caller = |tenant: usize| Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, &recorder);
-    let (began, mut seeds) = (Instant::now(), SmallRng::seed_from_u64(args.seed.unwrap_or_else(now)));
-    let go_on = || began.elapsed() < args.duration && !interrupted();
+    let mut seeds = SmallRng::seed_from_u64(args.seed.unwrap_or_else(now));
     let chains = args.keys as usize / CHAIN;
-    thread::scope(|scope| {
-        let mut threads = Vec::from_iter(admin.map(|admin| scope.spawn(|| watch(admin, &recorder, go_on))));
-        for tenant in (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads)) {
-            let (caller, rng) = (caller(tenant), SmallRng::from_rng(&mut seeds));
-            threads.push(scope.spawn(move || work(caller, chains, rng, go_on)));
-        }
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a load thread panicked"))
-    })?;
+    let tenants = (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads));
+    let workers = tenants.map(|tenant| (caller(tenant), Vec::new(), SmallRng::from_rng(&mut seeds)));
+    let driver = Driver::default();
+    let call = || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, chains, rng));
+    let watch = || driver.repeat(admin, |admin| watch(admin, &recorder));
     // With no threads, it only lends its disk.
-    while go_on() {
-        thread::sleep(Duration::from_millis(10));
-    }
+    driver.during(|| side_by_side(call, watch).map(drop), || Ok(driver.sleep_until(args.duration)))?;
     match args.read_back {
         Some(patience) => read_back((0..clients.len()).map(caller).collect(), chains, patience),
         None => Ok(()),
@@ -114,58 +108,53 @@ fn connect(args: &Args, tenant: usize) -> Result<Client> {
     Ok(Client::new(config)?)
 }
 
-fn work(mut caller: Caller, chains: usize, mut rng: SmallRng, go_on: impl Fn() -> bool) -> Result<()> {
-    let mut held: Vec<Located> = Vec::new();
-    while go_on() {
-        // A few chains are fought over, and most lie undisturbed through many faults.
-        let head = (rng.random::<f64>().powi(4) * chains as f64) as usize * CHAIN;
-        let start = head + rng.random_range(0..CHAIN);
-        let (some, prefix) = (start..rng.random_range(start..head + CHAIN) + 1, head..start + 1);
-        // Short deadlines end calls at every stage, and keep load on the cluster while it is in trouble.
-        caller.set_timeout(match rng.random_range(0..10) {
-            0 => Duration::from_micros(rng.random_range(100..3000)),
-            1 => TIMEOUT,
-            _ => Duration::from_millis(100),
-        });
-        match rng.random_range(0..100) {
-            kind @ 0..25 => {
-                let call = if kind < 12 { Call::PutMany } else { Call::SavePrefix };
-                let copies = if rng.random_ratio(1, 3) { 2 } else { 1 };
-                let ttl_s = if rng.random_ratio(1, 8) { [1, 2, 3, u8::MAX][rng.random_range(0..4)] } else { 0 };
-                for key in caller.put(call, some, copies, ttl_s)? {
-                    // Tells the checker which disks hold it.
-                    let Some(located) = caller.locate(key)? else { continue };
-                    caller.read_into(&located)?;
-                    held.push(located);
-                    if held.len() > HELD {
-                        held.swap_remove(rng.random_range(0..HELD));
-                    }
+fn call_once(caller: &mut Caller, held: &mut Vec<Located>, chains: usize, rng: &mut SmallRng) -> Result<()> {
+    // A few chains are fought over, and most lie undisturbed through many faults.
+    let head = (rng.random::<f64>().powi(4) * chains as f64) as usize * CHAIN;
+    let start = head + rng.random_range(0..CHAIN);
+    let (some, prefix) = (start..rng.random_range(start..head + CHAIN) + 1, head..start + 1);
+    // Short deadlines end calls at every stage, and keep load on the cluster while it is in trouble.
+    caller.set_timeout(match rng.random_range(0..10) {
+        0 => Duration::from_micros(rng.random_range(100..3000)),
+        1 => TIMEOUT,
+        _ => Duration::from_millis(100),
+    });
+    match rng.random_range(0..100) {
+        kind @ 0..25 => {
+            let call = if kind < 12 { Call::PutMany } else { Call::SavePrefix };
+            let copies = if rng.random_ratio(1, 3) { 2 } else { 1 };
+            let ttl_s = if rng.random_ratio(1, 8) { [1, 2, 3, u8::MAX][rng.random_range(0..4)] } else { 0 };
+            for key in caller.put(call, some, copies, ttl_s)? {
+                // Tells the checker which disks hold it.
+                let Some(located) = caller.locate(key)? else { continue };
+                caller.read_into(&located)?;
+                held.push(located);
+                if held.len() > HELD {
+                    held.swap_remove(rng.random_range(0..HELD));
                 }
             }
-            25..37 if head < chains * CHAIN / 2 => caller.remove(some)?,
-            25..60 => drop(caller.read(Call::GetManyInto, some)?),
-            60..78 => drop(caller.read(Call::LoadPrefix, prefix)?),
-            78..83 => drop(caller.read(Call::MatchPrefix, prefix)?),
-            83..88 => drop(caller.read(Call::Exists, some)?),
-            88..98 if !held.is_empty() => caller.read_into(&held[rng.random_range(0..held.len())])?,
-            _ => thread::sleep(Duration::from_millis(rng.random_range(0..40))),
         }
+        25..37 if head < chains * CHAIN / 2 => caller.remove(some)?,
+        25..60 => drop(caller.read(Call::GetManyInto, some)?),
+        60..78 => drop(caller.read(Call::LoadPrefix, prefix)?),
+        78..83 => drop(caller.read(Call::MatchPrefix, prefix)?),
+        83..88 => drop(caller.read(Call::Exists, some)?),
+        88..98 if !held.is_empty() => caller.read_into(&held[rng.random_range(0..held.len())])?,
+        _ => thread::sleep(Duration::from_millis(rng.random_range(0..40))),
     }
     Ok(())
 }
 
-/// Records dumps and the primary's totals, whenever there is a primary to ask.
-pub(crate) fn watch(mut admin: Admin, recorder: &Recorder, go_on: impl Fn() -> bool) -> Result<()> {
-    while go_on() {
-        if let Ok(extents) = dump(&mut admin, WATCH_PERIOD) {
-            recorder.record(&Event::Dump { at: now(), extents })?;
-        }
-        if let Ok(status) = admin.status(WATCH_PERIOD) {
-            let (evicted, corrupt) = (status.totals.evicted, status.totals.corrupt);
-            recorder.record(&Event::Totals { at: now(), evicted, corrupt })?;
-        }
-        thread::sleep(WATCH_PERIOD);
+/// Records a dump and the primary's totals, if there is a primary to ask, and then pauses.
+pub(crate) fn watch(admin: &mut Admin, recorder: &Recorder) -> Result<()> {
+    if let Ok(extents) = dump(admin, WATCH_PERIOD) {
+        recorder.record(&Event::Dump { at: now(), extents })?;
     }
+    if let Ok(status) = admin.status(WATCH_PERIOD) {
+        let (evicted, corrupt) = (status.totals.evicted, status.totals.corrupt);
+        recorder.record(&Event::Totals { at: now(), evicted, corrupt })?;
+    }
+    thread::sleep(WATCH_PERIOD);
     Ok(())
 }
 

@@ -5,13 +5,12 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use kvkeep_cluster::{PATIENCE, catch_interrupts, interrupted, program, spawn_tied};
+use kvkeep_cluster::{Driver, PATIENCE, catch_interrupts, interrupted, program, spawn_tied};
 use kvkeep_protocol::admin::AdminRequest;
 use kvkeep_units::parse_duration;
 
@@ -83,16 +82,15 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
     let mut stage =
         Stage::start(args.masters.into(), disk_size, args.dir.as_deref(), seed, args.faketime.as_deref(), &load_args)?;
-    let (admin, over) = (stage.cluster.admin()?, AtomicBool::new(false));
-    let outcome = thread::scope(|scope| {
-        let watcher = scope.spawn(|| load::watch(admin, &recorder, || !over.load(Relaxed)));
-        let (began, mut faults, mut outcome) = (Instant::now(), Faults::new(&mut stage, &recorder, seed), Ok(()));
-        while outcome.is_ok() && began.elapsed() < args.duration && !interrupted() {
-            outcome = if args.turn_back { faults.round_of_turning_back() } else { faults.round() };
+    let admin = stage.cluster.admin()?;
+    let driver = Driver::default();
+    let watch = || driver.repeat([admin], |admin| load::watch(admin, &recorder));
+    let outcome = driver.during(watch, || {
+        let mut faults = Faults::new(&mut stage, &recorder, seed);
+        while driver.now() < args.duration && !interrupted() {
+            if args.turn_back { faults.round_of_turning_back() } else { faults.round() }?;
         }
-        let outcome = outcome.and_then(|()| read_back(&mut stage, &load_args));
-        over.store(true, Relaxed);
-        outcome.and(watcher.join().expect("the watcher panicked"))
+        read_back(&mut stage, &load_args)
     });
     ensure!(!interrupted(), "interrupted");
     for index in stage.everyone() {

@@ -6,14 +6,14 @@ use std::{
     collections::VecDeque,
     fmt,
     path::PathBuf,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use kvkeep::{Client, Config, Location, Status};
-use kvkeep_cluster::{Cluster, MARKER, Spec, catch_interrupts, interrupted, overlaps};
+use kvkeep_cluster::{Cluster, Driver, MARKER, Spec, catch_interrupts, interrupted, overlaps, side_by_side};
 use kvkeep_protocol::{admin::ClusterStatus, footprint};
 use kvkeep_units::parse_duration;
 use serde::Serialize;
@@ -75,7 +75,6 @@ struct Race {
     saved: AtomicU64,
     /// The number of a put that was saved lately.
     recent: AtomicU64,
-    over: AtomicBool,
     counts: Counts,
 }
 
@@ -88,40 +87,46 @@ struct Held {
     misses: u32,
 }
 
+struct Reader<'a> {
+    client: &'a Client,
+    held: VecDeque<Held>,
+    turn: u64,
+}
+
+impl<'a> Reader<'a> {
+    fn new(client: &'a Client) -> Self {
+        Self { client, held: VecDeque::new(), turn: 0 }
+    }
+}
+
 fn key(put: u64) -> String {
     format!("race-{}", put % KEYS)
 }
 
 impl Race {
     fn write(&self, client: &Client) -> Result<()> {
-        while !self.over.load(SeqCst) {
-            let first = self.issued.fetch_add(BATCH, SeqCst);
-            let keys: Vec<_> = (first..first + BATCH).map(key).collect();
-            let bodies: Vec<_> =
-                keys.iter().zip(first..).map(|(key, put)| body::make(key, put, OBJECT_BYTES)).collect();
-            let answers = client.put_many(&keys, &bodies)?;
-            self.saved.fetch_add(answers.iter().filter(|answer| answer.status == Status::Saved).count() as u64, SeqCst);
-            self.recent.store(first, SeqCst);
-        }
+        let first = self.issued.fetch_add(BATCH, SeqCst);
+        let keys: Vec<_> = (first..first + BATCH).map(key).collect();
+        let bodies: Vec<_> = keys.iter().zip(first..).map(|(key, put)| body::make(key, put, OBJECT_BYTES)).collect();
+        let answers = client.put_many(&keys, &bodies)?;
+        self.saved.fetch_add(answers.iter().filter(|answer| answer.status == Status::Saved).count() as u64, SeqCst);
+        self.recent.store(first, SeqCst);
         Ok(())
     }
 
-    fn read(&self, client: &Client) -> Result<()> {
-        let (mut held, mut turn) = (VecDeque::<Held>::new(), 0);
-        while !self.over.load(SeqCst) {
-            turn += 1;
-            if held.len() < HELD {
-                let key = key(self.recent.load(SeqCst) + turn % BATCH);
-                if let Some(location) = client.locate(&key)? {
-                    let issued = self.issued.load(SeqCst);
-                    held.push_back(Held { key, location, issued, version: None, misses: 0 });
-                }
+    fn read(&self, Reader { client, held, turn }: &mut Reader) -> Result<()> {
+        *turn += 1;
+        if held.len() < HELD {
+            let key = key(self.recent.load(SeqCst) + *turn % BATCH);
+            if let Some(location) = client.locate(&key)? {
+                let issued = self.issued.load(SeqCst);
+                held.push_back(Held { key, location, issued, version: None, misses: 0 });
             }
-            for _ in 0..READS_PER_LOOKUP {
-                let Some(mut next) = held.pop_front() else { break };
-                self.read_held(client, &mut next)?;
-                held.extend((next.misses < STALE_READS).then_some(next));
-            }
+        }
+        for _ in 0..READS_PER_LOOKUP {
+            let Some(mut next) = held.pop_front() else { break };
+            self.read_held(client, &mut next)?;
+            held.extend((next.misses < STALE_READS).then_some(next));
         }
         Ok(())
     }
@@ -181,13 +186,10 @@ pub fn run(args: &Args) -> Result<Report> {
     let clients: Vec<_> =
         (0..u16::from(args.writers) + u16::from(args.readers)).map(connect).collect::<Result<_, _>>()?;
     let ((writers, readers), race) = (clients.split_at(args.writers.into()), Race::default());
-    let rates = thread::scope(|scope| {
-        let writers = writers.iter().map(|client| scope.spawn(|| race.write(client)));
-        let threads: Vec<_> = writers.chain(readers.iter().map(|client| scope.spawn(|| race.read(client)))).collect();
-        let rates = race.conduct(&mut cluster, seconds);
-        race.over.store(true, SeqCst);
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a racer panicked")).and(rates)
-    })?;
+    let driver = Driver::default();
+    let write = || driver.repeat(writers, |client| race.write(client));
+    let read = || driver.repeat(readers.iter().map(Reader::new), |reader| race.read(reader));
+    let rates = driver.during(|| side_by_side(write, read).map(drop), || race.conduct(&mut cluster, seconds))?;
     cluster.check_alive()?;
     let disks = cluster.wait_for("a primary", |_| true)?.namespaces;
     let reuses = rates.iter().sum();

@@ -15,6 +15,7 @@
 mod bodies;
 mod cluster;
 mod deployment;
+mod driver;
 mod files;
 mod interrupt;
 mod master_folder;
@@ -33,6 +34,7 @@ mod watch;
 pub use bodies::{Bodies, BodyKind};
 pub use cluster::{Cluster, Spec};
 pub use deployment::{Deployment, OnMachine, Worker, parse_speed};
+pub use driver::{Driver, in_parallel, side_by_side};
 pub use files::{copy_data, damage};
 pub use interrupt::{catch_interrupts, interrupted, rest};
 pub use master_folder::Snapshots;

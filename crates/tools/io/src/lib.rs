@@ -11,7 +11,6 @@ mod workload;
 use std::{
     io::{Write, stdout},
     path::PathBuf,
-    thread,
     time::Duration,
 };
 
@@ -173,15 +172,4 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (wrong, failed) = (report.wrong_bytes(), report.failed());
     ensure!(wrong == 0 && failed == 0, "{wrong} bytes were wrong, and {failed} puts or gets did not succeed");
     Ok(())
-}
-
-/// Gives each item a thread.
-fn in_parallel<I: Send, T: Send>(
-    items: impl IntoIterator<Item = I>,
-    work: impl Fn(I) -> anyhow::Result<T> + Sync,
-) -> anyhow::Result<Vec<T>> {
-    thread::scope(|scope| {
-        let running: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        running.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
-    })
 }

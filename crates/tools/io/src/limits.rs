@@ -9,13 +9,13 @@ use std::{
 };
 
 use anyhow::Context;
-use kvkeep_cluster::{Network, Value, usage::cpu_seconds};
+use kvkeep_cluster::{Network, Value, in_parallel, usage::cpu_seconds};
 use kvkeep_protocol::limits::CHUNK_BYTES;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, OFlags};
 use serde::Serialize;
 
-use crate::{in_parallel, tcp};
+use crate::tcp;
 
 pub const TCP_STREAMS: usize = 16;
 const TCP_TIME: Duration = Duration::from_secs(2);

@@ -48,17 +48,3 @@ impl Sustained {
         Ok(rates.zip(0..).map(move |(rate, number)| Spell { start: start + (length + REST) * number, length, rate }))
     }
 }
-
-impl Spell {
-    /// When each of one client's batches is due: at a random instant of its own interval, so clients are not in step.
-    pub fn arrivals(self, batch_bytes: usize, clients: usize) -> impl Iterator<Item = Instant> {
-        let interval = (self.rate > 0).then(|| (batch_bytes * clients) as f64 / self.rate as f64);
-        let due = move |number: u32| match interval {
-            Some(seconds) => {
-                self.start + Duration::from_secs_f64(seconds * (f64::from(number) + rand::random::<f64>()))
-            }
-            None => self.start.max(Instant::now()),
-        };
-        (0..).map(due).take_while(move |due| *due < self.start + self.length)
-    }
-}

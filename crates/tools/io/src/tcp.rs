@@ -9,12 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use kvkeep_cluster::Network;
+use kvkeep_cluster::{Network, in_parallel};
 use kvkeep_protocol::limits::CHUNK_BYTES;
 use kvkeep_units::parse_duration;
 use socket2::SockRef;
-
-use crate::in_parallel;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {

@@ -7,11 +7,11 @@ use std::{
 
 use anyhow::ensure;
 use kvkeep::{Answer, Config, Status};
-use kvkeep_cluster::{Bodies, Cluster, Value, Worker, usage::Cost};
+use kvkeep_cluster::{Bodies, Cluster, Driver, Value, Worker, in_parallel, usage::Cost};
 use memmap2::{Advice, MmapMut};
 
 use crate::{
-    Args, in_parallel,
+    Args,
     report::{Operation, Round, Row},
     sustained::Spell,
 };
@@ -90,9 +90,13 @@ impl<'a> Workload<'a> {
     pub fn sustain(&mut self, spell: Spell, clients: usize) -> anyhow::Result<Row> {
         let (size, batch, keys) = (self.size, self.batch, self.keys(0..self.objects));
         let before = Cost::so_far(self.cluster)?;
-        let rounds = in_parallel(&mut self.lanes[..clients], |lane| {
-            lane.sustain(spell.arrivals(batch * size, clients), &keys, size, batch)
+        let driver = Driver::starting_at(spell.start);
+        let batches_per_s = (spell.rate > 0).then(|| spell.rate as f64 / (batch * size) as f64);
+        let schedule = driver.arrivals(batches_per_s, spell.length).map(|due| (due, ()));
+        let rounds = driver.play(&mut self.lanes[..clients], schedule, |lane, due, ()| {
+            lane.get_some(spell.start + due, &keys, size, batch)
         })?;
+        ensure!(!kvkeep_cluster::interrupted(), "interrupted");
         let seconds = spell.start.elapsed().max(spell.length).as_secs_f64();
         let mut all = Round { seconds, cost: Cost::so_far(self.cluster)?.since(before), ..Round::default() };
         for round in rounds {
@@ -171,26 +175,15 @@ impl Lane<'_> {
         Ok(latencies)
     }
 
-    /// Gets a run of keys at each arrival.
-    fn sustain(
-        &mut self,
-        arrivals: impl Iterator<Item = Instant>,
-        keys: &[String],
-        size: usize,
-        batch: usize,
-    ) -> anyhow::Result<Round> {
-        let mut round = Round::default();
-        for due in arrivals {
-            kvkeep_cluster::rest(due.saturating_duration_since(Instant::now()))?;
-            self.keys = keys[rand::random_range(0..=keys.len() - batch)..][..batch].to_vec();
-            self.answers.clear();
-            self.transfer(Operation::Get, size, batch)?;
-            round.latencies.push(due.elapsed());
-            round.wrong_bytes += self.wrong_bytes(size);
-            round.bytes += (self.answers.iter().filter(|one| succeeded(one)).count() * size) as u64;
-            round.failures.extend(self.answers.iter().filter(|one| !succeeded(one)));
-        }
-        Ok(round)
+    /// Gets one batch of neighbouring keys.
+    fn get_some(&mut self, due: Instant, keys: &[String], size: usize, batch: usize) -> anyhow::Result<Round> {
+        self.keys = keys[rand::random_range(0..=keys.len() - batch)..][..batch].to_vec();
+        self.answers.clear();
+        self.transfer(Operation::Get, size, batch)?;
+        let latencies = vec![due.elapsed()];
+        let (hits, failures): (Vec<Answer>, _) = self.answers.iter().partition(|one| succeeded(one));
+        let bytes = (hits.len() * size) as u64;
+        Ok(Round { latencies, bytes, failures, wrong_bytes: self.wrong_bytes(size), ..Round::default() })
     }
 
     fn wrong_bytes(&self, size: usize) -> u64 {

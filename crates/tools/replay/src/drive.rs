@@ -3,23 +3,20 @@
 //! Invariant: the schedule never waits for the cluster. A request is due when the traffic says, whatever came before.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    thread,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use kvkeep::Status;
-use kvkeep_cluster::{Bodies, Value, interrupted};
+use kvkeep_cluster::{Bodies, Driver, Value, interrupted, side_by_side};
 use kvkeep_traffic::Request;
 
 use crate::{Args, buffers::Pool, score::Outcome, store::Store, worker_fault::Clients};
 
 /// Lets the workers' threads start before the first request is due.
 const LEAD_IN: Duration = Duration::from_millis(200);
-/// The longest sleep between two looks at whether the replay has been called off.
-const NAP: Duration = Duration::from_millis(200);
 /// Few beside the sessions in progress, so that a session's turn seldom overtakes the one before.
 const PREFILL_WORKERS: usize = 8;
 
@@ -31,14 +28,20 @@ pub struct Replay<'a> {
     /// Part of every key, so that nothing which an earlier run left can hit.
     run: u64,
     saving_bytes: AtomicUsize,
-    failed: AtomicBool,
-    start: Instant,
+    pub driver: Driver,
 }
 
 impl<'a> Replay<'a> {
     pub fn new(args: &'a Args, clients: &'a Clients, pool: Pool<'a>, bodies: &'a Bodies) -> Self {
-        let (saving_bytes, failed) = Default::default();
-        Self { args, clients, pool, bodies, run: rand::random(), saving_bytes, failed, start: Instant::now() }
+        Self {
+            args,
+            clients,
+            pool,
+            bodies,
+            run: rand::random(),
+            saving_bytes: AtomicUsize::new(0),
+            driver: Driver::default(),
+        }
     }
 
     /// Serves the requests back to back.
@@ -53,7 +56,7 @@ impl<'a> Replay<'a> {
 
     /// Starts the clock again.
     pub fn wind(&mut self) {
-        self.start = Instant::now() + LEAD_IN;
+        self.driver = Driver::starting_at(Instant::now() + LEAD_IN);
     }
 
     /// One outcome for each request, in order, and the result of what this thread did meanwhile.
@@ -66,56 +69,15 @@ impl<'a> Replay<'a> {
     ) -> anyhow::Result<(Vec<Outcome>, T)> {
         let progress = ProgressBar::new(requests.len() as u64).with_prefix(label.to_owned());
         progress.set_style(ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} requests")?);
-        let (mut outcomes, next) = (vec![Outcome::default(); requests.len()], AtomicUsize::new(0));
-        let result = thread::scope(|scope| {
-            let work = || self.work(requests, &next, &progress).inspect_err(|_| self.failed.store(true, Relaxed));
-            let workers: Vec<_> = (0..workers).map(|_| scope.spawn(work)).collect();
-            let result = meanwhile();
-            for worker in workers {
-                for (index, outcome) in worker.join().expect("a worker panicked")? {
-                    outcomes[index] = outcome;
-                }
-            }
-            result
-        });
+        let schedule = requests.iter().enumerate().map(|(index, request)| (request.at, (index, request)));
+        let serve = |_: &mut usize, _, (index, request): (usize, &Request)| {
+            let client = self.clients.pick(if self.args.affinity { request.session as usize } else { index });
+            self.serve(request, client).inspect(|_| progress.inc(1))
+        };
+        let results = side_by_side(|| self.driver.play(0..workers, schedule, serve), meanwhile);
         progress.finish_and_clear();
         ensure!(!interrupted(), "interrupted");
-        Ok((outcomes, result?))
-    }
-
-    pub fn now(&self) -> Duration {
-        self.start.elapsed()
-    }
-
-    /// False if the replay was called off.
-    pub fn sleep_until(&self, at: Duration) -> bool {
-        while !interrupted() && !self.failed.load(Relaxed) {
-            match (self.start + at).checked_duration_since(Instant::now()) {
-                Some(left) => thread::sleep(left.min(NAP)),
-                None => return true,
-            }
-        }
-        false
-    }
-
-    fn work(
-        &self,
-        requests: &[Request],
-        next: &AtomicUsize,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<Vec<(usize, Outcome)>> {
-        let mut done = Vec::new();
-        loop {
-            let index = next.fetch_add(1, Relaxed);
-            match requests.get(index) {
-                Some(request) if self.sleep_until(request.at) => {
-                    let client = self.clients.pick(if self.args.affinity { request.session as usize } else { index });
-                    done.push((index, self.serve(request, client)?));
-                    progress.inc(1);
-                }
-                _ => return Ok(done),
-            }
-        }
+        results
     }
 
     fn serve(&self, request: &Request, store: &dyn Store) -> anyhow::Result<Outcome> {
@@ -125,7 +87,7 @@ impl<'a> Replay<'a> {
         let mut buffers = self.pool.take(&sizes);
         let mut outcome = Outcome {
             due: request.at,
-            load_began: self.now(),
+            load_began: self.driver.now(),
             blocks: keys.len() as u64,
             bytes: sizes.iter().sum::<usize>() as u64,
             ..Outcome::default()
@@ -133,7 +95,7 @@ impl<'a> Replay<'a> {
 
         let loaded = store.load(&keys, &mut buffers)?;
         let hits = loaded.hits;
-        outcome.load_ended = loaded.ended.saturating_duration_since(self.start);
+        outcome.load_ended = loaded.ended.saturating_duration_since(self.driver.start());
         (outcome.cut_short, outcome.needed_victim) = (loaded.cut_short, loaded.needed_victim);
         outcome.hit_blocks = hits as u64;
         for (key, buffer) in keys.iter().zip(&buffers[..hits]) {
@@ -152,10 +114,10 @@ impl<'a> Replay<'a> {
                 .iter()
                 .zip(buffers.iter_mut())
                 .for_each(|(key, buffer)| self.bodies.fill(Value::new(key, 0), buffer));
-            self.sleep_until(outcome.load_ended + self.args.time_to_compute(unsaved));
-            outcome.save_began = self.now();
+            self.driver.sleep_until(outcome.load_ended + self.args.time_to_compute(unsaved));
+            outcome.save_began = self.driver.now();
             let statuses = store.save(&keys, &buffers)?;
-            outcome.save_ended = self.now();
+            outcome.save_ended = self.driver.now();
             for (status, &size) in statuses.into_iter().zip(&sizes[hits..]) {
                 let saved = u64::from(status == Status::Saved);
                 outcome.saved_blocks += saved;

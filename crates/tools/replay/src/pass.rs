@@ -80,24 +80,24 @@ pub fn measure(
     let (first, last) = (requests[warmup].at, requests[requests.len() - 1].at);
     let mut links_before = None;
     let (later, (cost, struck)) = replay.play(timed, args.workers.into(), label, || {
-        replay.sleep_until(first);
+        replay.driver.sleep_until(first);
         let cost = Cost::so_far(cluster.as_ref())?;
         links_before = network.as_ref().map(Reading::take).transpose()?;
         if let Some((worker_fault, network)) = args.worker_fault.zip(network.as_ref()) {
-            ensure!(replay.sleep_until(first + (last - first) / 4), "interrupted");
+            ensure!(replay.driver.sleep_until(first + (last - first) / 4), "interrupted");
             clients.strike(worker_fault, network)?;
         }
         let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
-        ensure!(replay.sleep_until((first + last) / 2), "interrupted");
-        let mut sent = replay.now();
+        ensure!(replay.driver.sleep_until((first + last) / 2), "interrupted");
+        let mut sent = replay.driver.now();
         if let Some(peer) = &mut peer {
             peer.strike(fault)?;
         } else {
             let victim = fault.victim(cluster)?;
-            sent = replay.now();
+            sent = replay.driver.now();
             fault.strike(victim, args.slow_bandwidth)?;
         }
-        Ok((cost, Some((sent, replay.now()))))
+        Ok((cost, Some((sent, replay.driver.now()))))
     })?;
     outcomes.extend(later);
     let cost = Cost::so_far(cluster.as_ref())?.since(cost);

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
     time::Duration,
@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use kvkeep::{Answer, Client, Status};
+use kvkeep_cluster::Driver;
 
 use super::{KB, Objects, Rig, count, eventually};
 
@@ -19,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 struct Shared {
-    stop: AtomicBool,
+    driver: Driver,
     next: AtomicUsize,
     saved: Mutex<Vec<usize>>,
     hits: AtomicUsize,
@@ -31,7 +32,8 @@ struct Shared {
 pub struct Load {
     series: Objects,
     shared: Arc<Shared>,
-    threads: Vec<JoinHandle<Result<()>>>,
+    /// Taken at the end.
+    thread: Option<JoinHandle<Result<()>>>,
 }
 
 impl Load {
@@ -44,12 +46,11 @@ impl Load {
         static LOADS: AtomicUsize = AtomicUsize::new(0);
         let series = Objects::new(&format!("load{}", LOADS.fetch_add(1, Relaxed)), 0, &[KB, 5 * KB, 12 * KB]);
         let shared = Arc::<Shared>::default();
-        let spawn = |_| {
-            let (client, series, shared) = (client.clone(), series.clone(), shared.clone());
-            thread::spawn(move || work(&client, &series, &shared))
-        };
-        let threads = (0..WRITERS).map(spawn).collect();
-        let load = Self { series, shared, threads };
+        let thread = thread::spawn({
+            let (series, shared) = (series.clone(), shared.clone());
+            move || shared.driver.repeat(0..WRITERS, |_| put_and_get(&client, &series, &shared))
+        });
+        let load = Self { series, shared, thread: Some(thread) };
         load.goes_on()?;
         Ok(load)
     }
@@ -59,7 +60,7 @@ impl Load {
         let done = || (self.shared.saved.lock().unwrap().len(), self.shared.hits.load(Relaxed));
         let (saved, hits) = done();
         eventually("the load to go on", || {
-            let failed = self.threads.iter().any(JoinHandle::is_finished);
+            let failed = self.thread.iter().any(JoinHandle::is_finished);
             Ok(failed || done().0 > saved + WRITERS && done().1 > hits + WRITERS)
         })
         .with_context(|| format!("the last put and gets: {:?}", self.shared.last_answers.lock().unwrap()))
@@ -68,8 +69,8 @@ impl Load {
     /// For faults that lose objects: the load goes on, and no byte was wrong. Gives the acknowledged objects.
     pub fn end(mut self) -> Result<Objects> {
         self.goes_on()?;
-        self.shared.stop.store(true, Relaxed);
-        self.threads.drain(..).try_for_each(|thread| thread.join().unwrap())?;
+        self.shared.driver.stop();
+        self.thread.take().unwrap().join().unwrap()?;
         Ok(self.series.numbered(self.shared.saved.lock().unwrap().clone()))
     }
 
@@ -85,25 +86,23 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.shared.stop.store(true, Relaxed);
+        self.shared.driver.stop();
     }
 }
 
-fn work(client: &Client, series: &Objects, shared: &Shared) -> Result<()> {
-    while !shared.stop.load(Relaxed) {
-        let number = shared.next.fetch_add(1, Relaxed);
-        let put = series.numbered([number]).try_put(client)?;
-        let saved = put[0].status == Status::Saved;
-        let mut all = shared.saved.lock().unwrap();
-        all.extend(saved.then_some(number));
-        // The newest object, which a failover is likeliest to lose, and an older one.
-        let chosen: Vec<_> = all.last().into_iter().chain(all.get(number * 7919 % all.len().max(1))).copied().collect();
-        drop(all);
-        let answers = series.numbered(chosen).try_get(client)?;
-        shared.hits.fetch_add(count(&answers, Status::Hit).min(1), Relaxed);
-        shared.misses.fetch_add(count(&answers, Status::Miss), Relaxed);
-        *shared.last_answers.lock().unwrap() = [put, answers].concat();
-        thread::sleep(PAUSE);
-    }
+fn put_and_get(client: &Client, series: &Objects, shared: &Shared) -> Result<()> {
+    let number = shared.next.fetch_add(1, Relaxed);
+    let put = series.numbered([number]).try_put(client)?;
+    let saved = put[0].status == Status::Saved;
+    let mut all = shared.saved.lock().unwrap();
+    all.extend(saved.then_some(number));
+    // The newest object, which a failover is likeliest to lose, and an older one.
+    let chosen: Vec<_> = all.last().into_iter().chain(all.get(number * 7919 % all.len().max(1))).copied().collect();
+    drop(all);
+    let answers = series.numbered(chosen).try_get(client)?;
+    shared.hits.fetch_add(count(&answers, Status::Hit).min(1), Relaxed);
+    shared.misses.fetch_add(count(&answers, Status::Miss), Relaxed);
+    *shared.last_answers.lock().unwrap() = [put, answers].concat();
+    thread::sleep(PAUSE);
     Ok(())
 }

@@ -6,11 +6,9 @@ mod load;
 mod relay;
 mod rig;
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    thread,
-    time::Duration,
-};
+use std::{mem, time::Duration};
+
+use kvkeep_cluster::Driver;
 
 pub use crate::common::{Ran, command, kvkeep, metric};
 pub use anyhow::Result;
@@ -38,12 +36,8 @@ pub fn beside<T>(
     repeat: impl Fn(usize, usize) -> Result<()> + Sync,
     work: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let (done, repeat) = (&AtomicBool::new(false), &repeat);
-    thread::scope(|scope| {
-        let run = |number| move || (0..).take_while(|_| !done.load(Relaxed)).try_for_each(|turn| repeat(number, turn));
-        let threads: Vec<_> = (0..threads).map(|number| scope.spawn(run(number))).collect();
-        let result = work();
-        done.store(true, Relaxed);
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap()).and(result)
-    })
+    let driver = Driver::default();
+    let callers = (0..threads).map(|number| (number, 0));
+    let step = |(number, turn): &mut (usize, usize)| repeat(*number, mem::replace(turn, *turn + 1));
+    driver.during(|| driver.repeat(callers, step), work)
 }

@@ -2,20 +2,18 @@
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use kvkeep::{Answer, Status};
-use kvkeep_cluster::{Worker, interrupted, rest, usage::Cost};
+use kvkeep_cluster::{Driver, Worker, interrupted, rest, side_by_side, usage::Cost};
 use serde_json::json;
 
 use super::{
     Args, percentile_ms,
     stage::{Stage, TENANTS},
 };
-use crate::in_parallel;
 
 /// Saves take their prefixes from here on, past any that was stored.
 static FRESH: AtomicU64 = AtomicU64::new(1 << 32);
@@ -70,7 +68,6 @@ pub fn share_on_time(args: &Args, done: &[Done]) -> f64 {
 
 impl Traffic<'_> {
     fn call(&self, stage: &Stage, number: usize, due: Instant) -> Result<Done> {
-        ensure!(!interrupted(), "interrupted");
         let client = self.workers[number % self.workers.len()].client()?;
         let mut prefix = rand::random_range(0..self.prefixes).into();
         let (usable_blocks, ended) = match self.call {
@@ -92,31 +89,18 @@ impl Traffic<'_> {
         let in_flight = |rate: f64| (rate * stage.args.timeout.as_secs_f64() * 1.2 + 8.0).min(MOST_IN_FLIGHT) as usize;
         let threads = self.rate.map_or(self.workers.len(), in_flight);
         // Time for the threads to start.
-        let (start, next) = (Instant::now() + Duration::from_micros(100) * threads as u32, AtomicU64::new(0));
-        let work = |thread: usize| {
-            let mut done = Vec::new();
-            loop {
-                let number = next.fetch_add(1, Relaxed);
-                let (client, due) = match self.rate {
-                    // At a random instant of its own interval.
-                    Some(rate) => (
-                        number as usize,
-                        start + Duration::from_secs_f64((number as f64 + rand::random::<f64>()) / rate),
-                    ),
-                    None => (thread, start.max(Instant::now())),
-                };
-                if due >= start + length {
-                    return Ok(done);
-                }
-                rest(due.saturating_duration_since(Instant::now()))?;
-                let call = self.call(stage, client, due)?;
-                if call.usable_blocks == 0 {
-                    rest(self.pause_after_refusal)?;
-                }
-                done.push(call);
+        let driver = Driver::starting_at(Instant::now() + Duration::from_micros(100) * threads as u32);
+        let call = |thread: &mut usize, due, number| {
+            let client = if self.rate.is_some() { number } else { *thread };
+            let call = self.call(stage, client, driver.start() + due)?;
+            if call.usable_blocks == 0 {
+                rest(self.pause_after_refusal)?;
             }
+            Ok(call)
         };
-        let mut done = in_parallel(0..threads, work)?.concat();
+        let schedule = driver.arrivals(self.rate, length).zip(0..);
+        let mut done = driver.play(0..threads, schedule, call)?;
+        ensure!(!interrupted(), "interrupted");
         done.sort_by_key(|one| one.ended);
         ensure!(!done.is_empty(), "no call was due: raise --duration");
         Ok(done)
@@ -194,11 +178,7 @@ pub fn quiet_tenant(args: &Args) -> Result<()> {
         let workers = &[stage.worker(TENANTS[1], 0)?];
         let quiet =
             Traffic { call: busy.call, workers, prefixes: QUIET_PREFIXES, rate, pause_after_refusal: Duration::ZERO };
-        let done = thread::scope(|scope| {
-            let flooding = scope.spawn(|| busy.run(stage, args.duration));
-            let done = quiet.run(stage, args.duration);
-            flooding.join().expect("it does not panic").and(done)
-        })?;
+        let (_, done) = side_by_side(|| busy.run(stage, args.duration), || quiet.run(stage, args.duration))?;
         let blocks = done.iter().map(|one| one.usable_blocks).sum::<usize>();
         let times = || done.iter().map(|one| one.ended - one.due);
         args.print(json!({

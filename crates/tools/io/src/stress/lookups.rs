@@ -3,14 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kvkeep_cluster::{PATIENCE, rest};
+use kvkeep_cluster::{PATIENCE, in_parallel, rest};
 use serde_json::json;
 
 use super::{
     Args, percentile_ms,
     stage::{Stage, TENANTS},
 };
-use crate::in_parallel;
 
 /// One worker misses a prefix, and then another does. In two cases of five the first saves it 10 ms later.
 pub fn cold_miss(args: &Args) -> Result<()> {

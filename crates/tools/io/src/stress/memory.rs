@@ -3,14 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kvkeep_cluster::{rest, usage::Resources};
+use kvkeep_cluster::{in_parallel, rest, usage::Resources};
 use serde_json::json;
 
 use super::{
     Args,
     stage::{Stage, TENANTS},
 };
-use crate::in_parallel;
 
 const PAUSE: Duration = Duration::from_secs(4);
 

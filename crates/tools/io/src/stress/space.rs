@@ -3,14 +3,13 @@
 use std::{sync::Barrier, time::Instant};
 
 use anyhow::{Result, ensure};
-use kvkeep_cluster::usage::Cost;
+use kvkeep_cluster::{in_parallel, usage::Cost};
 use serde_json::json;
 
 use super::{
     Args,
     stage::{Stage, TENANTS},
 };
-use crate::in_parallel;
 
 pub fn node_down(args: &Args) -> Result<()> {
     const MOST_VICTIMS: u16 = 8;

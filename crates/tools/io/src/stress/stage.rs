@@ -4,11 +4,10 @@ use std::{ops::DerefMut, time::Instant};
 
 use anyhow::{Result, ensure};
 use kvkeep::{Answer, Client, Config, Source, Status};
-use kvkeep_cluster::{Bodies, Cluster, PATIENCE, Spec, Value, Worker, eventually, interrupted};
+use kvkeep_cluster::{Bodies, Cluster, PATIENCE, Spec, Value, Worker, eventually, in_parallel, interrupted};
 use memmap2::{Advice, MmapMut};
 
 use super::Args;
-use crate::in_parallel;
 
 pub const TENANTS: [&str; 2] = ["busy", "quiet"];
 /// Blocks are put together from a few pieces that all share, and a few bytes before each that are the block's own. So thousands of

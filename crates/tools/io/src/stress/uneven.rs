@@ -1,9 +1,9 @@
 //! Loads at a steady rate, beside something that should not delay them: slow workers, a flood of saves, or a slow drive.
 
-use std::{ops::Range, thread, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use kvkeep_cluster::{Worker, usage::Resources};
+use kvkeep_cluster::{Worker, side_by_side, usage::Resources};
 use serde_json::json;
 
 use super::{
@@ -31,12 +31,8 @@ fn steady_loads<'a>(stage: &Stage, workers: &'a [Worker]) -> Result<Traffic<'a>>
 
 /// Runs both at once.
 fn beside(stage: &Stage, steady: &Traffic, other: &Traffic) -> Result<(Vec<Done>, Vec<Done>)> {
-    thread::scope(|scope| {
-        let running = scope.spawn(|| other.run(stage, stage.args.duration));
-        let done = steady.run(stage, stage.args.duration);
-        let other = running.join().expect("it does not panic");
-        Ok((done?, other?))
-    })
+    let length = stage.args.duration;
+    side_by_side(|| steady.run(stage, length), || other.run(stage, length))
 }
 
 fn p99_ms(done: &[Done]) -> Option<f64> {
