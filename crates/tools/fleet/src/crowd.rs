@@ -2,6 +2,7 @@
 //! The masters get few cores, so that one machine can overload them.
 
 use std::{
+    collections::HashMap,
     fs,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -200,18 +201,29 @@ fn packet_rates(fleet: &mut Fleet, span: Duration) -> Result<Vec<u64>> {
     let before = count_packets(&pids)?;
     sleep_until(began + span);
     let took_s = began.elapsed()?.as_secs_f64();
-    let rate = |(after, before): (u64, u64)| (after.saturating_sub(before) as f64 / took_s) as u64;
+    // Connection by connection, since one that has closed meanwhile would take its whole count out of a sum.
+    let rate = |(after, before): (Packets, Packets)| {
+        let added = |(ends, count): (&String, &u64)| count.saturating_sub(before.get(ends).copied().unwrap_or(0));
+        (after.iter().map(added).sum::<u64>() as f64 / took_s).ceil() as u64
+    };
     Ok(count_packets(&pids)?.into_iter().zip(before).map(rate).collect())
 }
 
+/// By the two addresses of a connection.
+type Packets = HashMap<String, u64>;
+
 /// What the kernel has counted on each of these processes' open connections.
-fn count_packets(pids: &[u32]) -> Result<Vec<u64>> {
+fn count_packets(pids: &[u32]) -> Result<Vec<Packets>> {
     let sockets = Command::new("ss").args(["--tcp", "--info", "--processes", "--oneline"]).output();
     let sockets = String::from_utf8(sockets.context("cannot run ss, which counts packets")?.stdout)?;
     let packets = |word: &str| word.strip_prefix("segs_in:").or(word.strip_prefix("segs_out:"))?.parse::<u64>().ok();
+    let connection = |line: &str| {
+        let ends = line.split_whitespace().skip(3).take(2).collect();
+        (ends, line.split_whitespace().filter_map(packets).sum())
+    };
     let count = |pid: &u32| {
         let owner = format!("pid={pid},");
-        sockets.lines().filter(|line| line.contains(&owner)).flat_map(str::split_whitespace).filter_map(packets).sum()
+        sockets.lines().filter(|line| line.contains(&owner)).map(connection).collect()
     };
     Ok(pids.iter().map(count).collect())
 }
