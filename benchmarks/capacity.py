@@ -72,6 +72,7 @@ PEER = [f"--peer={sys.executable}", f"--peer={Path(__file__).with_name('peer.py'
 #: The flags that each system goes without, and those that it adds.
 SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
     "kvkeep": ([], []),
+    "kvkeep-no-peers": ([], ["--serve-peers=false"]),
     "kvkeep-no-local-cache": (["--local-cache-size"], []),
     "kvkeep-incompressible": ([], ["--bodies=random"]),
     "kvkeep-neither": (["--local-cache-size"], ["--bodies=random"]),
@@ -83,6 +84,7 @@ SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
 }
 LABELS = {
     "kvkeep": "kvkeep",
+    "kvkeep-no-peers": "kvkeep with serve_peers=False",
     "older": "An earlier kvkeep",
     "mooncake": "Mooncake Store with its hot cache, no failover",
     "mooncake-pool": "Mooncake Store with the workers' memory in its pool, no failover",
@@ -99,6 +101,8 @@ def brief(report: dict[str, Any]) -> dict[str, float]:
         figures[f"{way}_mean"], figures[f"{way}_busiest"] = use["mean"], use["busiest"]
     for way, use in (report.get("worker_links") or {}).items():
         figures[f"workers_{way}_mean"], figures[f"workers_{way}_busiest"] = use["mean"], use["busiest"]
+    for origin in ["local", "peer"]:
+        figures[f"from_{origin}"] = report.get(f"{origin}_bytes", 0) / max(1, report["hit_bytes"])
     figures["link_bytes_per_hit_byte"] = cost["network"]["bytes_to_workers"] / max(1, report["hit_bytes"])
     # A peer's processes are not counted.
     figures["cores"] = (cost["client_cpu_seconds"] + cost["server_cpu_seconds"]) / seconds

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
-use kvkeep::Status;
+use kvkeep::{Origin, Status};
 use kvkeep_cluster::{Bodies, Driver, Value, interrupted, side_by_side};
 use kvkeep_traffic::Request;
 
@@ -101,6 +101,13 @@ impl<'a> Replay<'a> {
         for (key, buffer) in keys.iter().zip(&buffers[..hits]) {
             outcome.hit_bytes += buffer.len() as u64;
             outcome.wrong_bytes += self.bodies.wrong_bytes(Value::new(key, 0), buffer);
+        }
+        for (origin, &size) in loaded.origins.iter().zip(&sizes[..hits]) {
+            match origin {
+                Origin::Local => outcome.local_bytes += size as u64,
+                Origin::Peer => outcome.peer_bytes += size as u64,
+                _ => {}
+            }
         }
         outcome.time_for_hits = Duration::from_secs_f64(outcome.hit_bytes as f64 / self.args.on_time_rate as f64);
         buffers.give_back(hits);

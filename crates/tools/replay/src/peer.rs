@@ -113,7 +113,8 @@ impl Store for Remote {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
         let done = self.call("load", keys, buffers)?;
         let hits = done.iter().take_while(|&&hit| hit).count();
-        Ok(Loaded { hits, ended: Instant::now(), cut_short: hits < done.len(), needed_victim: false })
+        let cut_short = hits < done.len();
+        Ok(Loaded { hits, ended: Instant::now(), cut_short, needed_victim: false, origins: Vec::new() })
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {

@@ -107,6 +107,11 @@ impl Report {
         ]);
         rows.extend(self.on_time_share_of_own_hits.iter().map(|own| ("", share(own, "kvkeep hit without the fault"))));
         rows.push(("", format!("{} of the bytes that were found", percent(totals.found_on_time))));
+        if totals.local_bytes + totals.peer_bytes > 0 {
+            let [local, peers] = [totals.local_bytes, totals.peer_bytes]
+                .map(|bytes| percent(Some(bytes as f64 / totals.hit_bytes as f64)));
+            rows.push(("loaded from", format!("{local} the local cache, {peers} other workers, the rest nodes")));
+        }
         let of_lru = |bytes: u64| 100.0 * bytes as f64 / self.lru_hit_bytes as f64;
         let lost = self.lost_bytes.named().into_iter().filter(|(_, bytes)| *bytes > 0 && self.lru_hit_bytes > 0);
         let lost: Vec<_> = lost.map(|(cause, bytes)| format!("{:.2}% {cause}", of_lru(bytes))).collect();

@@ -19,7 +19,10 @@ pub struct Outcome {
     pub bytes: u64,
     pub hit_blocks: u64,
     pub hit_bytes: u64,
-    /// How long those bytes may take, beyond the 100 ms that every load has.
+    /// The parts of them that came from the machine's own cache, and from other workers'.
+    pub local_bytes: u64,
+    pub peer_bytes: u64,
+    /// How long the hits may take, beyond the 100 ms that every load has.
     pub time_for_hits: Duration,
     pub wrong_bytes: u64,
     pub saved_blocks: u64,
@@ -141,6 +144,8 @@ pub struct Totals {
     pub hit_blocks: u64,
     pub hit_rate: Option<f64>,
     pub hit_bytes: u64,
+    pub local_bytes: u64,
+    pub peer_bytes: u64,
     pub on_time_bytes: u64,
     /// Those over `hit_bytes`. Unlike a share of LRU's hits, compression and eviction can't lift it.
     pub found_on_time: Option<f64>,
@@ -179,6 +184,8 @@ impl Totals {
             hit_blocks,
             hit_rate: ratio((hit_blocks, blocks)),
             hit_bytes,
+            local_bytes: sum(|o| o.local_bytes),
+            peer_bytes: sum(|o| o.peer_bytes),
             on_time_bytes: sum(Outcome::on_time_bytes),
             found_on_time: ratio((sum(Outcome::on_time_bytes), hit_bytes)),
             saved_blocks: sum(|o| o.saved_blocks),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::{Result, bail};
-use kvkeep::{Error, Operation, PutOptions, Status};
+use kvkeep::{Error, Operation, Origin, PutOptions, Status};
 use kvkeep_cluster::Worker;
 
 use crate::{Args, Key, victim::Victim};
@@ -15,6 +15,8 @@ pub struct Loaded {
     /// The prefix ended at a block that was unavailable, rather than at a miss.
     pub cut_short: bool,
     pub needed_victim: bool,
+    /// Of each hit, if the store says.
+    pub origins: Vec<Origin>,
 }
 
 pub trait Store: Sync {
@@ -47,15 +49,15 @@ impl Store for Kvkeep {
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
         let loaded = client.run(Operation::load_prefix(keys, buffers.iter_mut().map(|buffer| &mut buffer[..])));
         let ended = Instant::now();
-        let answers = match loaded.and_then(|loaded| loaded.answers) {
-            Err(Error::Closed) => return Ok(Loaded { hits: 0, ended, cut_short: true, needed_victim: false }),
-            answers => answers?,
+        let (answers, origins) = match loaded.and_then(|loaded| Ok((loaded.answers?, loaded.origins))) {
+            Err(Error::Closed) => (vec![Status::Unavailable.into()], Vec::new()),
+            loaded => loaded?,
         };
         let hits = answers.iter().take_while(|answer| answer.is_hit()).count();
         let cut_short = answers.get(hits).is_some_and(|gap| gap.status == Status::Unavailable);
         let served = self.victim.as_ref().map(|victim| victim.served(&client, keys, hits)).transpose()?;
         let needed_victim = served.is_some_and(|served| served || cut_short || held.get(hits) == Some(&true));
-        Ok(Loaded { hits, ended, cut_short, needed_victim })
+        Ok(Loaded { hits, ended, cut_short, needed_victim, origins })
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
