@@ -181,11 +181,13 @@ impl Save {
             indexes.push(index);
         }
         let whole_seconds = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000_000).max(1);
+        let earlier_tries = indexes.iter().filter_map(|index| self.blocks[*index].granted);
         let reserve = Reserve {
             objects: indexes.iter().map(|index| self.blocks[*index].wanted).collect(),
             copies: self.options.copies,
             own_disk: cx.own_disk,
             avoid: self.avoid.clone(),
+            given_up: earlier_tries.map(|earlier| (earlier.key, earlier.object)).collect(),
             hold_ms: self.terms.millis_left(cx.now),
             ttl_s: self.options.ttl.map_or(0, |ttl| whole_seconds(ttl).try_into().unwrap_or(u32::MAX)),
             pin: self.options.pin,

@@ -37,7 +37,7 @@ impl Request {
     pub fn batch_len(&self) -> usize {
         match self {
             Self::Lookup(lookup) => lookup.keys.len(),
-            Self::Reserve(reserve) => reserve.objects.len(),
+            Self::Reserve(reserve) => reserve.objects.len().max(reserve.given_up.len()),
             Self::Commit(objects) => objects.len(),
             Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
@@ -140,6 +140,8 @@ pub struct Reserve {
     pub own_disk: Option<NamespaceId>,
     /// Namespaces that this call has just failed to write to.
     pub avoid: Vec<NamespaceId>,
+    /// The earlier tries of these objects. Their `Abort` may have been lost, and a put must not be busy with itself.
+    pub given_up: Vec<(KeyDigest, ObjectId)>,
     /// What is left of the caller's deadline. The reservations lapse soon after it.
     pub hold_ms: u32,
     /// Zero for no limit.

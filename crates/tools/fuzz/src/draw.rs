@@ -50,6 +50,7 @@ impl Draw {
             copies: self.of(&[1, 1, 1, 1, 2, 2, 8, 0, 255]),
             own_disk: self.0.random_bool(0.3).then(|| self.of(disks)),
             avoid: if self.0.random_bool(0.2) { self.many(|draw| draw.of(disks)) } else { Vec::new() },
+            given_up: self.many(|draw| (draw.id(40), draw.id(4))),
             hold_ms: self.or(50) as u32,
             ttl_s: self.or(0) as u32,
             pin: self.0.random_bool(0.1),

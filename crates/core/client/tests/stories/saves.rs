@@ -63,6 +63,7 @@ fn a_failed_or_stalled_write_starts_over_elsewhere_as_a_new_object() {
         assert_eq!(stage.next().request, Request::Abort(vec![(first.key, first.object)]));
         let second = reserve(&mut stage, vec![granted(1, &[2])]);
         assert_eq!(second.avoid, [1.into()]);
+        assert_eq!(second.given_up, [(first.key, first.object)]);
         assert_ne!(second.objects[0].identity.object, first.object);
     }
 }

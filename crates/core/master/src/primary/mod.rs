@@ -218,6 +218,7 @@ impl Primary {
     /// It is `confirmed` if this master is known to have led since the request came.
     fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
         let Reserving { caller, tenant, ref request } = asked;
+        self.abort(tenant, &request.given_up);
         let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if !held.all().is_empty() && !confirmed {

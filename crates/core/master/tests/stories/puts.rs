@@ -74,6 +74,16 @@ fn an_abort_a_disconnect_or_a_deadline_frees_the_key_and_the_range() {
 }
 
 #[test]
+fn a_put_whose_abort_was_lost_is_not_busy_with_its_own_earlier_try() {
+    let mut stage = Stage::with_nodes(1);
+    let (first, another, second) = (stage.wanted(0, SMALL), stage.wanted(0, SMALL), stage.wanted(0, SMALL));
+    assert!(matches!(stage.reserve(CLIENT, &first), Reserved::Granted(_)));
+    assert_eq!(stage.reserve(CLIENT, &another), Reserved::Busy);
+    let Identity { key, object, .. } = first.objects[0].identity;
+    stage.save(CLIENT, &Reserve { given_up: vec![(key, object)], ..second });
+}
+
+#[test]
 fn a_range_stays_taken_while_its_commit_is_in_the_log() {
     let mut stage = Stage::with_nodes(1);
     let [first, second] = [0, 1].map(|key| stage.wanted(key, 40 * 4096));

@@ -83,6 +83,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         copies: draw.of(&[1, 1, 1, 2]),
         own_disk: own_disk.filter(|_| draw.0.random_ratio(1, 4)),
         avoid: avoided.iter().map(|disk| disk.id).collect(),
+        given_up: Vec::new(),
         hold_ms: draw.of(&[50, 1000, 30_000]),
         ttl_s: draw.of(&[0, 0, 0, 0, 0, 1]),
         pin: draw.0.random_ratio(1, 10),
