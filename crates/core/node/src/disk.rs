@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{Mutex, MutexGuard},
 };
 
@@ -44,7 +45,7 @@ struct Memory {
     /// What each unsynced write replaced, oldest first.
     undo: Vec<(usize, Vec<u8>)>,
     failing: bool,
-    unreadable: bool,
+    unreadable: Range<u64>,
 }
 
 impl Memory {
@@ -69,7 +70,12 @@ impl MemoryDisk {
 
     /// While set, reads fail.
     pub fn set_unreadable(&self, unreadable: bool) {
-        self.memory().unreadable = unreadable;
+        self.set_unreadable_range(if unreadable { 0..u64::MAX } else { 0..0 });
+    }
+
+    /// From now on, only the reads that touch these bytes fail.
+    pub fn set_unreadable_range(&self, bytes: Range<u64>) {
+        self.memory().unreadable = bytes;
     }
 
     /// Cuts the power. `survives` decides for each sector of each unsynced write.
@@ -101,7 +107,7 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let memory = self.memory();
-        if memory.unreadable {
+        if offset.max(memory.unreadable.start) < memory.unreadable.end.min(offset + buffer.len() as u64) {
             return Err(io::Error::other("the disk can't be read"));
         }
         let start = offset as usize;

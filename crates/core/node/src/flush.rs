@@ -4,18 +4,18 @@
 //! acknowledged, so no record names it.
 
 pub(crate) mod erase;
+mod trial_read;
 
-use std::{io, sync::OnceLock, time::Duration};
+use std::{io, time::Duration};
 
 use kvkeep_protocol::{
     Time,
     data::Refusal,
-    limits::BLOCK_BYTES,
     mount::Mark,
     probe::{self, Guard},
 };
 
-use self::erase::Step;
+use self::{erase::Step, trial_read::TrialRead};
 use crate::{
     Access, Disk, Effect, Node, WriteId,
     superblock::{SEGMENT_SLOTS, Superblock},
@@ -32,8 +32,7 @@ pub struct Flush {
     covers: Vec<Access>,
     superblock: Option<Superblock>,
     erasing: Option<Step>,
-    /// If it begins with a trial read: whether that worked, once it is known.
-    trial_read: Option<OnceLock<bool>>,
+    trial_read: Option<TrialRead>,
 }
 
 impl Flush {
@@ -44,11 +43,8 @@ impl Flush {
 
     /// The first half of [`Self::run`].
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
-        if let Some(succeeded) = &self.trial_read {
-            let outcome = disk.read_at(0, &mut [0; BLOCK_BYTES as usize]);
-            let outcome = outcome.or_else(|_| disk.read_at(BLOCK_BYTES, &mut [0; BLOCK_BYTES as usize]));
-            succeeded.get_or_init(|| outcome.is_ok());
-            outcome?;
+        if let Some(trial_read) = &self.trial_read {
+            trial_read.run(disk)?;
         }
         self.erasing.iter().flat_map(|step| &step.gaps).try_for_each(|&gap| disk.zero(gap))?;
         disk.write_each(&self.writes)
@@ -125,17 +121,14 @@ impl Node {
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
-        let trial_read = self.monitor.wants_trial_read().then(OnceLock::new);
-        self.monitor.trial_read_began();
+        let trial_read = self.begin_trial_read();
         Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock, erasing, trial_read })
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {
         self.flusher.running_since = None;
         flush.erasing.into_iter().for_each(|step| self.finish_erasing(step, succeeded));
-        if let Some(could_read) = flush.trial_read.and_then(OnceLock::into_inner) {
-            self.monitor.trial_read_ended(could_read);
-        }
+        flush.trial_read.into_iter().for_each(|trial_read| self.finish_trial_read(trial_read));
         if !succeeded {
             // The kernel reports a lost page once and then calls it clean, so a later sync proves nothing about any
             // byte written so far. That includes writes that this flush did not cover.

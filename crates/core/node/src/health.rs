@@ -13,7 +13,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(3);
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
-/// A copy is given up after this many failed reads, each with a good read of another copy before it.
+/// A copy is given up after this many failed reads, each with a good trial read or read of another copy before it.
 const STRIKES: u8 = 3;
 const MAX_SUSPECTS: usize = 1024;
 
@@ -63,21 +63,26 @@ impl Monitor {
         activity.last_ended = now;
     }
 
-    /// Whether the next flush should try to read the superblock, which tells a bad copy from a bad drive.
+    /// Whether the next flush should begin with a trial read.
     pub fn wants_trial_read(&self) -> bool {
         self.is_in_doubt || self.is_failing()
     }
 
-    pub fn trial_read_began(&mut self) {
-        self.is_in_doubt = false;
+    /// Returns whether a read has failed since the last one began.
+    pub fn trial_read_began(&mut self) -> bool {
+        std::mem::take(&mut self.is_in_doubt)
     }
 
-    pub fn trial_read_ended(&mut self, succeeded: bool) {
-        self.is_unreadable = !succeeded;
-        if self.is_unreadable {
-            // The drive was at fault, so its outages must not add up against a sound copy.
-            self.suspects.clear();
-        }
+    pub fn trial_read_succeeded(&mut self, follows_failed_read: bool) {
+        self.is_unreadable = false;
+        // So a bad copy is given up even if nothing else on the disk is being read.
+        self.good_reads += u64::from(follows_failed_read);
+    }
+
+    pub fn trial_read_failed(&mut self) {
+        self.is_unreadable = true;
+        // The drive was at fault, so its outages must not add up against a sound copy.
+        self.suspects.clear();
     }
 
     pub fn write_failed(&mut self, now: Time) {

@@ -192,7 +192,9 @@ impl World {
             }
             Fault::FailingDisk => {
                 disk.memory.set_failing(true);
-                disk.memory.set_unreadable(self.rng.random());
+                let bodies = self.nodes[&host].node.as_ref()?.geometry().data.offset;
+                let unreadable_from = *[0, bodies, u64::MAX].choose(&mut self.rng)?;
+                disk.memory.set_unreadable_range(unreadable_from..u64::MAX);
                 self.for_a_while(move |_| {
                     disk.memory.set_failing(false);
                     disk.memory.set_unreadable(false);

@@ -101,6 +101,39 @@ fn a_drive_that_fails_its_reads_stays_unmounted_and_loses_nothing() {
 }
 
 #[test]
+fn a_drive_that_reads_its_superblocks_and_no_body_has_failed_and_loses_nothing() {
+    let mut rig = Rig::open(1 << 20);
+    let saved = [0, 1, 100].map(|block| rig.put(block, 100));
+    rig.disk.set_unreadable_range(rig.node.geometry().data.offset..u64::MAX);
+    for write in saved.iter().cycle().take(12) {
+        assert_eq!(rig.get(write), Err(Refusal::DiskFailed));
+        rig.pass(5000);
+        rig.flush();
+        assert_eq!(rig.node.health(rig.now), Health::Failed);
+    }
+
+    rig.disk.set_unreadable(false);
+    rig.pass(5000);
+    rig.flush();
+    assert_eq!(rig.node.health(rig.now), Health::Good);
+    assert_eq!(saved.map(|write| rig.get(&write)), [Ok(()); 3]);
+}
+
+#[test]
+fn a_bad_sector_loses_its_copy_though_nothing_else_is_read() {
+    let mut rig = Rig::open(1 << 20);
+    let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
+    let sector = bad.grant.extents[0];
+    rig.disk.set_unreadable_range(sector.offset..sector.end());
+    for _ in 0..3 {
+        assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
+        rig.flush();
+        assert_eq!(rig.node.health(rig.now), Health::Good);
+    }
+    assert_eq!(rig.report(), [good.grant.generation]);
+}
+
+#[test]
 fn repeated_outages_lose_no_copy() {
     let mut rig = Rig::open(1 << 20);
     let (unlucky, other) = (rig.put(0, 100), rig.put(1, 100));
