@@ -187,8 +187,7 @@ impl Node {
             }
             NodeOrder::Witness(mark) => self.witness(mark),
             // A deposed primary's word on what is in no record may be out of date.
-            NodeOrder::Release(_) | NodeOrder::Erase { .. }
-                if self.fence_epoch() != self.session.primary.map(|(_, epoch)| epoch) => {}
+            NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),
             NodeOrder::Erase { below, purges } => self.erase(below, purges),
             NodeOrder::Copy { tenant, identity, sources, grant } => {
@@ -206,6 +205,10 @@ impl Node {
             NodeOrder::Remount => self.mount(now),
             NodeOrder::Refused(refusal) => self.on_refused(now, refusal),
         }
+    }
+
+    fn primary_epoch(&self) -> Option<Epoch> {
+        self.session.primary.map(|(_, epoch)| epoch)
     }
 
     fn fence_epoch(&self) -> Option<Epoch> {
@@ -264,7 +267,12 @@ impl Node {
                 self.mount(now);
             }
             (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => self.stop(Stopped::Superseded),
-            // Only a deposed primary knows nothing as late as our own mount.
+            // A later primary knows nothing of our mount if a recovery gave that up. Then we contend as a new instance does.
+            (MountRefusal::Held { current }, Some(_)) if self.primary_epoch() > self.fence_epoch() => {
+                self.session.replaces = Some(current);
+                self.mount(now);
+            }
+            // It was sent before our own mount, or by a deposed primary.
             (MountRefusal::Held { .. }, Some(_)) => probe::reached("node: a stale refusal"),
             (MountRefusal::HistoryLost, _) => {
                 probe::reached("node: the masters lost history");

@@ -110,6 +110,20 @@ fn a_new_instance_takes_over_and_a_fenced_one_gives_way() {
 }
 
 #[test]
+fn an_instance_whose_mount_a_recovery_gave_up_contends_with_the_holder() {
+    let mut rig = Rig::unmounted(formatted(1 << 20));
+    rig.mount = MountGeneration(7);
+    rig.take_over();
+    rig.epoch.0 += 1024;
+    rig.announce();
+    assert_eq!(only_mount(&mut rig).replaces, Some(MountGeneration(7)));
+    rig.order(NodeOrder::Refused(MountRefusal::Held { current: MountGeneration(6) }));
+    assert_eq!(only_mount(&mut rig).replaces, Some(MountGeneration(6)));
+    rig.order(NodeOrder::Refused(MountRefusal::InUse));
+    assert_eq!(rig.node.stopped(), Some(Stopped::Refused(MountRefusal::InUse)));
+}
+
+#[test]
 fn lost_history_stops_service_until_the_primary_says_go_on() {
     let mut rig = Rig::open(1 << 20);
     let (write, later) = (rig.put(0, 100), Mark { position: 70, ..rig.mark() });
