@@ -4,7 +4,7 @@
 //! drops the copies that it overlaps, so their readers and writers get no more pins, and it gets none itself until
 //! their I/O in flight has ended.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use kvkeep_protocol::{
     ExtentGeneration, MountGeneration, Principal, TenantId, Time,
@@ -28,6 +28,8 @@ pub(crate) struct Fence {
     pub open: bool,
     /// No grant below this can commit.
     floor: ExtentGeneration,
+    /// Nor can a purged tenant's grant below its own floor.
+    pub purged_below: BTreeMap<TenantId, ExtentGeneration>,
     /// The last generation admitted on each range, which outlives that copy.
     admitted: Ranges,
     /// The size of `admitted` when it was last pruned.
@@ -36,7 +38,16 @@ pub(crate) struct Fence {
 
 impl Fence {
     pub fn new(mark: Mark, mount: MountGeneration, key: GrantKey) -> Self {
-        Self { mark, mount, key, open: false, floor: ExtentGeneration(0), admitted: Ranges::default(), pruned_to: 0 }
+        Self {
+            mark,
+            mount,
+            key,
+            open: false,
+            floor: ExtentGeneration(0),
+            purged_below: BTreeMap::new(),
+            admitted: Ranges::default(),
+            pruned_to: 0,
+        }
     }
 
     pub fn raise_floor(&mut self, floor: ExtentGeneration) {
@@ -61,6 +72,8 @@ impl Fence {
             Err("seal")
         } else if grant.generation < self.floor && !probe::broken(Guard::ExtentFence) {
             Err("expired")
+        } else if self.purged_below.get(&tenant).is_some_and(|&below| grant.generation < below) {
+            Err("purged")
         } else {
             Ok(())
         }

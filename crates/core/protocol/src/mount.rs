@@ -111,8 +111,8 @@ pub enum NodeOrder {
     Remount,
     Refused(MountRefusal),
     Ping(u64),
-    /// Drop each tenant's copies below its generation, and zero all that no copy covers. No grant below `below`, the
-    /// highest of those generations, can still commit. It is sent again until it is answered.
+    /// Drop each tenant's copies and refuse its grants below its generation, and zero all that no copy covers. `below` is
+    /// the highest of those generations. It is sent again until it is answered.
     Erase {
         below: ExtentGeneration,
         purges: Vec<(TenantId, ExtentGeneration)>,

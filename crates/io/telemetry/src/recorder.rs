@@ -61,7 +61,7 @@ pub(crate) const RARE_ON_MASTERS: &[Rare] = &[
 pub(crate) const RARE_ON_NODES: &[Rare] = &[
     ("kvkeep_node_checksum_failures_total", "on", &["read", "write"]),
     ("kvkeep_node_disk_errors_total", "on", &["read", "write", "sync"]),
-    ("kvkeep_node_fenced_writes_total", "by", &["tenant", "extent", "epoch", "expired", "mount", "seal"]),
+    ("kvkeep_node_fenced_writes_total", "by", &["tenant", "extent", "epoch", "expired", "mount", "seal", "purged"]),
     ("kvkeep_node_refusals_total", "", &[]),
 ];
 

@@ -46,10 +46,7 @@ impl Purges {
         self.next_orders = cx.now + REPEAT_EVERY;
         for (number, mounted) in unerased(catalog) {
             let (namespace, below) = (&namespaces[number], catalog.last_purge(mounted));
-            // A write under an earlier grant could put purged bytes back behind the eraser.
-            if let Some(link) = namespace.link
-                && namespace.serving().is_some_and(|serving| serving.oldest_grant() > below)
-            {
+            if let Some(link) = namespace.link.filter(|_| namespace.serving().is_some()) {
                 let purged = catalog.tenants().iter().filter(|tenant| {
                     tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
                 });

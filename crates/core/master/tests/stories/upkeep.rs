@@ -163,6 +163,18 @@ fn a_purge_outlives_its_primary_and_no_earlier_grant_escapes_it() {
 }
 
 #[test]
+fn a_purge_waits_for_no_grant_and_costs_other_tenants_none() {
+    let (mut stage, bystander) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(bystander, Principal::Tenant(TenantId::of("bystander")));
+    stage.put(0);
+    let [purged, spared] = [1, 2].map(|key| Reserve { hold_ms: 60_000, ..stage.wanted(key, SMALL) });
+    assert!(matches!(stage.reserve(CLIENT, &purged), Reserved::Granted(_)));
+    let Reserved::Granted(grants) = stage.reserve(bystander, &spared) else { panic!() };
+    assert_eq!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Done);
+    assert_eq!(stage.commit(bystander, &spared, &grants), Some(Committed::Saved));
+}
+
+#[test]
 fn at_the_record_limit_each_put_evicts() {
     let mut stage = Stage::new(2, |config| config.max_records = 20);
     (0..200).for_each(|key| _ = stage.put(key));

@@ -2,13 +2,14 @@
 //!
 //! The index does not say whose bytes lie in free space, so all of it is zeroed: a cursor walks the disk, drops each
 //! purged copy that it meets, and hands the gaps between the others to the flushes. It waits for a write in its way,
-//! which may be given up half done.
+//! which may be given up half done. Purged tenants' earlier grants are refused from the start, since a write under one
+//! would put purged bytes back behind the cursor.
 
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::NodeMessage, probe};
 
-use crate::{Access, Node, copies::Stage};
+use crate::{Access, Node, copies::Stage, index::Entry};
 
 /// What one flush takes on, which the writes that share it wait for.
 const BYTES_PER_STEP: u64 = 64 << 20;
@@ -37,15 +38,25 @@ pub(crate) struct Step {
     pin: u64,
 }
 
+fn is_purged(purges: &BTreeMap<TenantId, ExtentGeneration>, entry: &Entry) -> bool {
+    purges.get(&entry.tenant).is_some_and(|&below| entry.generation < below)
+}
+
 impl Node {
     pub(crate) fn erase(&mut self, below: ExtentGeneration, purges: Vec<(TenantId, ExtentGeneration)>) {
         let Some(fence) = self.fence.as_mut().filter(|fence| fence.open) else { return };
-        fence.raise_floor(below);
+        fence.purged_below.extend(purges.iter().copied());
+        let purges = BTreeMap::from_iter(purges);
+        for generation in self.copies.not_durable() {
+            if self.copies.get(generation).is_some_and(|held| is_purged(&purges, &held.entry)) {
+                self.release(generation);
+            }
+        }
         if below == self.eraser.done_below {
             self.send(NodeMessage::Erased(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
             let cursor = self.geometry().data.offset;
-            self.eraser.walk = Some(Walk { below, purges: purges.into_iter().collect(), cursor });
+            self.eraser.walk = Some(Walk { below, purges, cursor });
         }
     }
 
@@ -71,9 +82,10 @@ impl Node {
             }
             match self.copies.next_from(at) {
                 Some((extent, entry)) if extent.offset <= at => {
-                    match walk.purges.get(&entry.tenant).is_some_and(|&below| entry.generation < below) {
-                        true => self.release(entry.generation),
-                        false => at = extent.end(),
+                    if is_purged(&walk.purges, entry) {
+                        self.release(entry.generation);
+                    } else {
+                        at = extent.end();
                     }
                 }
                 next => {

@@ -168,3 +168,26 @@ fn a_chunk_damaged_on_the_wire_is_not_stored() {
     assert_eq!(writer.accept(&header, &mut [0; 4096]), Err(Refusal::Corrupt));
     assert_eq!(rig.node.finish_write(writer), Err(Refusal::Malformed));
 }
+
+#[test]
+fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
+    let mut rig = Rig::open(1 << 20);
+    let (unfinished, late, bystanders) = (rig.grant(0, 300_000), rig.grant(100, 100), rig.grant(101, 100));
+    let mut writer = rig.begin(&unfinished).unwrap();
+    rig.write_chunk(&mut writer, &unfinished, 0).unwrap();
+    let erase = |rig: &mut Rig, tenant, below| {
+        rig.order(NodeOrder::Erase { below, purges: vec![(tenant, below)] });
+        rig.flush();
+        assert_eq!(rig.sent(), [NodeMessage::Erased(below)]);
+    };
+
+    erase(&mut rig, TENANT, bystanders.grant.generation);
+    assert_eq!(rig.write_chunk(&mut writer, &unfinished, 1), Err(Refusal::Fenced));
+    assert_eq!(rig.write(&late), Err(Refusal::Fenced));
+    let bodies = rig.node.geometry().data.offset as usize;
+    assert!(rig.disk.image()[bodies..].iter().all(|&byte| byte == 0));
+
+    erase(&mut rig, TenantId::of("another"), bystanders.grant.generation.next());
+    assert_eq!(rig.write(&late), Err(Refusal::Fenced));
+    assert_eq!(rig.write(&bystanders), Ok(()));
+}
