@@ -138,7 +138,7 @@ impl Evictions {
 
     fn pin_limit(&mut self, catalog: &Catalog, scope: Scope, effort: Effort) -> PinLimit {
         let disk = match scope {
-            Scope::Namespace(number) => &catalog.namespace(number).mounted,
+            Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
             Scope::Tenant(number) => {
                 return PinLimit {
                     bytes: catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART,

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 pub(crate) enum Scope {
     Namespace(NamespaceNumber),
     Tenant(TenantNumber),
+    TenantOn(NamespaceNumber, TenantNumber),
 }
 
 #[derive(Default)]
@@ -34,6 +35,9 @@ impl Queues {
     }
 
     pub fn within(&self, scope: Scope) -> &[Queue] {
-        self.by_scope.get(&scope).map_or(&[], Vec::as_slice)
+        match scope {
+            Scope::TenantOn(disk, tenant) => self.by_pair.get(&(disk, Some(tenant))).map_or(&[], std::slice::from_ref),
+            _ => self.by_scope.get(&scope).map_or(&[], Vec::as_slice),
+        }
     }
 }

@@ -272,6 +272,45 @@ fn a_client_that_lies_about_a_disk_does_not_close_it_to_others() {
     }
 }
 
+/// Disk 0 is empty and the other two are full of the usual tenant's keys, from 0 up. Gives how many of those hit.
+fn one_empty_disk_beside_full_ones() -> (Stage, usize) {
+    let mut stage = fleet(3, 1, BLOCKS * 4096, |_| {});
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    (0..200).for_each(|key| _ = stage.put(key));
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: false });
+    stage.master.connected(RIVAL, Principal::Tenant(TenantId::of("rival")));
+    let stored = stage.hits(0..200);
+    (stage, stored)
+}
+
+const RIVAL: ConnectionId = ConnectionId(5);
+
+#[test]
+fn a_tenant_that_says_it_cannot_reach_the_empty_disk_evicts_only_its_own_objects() {
+    let (mut stage, stored) = one_empty_disk_beside_full_ones();
+    stage.try_ask(RIVAL, disk_0_is_unreachable());
+    stage.pass_ms(100);
+    for key in 1000..1200 {
+        let put = stage.wanted(key, SMALL);
+        assert_ne!(stage.save(RIVAL, &put)[0].namespace, 0.into());
+    }
+    let larger_than_all_it_has = stage.wanted(2000, 30 * SMALL);
+    assert_eq!(stage.reserve(RIVAL, &larger_than_all_it_has), Reserved::Declined);
+    // Nor do the other tenant's puts evict, on the rival's word.
+    (200..230).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..230), stored + 30);
+}
+
+#[test]
+fn an_empty_disk_that_two_tenants_cannot_reach_holds_back_no_eviction() {
+    let (mut stage, stored) = one_empty_disk_beside_full_ones();
+    [CLIENT, RIVAL].into_iter().for_each(|client| _ = stage.try_ask(client, disk_0_is_unreachable()));
+    stage.pass_ms(100);
+    let put = stage.wanted(2000, 30 * SMALL);
+    assert_ne!(stage.save(RIVAL, &put)[0].namespace, 0.into());
+    assert!(stage.hits(0..200) < stored);
+}
+
 #[test]
 fn a_block_may_follow_one_that_is_reserved_on_a_disk_since_forgotten() {
     for commit_is_in_log in [false, true] {

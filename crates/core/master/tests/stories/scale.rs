@@ -1,7 +1,7 @@
 //! Large caches under crowds of clients, with faults in between.
 
 use kvkeep_master::Config;
-use kvkeep_protocol::{admin::*, control::ToMaster, objects::*, *};
+use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
 use rand::Rng;
 
 use crate::{crowd::*, stage::*};
@@ -209,4 +209,37 @@ fn reservations_past_the_record_limit_do_not_empty_the_cache() {
     }
     let records = crowd.stage.master.catalog().records();
     assert!((LIMIT * 3 / 4 - 10..LIMIT).contains(&records), "{records}");
+}
+
+/// As on an overloaded machine after a failover: few disks take puts at a time, and every put's caller gives up.
+#[test]
+fn puts_that_wait_for_room_and_give_up_do_not_empty_the_few_disks_that_are_open() {
+    const DISKS: u128 = 10;
+    const BLOCKS_EACH: u64 = 320;
+    let mut crowd = crowd(0, DISKS, BLOCKS_EACH * 4096, |config| config.max_records = 3000);
+    for request in 0..30 {
+        flush_lone_puts(&mut crowd, request..request + 1, 100);
+        crowd.commit();
+        crowd.finish();
+    }
+    let before = crowd.stage.master.catalog().records();
+    assert!(before > 2900, "{before}");
+
+    let mut request = 100;
+    for open in 0..DISKS {
+        for disk in 0..DISKS {
+            let health = if disk == open { Health::Good } else { Health::Behind };
+            let link = crowd.stage.node(disk).link;
+            crowd.stage.send(link, ToMaster::Node(disk.into(), NodeMessage::Heartbeat(health, Load::default())));
+        }
+        for _ in 0..40 {
+            request += 2;
+            let mut reserve = crowd.chain(request, 10, SMALL);
+            reserve.objects.iter_mut().for_each(|wanted| wanted.link = None);
+            crowd.stage.try_ask(CLIENT, Request::Reserve(Reserve { hold_ms: 100, ..reserve }));
+        }
+        crowd.stage.pass_ms(1200);
+    }
+    let records = crowd.stage.master.catalog().records();
+    assert!(records >= DISKS as u64 * (BLOCKS_EACH / 2 - 1), "{records} of {before}");
 }

@@ -13,7 +13,7 @@ use kvkeep_protocol::{MountGeneration, TenantId, mount::Health};
 use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
-use super::{Need, Prefer, Reachability};
+use super::{Need, Prefer, Reachability, room::room_for_puts};
 use crate::{
     context::Context,
     primary::{
@@ -162,6 +162,7 @@ impl Pools {
             let Some(serving) = namespaces[number].writable(&logged.mounted) else { continue };
             let (geometry, freeing) = (logged.mounted.disk.geometry, evictions.freeing(Scope::Namespace(number)));
             let target = self[number].headroom.target_bytes(geometry.data.length) + self[number].claimed;
+            let target = target.min(room_for_puts(serving, logged));
             let most_bytes = most_bytes + mem::take(&mut self[number].deferred);
             let wanted = Amount {
                 bytes: target.saturating_sub(serving.free_bytes() + freeing.bytes).min(most_bytes),
@@ -212,7 +213,7 @@ impl Pools {
             }
             // The room of a disk that is only opening, or has missed some heartbeats, still counts.
             let is_out = mounted.is_dormant() || mounted.draining || namespace.health != Health::Good;
-            if !is_out && !reachability.is_in_doubt(cx.now, number) {
+            if !is_out && !reachability.is_written_off(cx.now, cx.catalog, number) {
                 survey.add(capacity, free, busy);
             }
         }

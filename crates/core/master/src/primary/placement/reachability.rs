@@ -3,6 +3,9 @@
 //! A report keeps the reporter's own puts away. It also puts the disk in doubt for the rest of that tenant: one client at
 //! a time tries it, and a put that commits there opens it to all. So a client that is cut off, or lies, can't close a
 //! good disk to others. Reads are never affected.
+//!
+//! One tenant's word costs no other its objects: until a second tenant agrees, the disk's free space still counts, and a
+//! put that can't use it evicts only its own tenant's objects.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -67,6 +70,16 @@ impl Reachability {
     /// Whether the disk's free space may be of use to nobody.
     pub fn is_in_doubt(&self, now: Time, disk: NamespaceNumber) -> bool {
         self.reported.get(&disk).is_some_and(|reported| now >= reported.proven_until)
+    }
+
+    /// Whether the other disks may evict as if this one had no room.
+    pub fn is_written_off(&self, now: Time, catalog: &Catalog, disk: NamespaceNumber) -> bool {
+        if !self.is_in_doubt(now, disk) {
+            return false;
+        }
+        let reporters = &self.reported[&disk].tenants;
+        let mut with_objects = catalog.tenants().iter().filter(|tenant| tenant.used > 0);
+        reporters.len() > 1 || with_objects.all(|tenant| reporters.contains_key(&tenant.id))
     }
 
     pub fn granted(&mut self, now: Time, client: ConnectionId, tenant: TenantId, disk: NamespaceNumber) {

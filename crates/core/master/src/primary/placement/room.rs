@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvkeep_catalog::NamespaceNumber;
+use kvkeep_namespace::Serving;
 use kvkeep_protocol::{
     Time,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
@@ -51,6 +52,10 @@ pub(super) fn make_room(
         return earlier.ok_or(Reserved::Later);
     }
     let (bytes, until) = (search.need.bytes, cx.now + CLAIM_LIFETIME);
+    let only_of = match search.is_room_disputed(first) {
+        true => Some(cx.catalog.tenant_number(search.need.name.tenant).ok_or(Reserved::Declined)?),
+        false => None,
+    };
     // Others' claims give way last, as the later blocks of a chain may hold all the room that an earlier one needs.
     for (effort, heeds_claims) in [(Effort::Usual, true), (Effort::LastResort, true), (Effort::LastResort, false)] {
         let mut is_room_coming = false;
@@ -61,8 +66,12 @@ pub(super) fn make_room(
             let is_being_written = free + logged.usage.bytes < logged.mounted.disk.geometry.data.length;
             is_room_coming |= is_being_written || effort == Effort::LastResort && freeing != Amount::NONE;
             let claimed = if heeds_claims { search.pools[home].claimed } else { 0 };
+            let most_free = room_for_puts(serving, logged);
+            if most_free == 0 && bytes > free + freeing.bytes {
+                continue;
+            }
             let wanted = Amount {
-                bytes: (bytes + claimed).saturating_sub(free + freeing.bytes),
+                bytes: (bytes + claimed).min(most_free.max(bytes)).saturating_sub(free + freeing.bytes),
                 extents: bytes
                     .div_ceil(mean_footprint(logged))
                     .min(MAX_EXTENTS as u64)
@@ -78,7 +87,7 @@ pub(super) fn make_room(
                 return Ok(claim);
             }
             if is_in_pieces || earlier.is_none() && bytes > MAX_EXTENTS as u64 * mean_footprint(logged) {
-                if claim.has_windows {
+                if claim.has_windows || only_of.is_some() {
                     return Err(Reserved::Declined);
                 }
                 return match evictions.evict_windows(cx, home, serving.free_map(), bytes) {
@@ -89,7 +98,8 @@ pub(super) fn make_room(
                     Cleared::TooMuchPinned => Err(Reserved::Refused(NoRoom::Pinned)),
                 };
             }
-            if evictions.evict_all_of(cx, scope, wanted, effort) {
+            let victims_from = only_of.map_or(scope, |tenant| Scope::TenantOn(home, tenant));
+            if evictions.evict_all_of(cx, victims_from, wanted, effort) {
                 return Ok(claim);
             }
         }
@@ -97,7 +107,15 @@ pub(super) fn make_room(
             return Err(Reserved::Later);
         }
     }
-    Err(Reserved::Refused(NoRoom::Pinned))
+    Err(if only_of.is_some() { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) })
+}
+
+/// The most free space that is worth evicting for. Any number of puts may evict and then give up, as in an overload, so
+/// those that wait and those under way get only half of the disk between them, and one put more.
+pub(super) fn room_for_puts(serving: &Serving, logged: &kvkeep_catalog::Namespace) -> u64 {
+    let capacity = logged.mounted.disk.geometry.data.length;
+    let being_written = capacity.saturating_sub(serving.free_bytes() + logged.usage.bytes);
+    (capacity / 2).saturating_sub(being_written)
 }
 
 /// That of the largest object, if the disk is empty.

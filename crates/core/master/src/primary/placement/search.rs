@@ -93,6 +93,17 @@ impl<'a> Search<'a> {
             && self.awaits_opening(|spare| spare >= self.need.bytes)
     }
 
+    /// Whether the pool of `first` has room that only the word of the writer's tenant keeps it from.
+    pub fn is_room_disputed(&self, first: NamespaceNumber) -> bool {
+        let pool = self.pools.beside(first);
+        let Some(reachability) = self.reachability.filter(|_| !self.need.is_own(first) && !pool.is_full) else {
+            return false;
+        };
+        let if_reachable = Search { reachability: None, ..*self };
+        pool.in_turn()
+            .any(|disk| if_reachable.has_room(disk) && !reachability.is_written_off(self.now, self.catalog, disk))
+    }
+
     /// The disks that may evict for the copy, beginning with `first`.
     pub fn evicting_from(&self, first: NamespaceNumber) -> impl Iterator<Item = NamespaceNumber> {
         let pool = (!self.need.is_own(first)).then(|| self.pools.beside(first).in_turn());
