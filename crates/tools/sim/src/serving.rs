@@ -20,12 +20,19 @@ use crate::{
     Promise,
     speeds::Part,
     transfers::Body,
-    world::{HostId, World},
+    world::{HostId, Process, World},
 };
+
+/// As on a real node, each run of a client has a session of its own, and so has each copy between nodes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Session {
+    pub peer: Process,
+    pub copy: Option<TransferId>,
+}
 
 pub struct Server {
     /// For reads and for writes.
-    schedulers: [Scheduler<HostId>; 2],
+    schedulers: [Scheduler<Session>; 2],
     cache: Cache<Rc<(Vec<u8>, u64)>>,
     served: BTreeMap<TransferId, Served>,
     /// Each I/O pins its range as it is issued, and gives what to do once the device has served it.
@@ -37,7 +44,7 @@ type Step = Box<dyn FnOnce(&mut World)>;
 type Io = Box<dyn FnOnce(&mut World) -> Step>;
 
 struct Served {
-    from: HostId,
+    from: Session,
     direction: usize,
     /// What to do at its turn.
     start: Option<Step>,
@@ -45,7 +52,7 @@ struct Served {
 
 struct Writing {
     id: TransferId,
-    from: HostId,
+    from: Process,
     host: HostId,
     write: Write,
     body: Body,
@@ -66,7 +73,7 @@ impl World {
     }
 
     /// A request has reached a node. `body` is the source of a write.
-    pub fn serve(&mut self, host: HostId, from: HostId, principal: Principal, begin: Begin, body: Option<Body>) {
+    pub fn serve(&mut self, host: HostId, from: Session, principal: Principal, begin: Begin, body: Option<Body>) {
         let (id, tenant) = (begin.id, if let Principal::Tenant(tenant) = principal { Some(tenant) } else { None });
         let (direction, bytes, start): (_, _, Step) = match begin.request.clone() {
             DataRequest::Read(read) => {
@@ -86,7 +93,7 @@ impl World {
             DataRequest::Cached(_) => return self.answer(id, host, Err(Refusal::Absent)),
             DataRequest::Write(write) => {
                 let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
-                (1, bytes, Box::new(move |world| world.give_credit(id, (from, host), &principal, write, body)))
+                (1, bytes, Box::new(move |world| world.give_credit(id, (from.peer, host), &principal, write, body)))
             }
         };
         let (bytes, now) = (self.scaled(bytes), self.clock(host));
@@ -103,7 +110,7 @@ impl World {
         }
     }
 
-    fn schedule_transfers(&mut self, host: HostId, direction: usize, act: impl FnOnce(&mut Scheduler<HostId>, Time)) {
+    fn schedule_transfers(&mut self, host: HostId, direction: usize, act: impl FnOnce(&mut Scheduler<Session>, Time)) {
         let now = self.clock(host);
         let scheduler = &mut self.server(host).schedulers[direction];
         act(scheduler, now);
@@ -122,12 +129,16 @@ impl World {
         for direction in 0..2 {
             self.schedule_transfers(host, direction, Scheduler::tick);
         }
-        let peers: BTreeSet<_> = self.server(host).served.values().map(|served| served.from).collect();
+        let peers: BTreeSet<_> = self.server(host).served.values().map(|served| served.from.peer).collect();
         self.server(host).is_ticking = !peers.is_empty();
         if !peers.is_empty() {
             self.step(host, TRANSFER_TICK, move |world| world.tick_server(host));
         }
-        peers.into_iter().for_each(|peer| self.say_alive(host, peer));
+        for peer in peers {
+            if self.is_running(peer) {
+                self.say_alive(host, peer.host);
+            }
+        }
     }
 
     /// The node is done with a transfer, or has heard that its peer is.
@@ -215,7 +226,7 @@ impl World {
     pub fn give_credit(
         &mut self,
         id: TransferId,
-        (from, host): (HostId, HostId),
+        (from, host): (Process, HostId),
         owner: &Principal,
         write: Write,
         body: Body,
@@ -240,8 +251,12 @@ impl World {
             return;
         }
         let bytes = writing.body[writing.next as usize].len() as u64;
-        let delay = self.stall() + self.time_between(from, host, bytes);
-        self.send(from, self.process(host), delay, move |world| {
+        let delay = self.stall() + self.time_between(from.host, host, bytes);
+        self.send(from.host, self.process(host), delay, move |world| {
+            if world.transfers.lost_power.contains(&from) && world.is_served(host, id) {
+                probe::reached("sim: a write waited for a peer that had lost power");
+                return world.step(host, TRANSFER_TICK, move |world| world.await_chunk(writing));
+            }
             if !world.is_served(host, id) || !world.transfers.is_wanted(id) {
                 probe::reached("sim: a write outlived its caller");
                 if world.rng.random_ratio(1, 3) {

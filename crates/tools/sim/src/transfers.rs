@@ -2,7 +2,11 @@
 //!
 //! A write that its client has given up may carry on, as bytes in socket buffers do, and a write may arrive twice.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use kvkeep_client_core::{
     Failure, Job, Sign,
@@ -18,7 +22,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use crate::{
-    serving::Server,
+    serving::{Server, Session},
     speeds::Speeds,
     world::{HostId, Process, World, address, host_at},
 };
@@ -62,6 +66,8 @@ pub struct Transfers {
     /// Those that someone still waits for.
     wanted: BTreeMap<TransferId, Transfer>,
     last: u64,
+    /// These closed no socket, so nodes keep their transfers until the deadlines.
+    pub lost_power: BTreeSet<Process>,
     pub speeds: Speeds,
     pub servers: BTreeMap<HostId, Server>,
 }
@@ -107,10 +113,12 @@ impl World {
 
     fn request(&mut self, (from, node): (HostId, HostId), begin: Begin, body: Option<Body>, late: Duration) {
         let (to, principal) = (self.process(node), self.principal(from));
+        let is_copy = !self.client_hosts().contains(&from);
+        let session = Session { peer: self.process(from), copy: is_copy.then_some(begin.id) };
         self.later(late, move |world| {
             // A peer that was paused before it connected finds whichever process is at that address by then.
             let to = if world.transfers.is_wanted(begin.id) { to } else { world.process(node) };
-            world.send(from, to, Duration::ZERO, move |world| world.serve(node, from, principal, begin, body));
+            world.send(from, to, Duration::ZERO, move |world| world.serve(node, session, principal, begin, body));
         });
     }
 
@@ -151,12 +159,15 @@ impl World {
         }
     }
 
-    pub fn break_transfers_of(&mut self, host: HostId, noticed: Duration) {
+    pub fn break_transfers_of(&mut self, host: HostId, noticed: Duration, power_cut: bool) {
         self.transfers.servers.remove(&host);
-        // Their sessions close. Left running, they would fill the window of the host's next process.
         let own: Vec<_> = self.transfers.wanted.extract_if(.., |_, transfer| transfer.from.host == host).collect();
-        for (id, Transfer { node, .. }) in own.into_iter().filter(|(_, transfer)| transfer.node != host) {
-            self.step(node, noticed, move |world| world.stop_serving(node, id, false));
+        if power_cut {
+            self.transfers.lost_power.insert(self.process(host));
+        } else {
+            for (id, Transfer { node, .. }) in own.into_iter().filter(|(_, transfer)| transfer.node != host) {
+                self.step(node, Duration::ZERO, move |world| world.stop_serving(node, id, false));
+            }
         }
         let served = self.transfers.wanted.iter().filter(|(_, transfer)| transfer.node == host);
         for id in served.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -196,7 +207,13 @@ impl World {
                 let (owner, write) = (Principal::Tenant(order.tenant), order.write.clone());
                 let id = self.open_transfer(host, host, Purpose::Store(order)).expect("the node is up");
                 self.oracle.writing(&write);
-                self.give_credit(id, (host, host), &owner, write, Rc::new(chunks.into_values().collect()));
+                self.give_credit(
+                    id,
+                    (self.process(host), host),
+                    &owner,
+                    write,
+                    Rc::new(chunks.into_values().collect()),
+                );
             }
             Purpose::Store(order) => self.drive_node(host, |node, _| node.finish_copy(&order, result.is_ok())),
         }

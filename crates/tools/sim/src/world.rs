@@ -29,7 +29,7 @@ use crate::{
 pub type HostId = usize;
 
 /// One run of the process on a host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
     pub host: HostId,
     boot: u32,
@@ -192,7 +192,7 @@ impl World {
         for host in self.same_process(host) {
             (self.hosts[host].up, self.hosts[host].frozen) = (false, false);
             self.close_links_of(host, noticed);
-            self.break_transfers_of(host, noticed);
+            self.break_transfers_of(host, noticed, power_cut);
             if self.master_hosts().contains(&host) {
                 self.stop_master(host, power_cut);
             } else if self.client_hosts().contains(&host) {
