@@ -10,7 +10,7 @@ pub struct Config {
     pub consensus: kvkeep_consensus::Config,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
     pub max_records: u64,
-    /// Copies in one page of a report. Releases go out a quarter of that at a time.
+    /// Copies in one page of a report.
     pub report_page: u32,
     /// How long a namespace may go unheard before it is dormant.
     pub lease: Duration,
@@ -37,5 +37,10 @@ impl Config {
             direct_connections: 128,
             run_all: run_in_turn,
         }
+    }
+
+    /// The most releases that a node is sent before it has to answer.
+    pub(crate) fn release_page(&self) -> usize {
+        self.report_page.div_ceil(8) as usize
     }
 }

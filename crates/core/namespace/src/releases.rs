@@ -1,6 +1,6 @@
 //! The copies whose index entries a node has yet to be told to drop.
 //!
-//! A purge or a report can list millions at once. So a node is sent one window of them, and the next only when it has
+//! A purge can list millions at once. So a node is sent one window of them, and the next only when it has
 //! answered the ping behind that one.
 
 use kvkeep_protocol::{ExtentGeneration, Generations, Geometry, mount::NodeOrder};
@@ -28,11 +28,6 @@ impl Releases {
 
     pub fn prefetch(&self) {
         self.queued.last().into_iter().for_each(kvkeep_protocol::prefetch);
-    }
-
-    pub fn append(&mut self, mut copies: Vec<ExtentGeneration>) {
-        copies.append(&mut self.queued);
-        self.queued = copies;
     }
 
     pub fn open_window(&mut self) {

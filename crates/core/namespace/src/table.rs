@@ -209,12 +209,7 @@ impl Namespaces {
         }
     }
 
-    /// The node may drop these copies, which are in no record and never will be.
-    pub fn release_all(&mut self, number: NamespaceNumber, copies: Vec<ExtentGeneration>) {
-        self.at(number).releases.append(copies);
-        self.releases_due.push(number);
-    }
-
+    /// The node may drop this copy, which is in no record and never will be.
     fn release(&mut self, number: NamespaceNumber, copy: ExtentGeneration) {
         let namespace = self.at(number);
         if !matches!(namespace.state, State::Dormant) && namespace.releases.push(copy) {

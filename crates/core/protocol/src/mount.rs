@@ -92,7 +92,8 @@ pub enum NodeOrder {
         mark: Mark,
         oldest_grant: ExtentGeneration,
     },
-    /// These copies are in no record and never will be, so their index entries may go. Best effort.
+    /// These copies are in no record and never will be, so their index entries may go. Best effort, but for those
+    /// that a report listed.
     Release(Generations),
     /// Read this object from one of `sources` and write it here, as a client would.
     Copy {

@@ -301,6 +301,7 @@ impl Disk {
                 copies.0.iter().for_each(|copy| _ = self.copies.remove(copy));
                 None
             }
+            NodeOrder::Ping(ping) => Some(NodeMessage::Pong(ping)),
             NodeOrder::Witness(mark) => Some(NodeMessage::Witnessed(mark)),
             NodeOrder::Remount => Some(NodeMessage::Mount(self.mount.clone())),
             _ => None,

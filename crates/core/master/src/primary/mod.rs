@@ -356,6 +356,7 @@ impl Primary {
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
                 self.mounts.ponged(cx, link, ping);
+                self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
@@ -417,7 +418,7 @@ impl Primary {
     pub fn finished(&mut self, cx: &mut Context, Finished { id, outcome }: Finished) {
         let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
-            Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, &missing, unknown),
+            Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, missing, unknown),
             Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(cx, namespaces, sweeps, rebuilt),
             Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
         }
@@ -474,9 +475,8 @@ impl Primary {
                 cx.out.propose(&used);
             }
         }
-        self.namespaces.send_releases(cx.config.report_page.div_ceil(8) as usize, |link, namespace, order| {
-            cx.out.order(link, namespace, order)
-        });
+        self.namespaces
+            .send_releases(cx.config.release_page(), |link, namespace, order| cx.out.order(link, namespace, order));
     }
 
     /// Orders the evictions that are due, and starts the policy's next turn. What falls due during a turn waits.

@@ -1,5 +1,8 @@
-//! The road out of quarantine, once a node has answered its fence: report, merge, drop, rebuild, open. A promotion and a
-//! remount both take it, and a promotion skips only a report that the log already holds.
+//! The road out of quarantine, once a node has answered its fence: report, merge, release, drop, rebuild, open. A promotion
+//! and a remount both take it, and a promotion skips only a report that the log already holds.
+//!
+//! Invariant: a report is logged only after its node has dropped every reported copy that has no record. Such an index
+//! entry may have outlived a crash, and cover the bytes of a later write. The eraser would pass over those.
 
 use std::{collections::BTreeMap, mem};
 
@@ -13,6 +16,7 @@ use kvkeep_protocol::{
     mount::{MountRefusal, NodeOrder},
     probe,
 };
+use rand::Rng;
 
 use super::sweeps::Sweeps;
 use crate::{
@@ -31,8 +35,18 @@ enum Stage {
     /// With the offset of the page that was asked for, and the copies so far.
     Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
     Merging(JobId),
+    Releasing(Releasing),
     /// Until the drops that it needs, and then `Reported`, have committed.
     Dropping,
+}
+
+/// A merged report whose node has yet to drop the copies that have no record.
+struct Releasing {
+    /// The ping behind the last page of releases.
+    ping: u64,
+    unreleased: Vec<ExtentGeneration>,
+    /// The records that the report lacks.
+    missing: Vec<CopyName>,
 }
 
 /// The namespaces that are between their fence and their rebuild.
@@ -130,10 +144,10 @@ impl Openings {
     pub fn merged(
         &mut self,
         cx: &mut Context,
-        namespaces: &mut Namespaces,
+        namespaces: &Namespaces,
         sweeps: &mut Sweeps,
         job: JobId,
-        missing: &[CopyName],
+        missing: Vec<CopyName>,
         unknown: Vec<ExtentGeneration>,
     ) {
         let Some((&number, _)) =
@@ -141,13 +155,51 @@ impl Openings {
         else {
             return probe::reached("master: a merge was overtaken");
         };
-        namespaces.release_all(number, unknown);
-        let mounted = &cx.catalog.namespace(number).mounted;
         if !missing.is_empty() {
-            tracing::warn!(namespace = %mounted.id, copies = missing.len(), "the disk no longer has some copies");
+            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk no longer has some copies");
             probe::reached("master: a report lacked records");
         }
-        self.drop_then_rebuild(cx, sweeps, number, Cause::Lost(mounted.mount), missing);
+        self.release_page(cx, namespaces, sweeps, number, unknown, missing);
+    }
+
+    /// Sends the node a page of releases and a ping, or goes on if none are left.
+    fn release_page(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        mut unreleased: Vec<ExtentGeneration>,
+        missing: Vec<CopyName>,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if unreleased.is_empty() {
+            return self.drop_then_rebuild(cx, sweeps, number, Cause::Lost(mount), &missing);
+        }
+        // A node that has hung up reports again when it is back.
+        let Some(link) = namespaces[number].link else { return self.abandon(number) };
+        let page = unreleased.split_off(unreleased.len().saturating_sub(cx.config.release_page()));
+        // Zero is the table's own ping.
+        let ping = cx.out.rng.random_range(1..u64::MAX);
+        cx.out.order(link, id, NodeOrder::Release(Generations(page)));
+        cx.out.order(link, id, NodeOrder::Ping(ping));
+        self.set(number, Stage::Releasing(Releasing { ping, unreleased, missing }));
+    }
+
+    pub fn ponged(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        ping: u64,
+    ) {
+        if let Some(Stage::Releasing(releasing)) = self.stages.get_mut(&number)
+            && releasing.ping == ping
+        {
+            let (unreleased, missing) = (mem::take(&mut releasing.unreleased), mem::take(&mut releasing.missing));
+            self.release_page(cx, namespaces, sweeps, number, unreleased, missing);
+        }
     }
 
     fn drop_then_rebuild(
@@ -206,6 +258,7 @@ impl Openings {
                     None => "its node to store a fence",
                     Some(Stage::Queued | Stage::Receiving(..)) => "its node's report",
                     Some(Stage::Merging(_) | Stage::Dropping) => "its report to be merged",
+                    Some(Stage::Releasing(_)) => "its node to drop the copies that have no record",
                 };
                 let message =
                     format!("Disk {} has not opened in {} s. It waits for {step}.", namespace.id, waited.as_secs());

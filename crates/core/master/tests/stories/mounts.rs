@@ -75,6 +75,29 @@ fn a_report_replaces_the_old_instances_entries_and_creates_none() {
     assert_eq!(stage.hits(0..6), 6);
 }
 
+/// An index entry that outlived a crash may cover a purged tenant's bytes, and the eraser passes over every entry.
+#[test]
+fn a_disk_opens_only_once_its_node_has_dropped_the_copies_that_have_no_record() {
+    let lose_the_link = |stage: &mut Stage| {
+        let link = stage.node(0).link;
+        stage.master.closed(link);
+        stage.connect(0.into());
+    };
+    for interrupt in [lose_the_link, Stage::restart] {
+        let mut stage = Stage::new(1, |config| config.report_page = 16);
+        stage.put(0);
+        let stale = (1..=5).map(|number| CopyId { generation: ExtentGeneration(number), object: 7.into() });
+        stage.node(0).copies.extend(stale);
+        stage.node(0).is_deaf = true;
+        stage.restart_node(0.into());
+        assert_eq!(stage.namespace(0).state, NamespaceState::Quarantined);
+
+        stage.node(0).is_deaf = false;
+        interrupt(&mut stage);
+        assert_eq!((stage.node(0).copies.len(), stage.hits(0..1)), (1, 1));
+    }
+}
+
 #[test]
 fn a_new_primary_asks_again_for_an_unfinished_report() {
     let mut stage = Stage::with_nodes(1);

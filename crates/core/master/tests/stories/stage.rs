@@ -35,6 +35,8 @@ pub struct FakeNode {
     pub most_read: Vec<(u128, u16)>,
     pub reports: bool,
     pub witnesses: bool,
+    /// While set, releases and pings are lost on their way to it.
+    pub is_deaf: bool,
     pub refusal: Option<MountRefusal>,
 }
 
@@ -159,6 +161,7 @@ impl Stage {
                 most_read: Vec::new(),
                 reports: true,
                 witnesses: true,
+                is_deaf: false,
                 refusal: None,
             },
         );
@@ -293,6 +296,7 @@ impl Stage {
                 let often = node.most_read.iter().filter(|(_, reads)| *reads >= least_reads);
                 NodeMessage::MostRead(often.map(|&(key, reads)| (tenant(), key.into(), reads)).collect())
             }
+            NodeOrder::Release(_) | NodeOrder::Ping(_) if node.is_deaf => return,
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             NodeOrder::Erase { below, .. } => NodeMessage::Erased(below),
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
