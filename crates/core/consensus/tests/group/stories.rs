@@ -241,7 +241,11 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         world.kill(2);
         world.wait_until("demotion", |world| voters(world).len() == 2);
         world.run(200);
-        let old_disks = [0, 1].map(|master| world.masters[master].folder.files());
+        // With nothing under way, the old disks hold just what has been applied.
+        let load = std::mem::take(&mut world.load);
+        world.run(200);
+        let (old_disks, on_old_disks) = ([0, 1].map(|master| world.masters[master].folder.files()), world.committed());
+        world.load = load;
         world.start(2);
         world.wait_until_healthy();
         // The term that this begins is the next that the old disks know of, too.
@@ -249,7 +253,8 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         world.wait_until_healthy();
 
         world.isolate(2);
-        world.forgiven.extend(0..3);
+        world.run(10);
+        world.lose_history_after(on_old_disks);
         old_disks.into_iter().enumerate().for_each(|(master, files)| world.restart_with(master, files));
         world.run(3000);
         world.cut.clear();
@@ -364,16 +369,16 @@ fn an_operator_can_go_on_and_the_lost_history_gives_way() {
     world.run(3000);
     assert_eq!(world.consensus(survivor).status().waiting_for.len(), 2);
 
-    let lost = world.history.split_off(&(world.masters[survivor].process.as_ref().unwrap().state.0 + 1));
-    assert!(lost.len() > 100);
+    let survivors_last = world.process(survivor).state.0;
+    world.lose_history_after(survivors_last);
+    assert!(world.other_history.len() > 100);
     world.consensus(survivor).force_recovery().unwrap();
     world.wait_for_progress();
     // They apply their own history at first, which is what the operator gave up.
-    world.forgiven.extend(absent);
     absent.into_iter().for_each(|master| world.start(master));
     world.wait_until_healthy();
     world.run(500);
-    world.forgiven.clear();
+    world.other_history.clear();
     world.wait_until_healthy();
     assert!(probe::take_reached().contains_key("consensus: follower diverged"));
     (0..3).for_each(|master| world.cut_power(master));
@@ -411,7 +416,8 @@ fn a_sole_master_with_a_damaged_log_does_not_start_short() {
         assert!(!world.consensus(0).status().problems.is_empty());
         files = world.masters[0].folder.files();
     }
-    world.history.clear();
+    let applied = world.process(0).state.0;
+    world.lose_history_after(applied);
     world.consensus(0).force_recovery().unwrap();
     world.wait_until_healthy();
 }
@@ -422,7 +428,7 @@ fn a_disk_from_another_cluster_is_ignored() {
     other.run(5000);
     let mut world = World::healthy(3);
     let (primary, foreign) = (world.primary().unwrap(), world.standby());
-    world.forgiven.insert(foreign);
+    world.other_history = other.history.clone();
     world.restart_with(foreign, other.masters[foreign].folder.files());
     world.run(10_000);
     world.wait_for_progress();
@@ -523,7 +529,7 @@ fn mangled_messages_cause_no_panic() {
     let mut delivered = 0;
     for seed in 0..60 {
         let mut world = World::new(3, seed);
-        world.forgiven.extend(0..3);
+        world.has_liars = true;
         for step in 0..4000 {
             world.step();
             if step % 700 == 699 {

@@ -71,8 +71,11 @@ pub struct World {
     pub load: f64,
     /// The digest after each index, as first applied by anyone.
     pub history: BTreeMap<LogIndex, u64>,
-    /// Masters whose history is not checked.
-    pub forgiven: BTreeSet<usize>,
+    /// The same for entries that the group no longer has, or never had. A master whose disk holds them may apply them
+    /// again, but may add nothing to them and confirm no read on them.
+    pub other_history: BTreeMap<LogIndex, u64>,
+    /// Messages are being forged, which Raft does not survive, so no history is checked.
+    pub has_liars: bool,
     pub elections: u64,
     pub reads_confirmed: u64,
     pub trace: u64,
@@ -96,7 +99,8 @@ impl World {
             proposal_bytes: 16,
             load: 0.2,
             history: BTreeMap::new(),
-            forgiven: BTreeSet::new(),
+            other_history: BTreeMap::new(),
+            has_liars: false,
             elections: 0,
             reads_confirmed: 0,
             trace: 0,
@@ -198,6 +202,15 @@ impl World {
 
     pub fn committed(&self) -> LogIndex {
         self.history.last_key_value().map_or(0, |(index, _)| *index)
+    }
+
+    /// The entries after this one are lost, to two bad disks or an operator's word.
+    pub fn lose_history_after(&mut self, index: LogIndex) {
+        self.other_history = self.history.split_off(&(index + 1));
+    }
+
+    fn is_in_history(&self, (index, digest): (LogIndex, u64)) -> bool {
+        index == 0 || self.history.get(&index) == Some(&digest)
     }
 
     pub fn run(&mut self, ms: u64) {
@@ -337,11 +350,14 @@ impl World {
                     assert_eq!(proposed, bytes, "a proposal was replaced without Deposed");
                 }
                 let digest = XxHash3_64::oneshot_with_seed(process.state.1 ^ index, &bytes);
-                let before = std::mem::replace(&mut process.state, (index, digest)).0;
-                if self.forgiven.contains(&master) {
+                let before = std::mem::replace(&mut process.state, (index, digest));
+                // A survivor's log may hold some of the lost entries, which then commit after all.
+                let is_next = self.is_in_history(before) && index > self.committed();
+                if self.has_liars || !is_next && self.other_history.get(&index) == Some(&digest) {
                     return;
                 }
-                let skipped = self.history.range(before + 1..index).next();
+                assert!(self.is_in_history(before), "master {master} went on from another history at {index}");
+                let skipped = self.history.range(before.0 + 1..index).next();
                 assert!(skipped.is_none(), "history lost: master {master} skipped {skipped:?}");
                 assert_eq!(*self.history.entry(index).or_insert(digest), digest, "history lost at {index}");
             }
@@ -357,10 +373,8 @@ impl World {
             }
             Output::ReadsConfirmed { up_to } => {
                 while let Some((_, floor)) = process.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
-                    assert!(
-                        process.state.0 >= floor || self.forgiven.contains(&master),
-                        "stale read: master {master} lacks {floor}"
-                    );
+                    let is_fresh = process.state.0 >= floor && self.is_in_history(process.state);
+                    assert!(is_fresh || self.has_liars, "stale read: master {master} lacks {floor}");
                     self.reads_confirmed += 1;
                 }
             }
