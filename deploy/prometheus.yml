@@ -26,3 +26,8 @@ scrape_configs:
       key_file: /etc/prometheus/monitor.pem
     static_configs:
       - targets: ["node1.example:7110"]
+
+  # The /metrics of each vLLM, SGLang or LMCache server. Leave this out if you scrape them already.
+  - job_name: engine
+    static_configs:
+      - targets: ["engine1.example:8000"]

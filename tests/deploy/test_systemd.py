@@ -2,15 +2,22 @@
 
 import configparser
 import json
+import os
+import random
+import re
 import shutil
 import sys
+import time
 import urllib.parse
 import urllib.request
+from contextlib import closing
 from pathlib import Path
 
-from lab import bash, guide, new_host, publish_names, run, spawn, wait_for
+from engine import serve_metrics
+from lab import GATEWAY, bash, guide, new_host, publish_names, run, spawn, wait_for
 
 from kvkeep import Client
+from kvkeep.adapter.store import Settings, Store
 
 PAGE = "systemd.md"
 #: No systemd runs here, so `Machine.start_unit` does the rest.
@@ -63,9 +70,19 @@ def set_up(machine, role):
     return machine.start_unit()
 
 
+def overflow(store):
+    """An engine's requests, for more prompts than the disks hold."""
+    for _ in range(10):
+        keys, buffers = [bytes([random.randrange(100)])], [bytearray(os.urandom(1 << 20))]
+        move = store.load if store.match(keys) else store.save
+        move(keys, buffers, time.monotonic() + 60)
+
+
 def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     machines = {name: Machine(stack, name) for name in ["master1", "master2", "master3", "node1", "monitor"]}
-    publish_names({f"{name}.example": machine.address for name, machine in machines.items()})
+    addresses = {f"{name}.example": machine.address for name, machine in machines.items()}
+    publish_names(addresses | {"engine1.example": GATEWAY})
+    serve_metrics(stack, (GATEWAY, 8000))
     monitor = machines.pop("monitor")
     bash(guide(PAGE, "Make credentials"))
     servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
@@ -83,7 +100,7 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
             return [float(series["value"][1]) for series in json.load(reply)["data"]["result"]]
 
     run("curl", "-fsS", "--retry", "9", "--retry-all-errors", f"{monitor.address}:9090/-/ready")
-    wait_for(lambda: query("up") == [1] * 4, "every target to be scraped")
+    wait_for(lambda: query("up") == [1] * 5, "every target to be scraped")
     masters, head = [f"master{number}.example:7100" for number in (1, 2, 3)], ["a", "b", "c", "d"]
     with Client(masters, tenant="acme", credentials="credentials", timeout=60) as client:
         client.save_prefix(head, [b"x"] * 4)
@@ -99,6 +116,15 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     # This one is pending from Prometheus's start until the rules are evaluated after the primary's first scrape.
     wait_for(lambda: not query('ALERTS{alertname="KvkeepNoPrimary"}'), "the rules to see the primary")
     assert query(*queries["Health"]) == [1] and query("ALERTS") == []
+
+    def has_figures_above_zero():
+        titles = [title for title in queries if re.search("^Engines: (?!work lost)|twice the disks|eviction", title)]
+        assert len(titles) == 5
+        return all(any(value > 0 for value in query(expr)) for title in titles for expr in queries[title])
+
+    options = {"masters": masters, "tenant": "acme", "credentials": "credentials", "timeout": 60, "lookup_timeout": 60}
+    with closing(Store(Settings.parse(options))) as store:
+        wait_for(lambda: overflow(store) or has_figures_above_zero(), "evictions, and an engine's traffic")
     for title in queries.keys() - {"Problems"}:
         wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
 

@@ -102,6 +102,14 @@ def _is_stopped(pid):
         return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
+def assert_feeds_the_dashboard(metrics):
+    """`metrics` is an engine's page. It has every series that the engines' panels ask for, even those still at zero."""
+    dashboard = (Path(__file__).parents[2] / "deploy/grafana-dashboard.json").read_text()
+    patterns = set(re.findall(r'__name__=~\\"(.*?)\\"', dashboard))
+    assert len(patterns) >= 10
+    assert [pattern for pattern in patterns if not re.search(rf"^{pattern}[{{ ]", metrics, re.M)] == []
+
+
 class Cluster(LocalCluster):
     def __init__(self, folder, nodes=2, disk_size="512MiB"):
         self.folder, self._claims = Path(folder), []
@@ -298,8 +306,11 @@ class Vllm:
     def loaded_tokens(self):
         return self.metric("prompt_tokens_by_source_total", "external")
 
+    def metrics(self):
+        return self._call("/metrics")
+
     def metric(self, name, label=""):
-        values = re.findall(rf"^vllm:{name}{{.*{label}.*}} (\S+)$", self._call("/metrics"), re.M)
+        values = re.findall(rf"^vllm:{name}{{.*{label}.*}} (\S+)$", self.metrics(), re.M)
         assert values, f"vLLM has no metric {name}"
         return sum(map(float, values))
 

@@ -16,7 +16,18 @@ from pathlib import Path
 import pytest
 import torch
 import vllm_models as models
-from harness import PATIENT, Cluster, Vllm, end, free_port, launch, together, tokens, wait_for
+from harness import (
+    PATIENT,
+    Cluster,
+    Vllm,
+    assert_feeds_the_dashboard,
+    end,
+    free_port,
+    launch,
+    together,
+    tokens,
+    wait_for,
+)
 from router import Router
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
@@ -135,6 +146,8 @@ def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_p
 
         # LMCache keeps a chunk in its memory until it has heard that the save ended.
         wait_for(has_loaded, "a load from the cluster")
+    with urllib.request.urlopen(metrics) as reply:
+        assert_feeds_the_dashboard(reply.read().decode())
 
 
 def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):

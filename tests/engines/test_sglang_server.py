@@ -6,7 +6,7 @@ import re
 
 import pytest
 import torch
-from harness import PATIENT, tiny_model, tokens, wait_for
+from harness import PATIENT, assert_feeds_the_dashboard, tiny_model, tokens, wait_for
 from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
@@ -38,6 +38,7 @@ class TestFullAttention:
         b.assert_hit(prompt := tokens(0, LENGTH), a.fill(prompt))
         wait_for(lambda: b.count("loaded_objects") == b.count("hit_objects") == HIT // PAGE, "the metrics")
         assert min(b.count("loaded_bytes"), b.count("load_seconds"), a.count("saved_bytes")) > 0
+        assert_feeds_the_dashboard(b.call("/metrics"))
         [ours], [theirs] = (re.findall(r"kvkeep: reached the masters .* key space (\w+)", s.log()) for s in pair)
         assert ours == theirs
         b.fill(prompt, cache_salt="another user")

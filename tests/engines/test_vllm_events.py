@@ -3,7 +3,7 @@
 import json
 
 import vllm_models as models
-from harness import Vllm, tokens, wait_for
+from harness import Vllm, assert_feeds_the_dashboard, tokens, wait_for
 from router import Router
 
 #: Which one depends on where the tests keep their files.
@@ -22,6 +22,7 @@ def test_a_router_follows_the_local_cache(tmp_path, options):
         wait_for(lambda: len(router.holds(*LOCAL)) == 20, "the prompt to be announced")
         first = dict(router.holds(*LOCAL))
         assert first == router.holds("GPU")
+        assert_feeds_the_dashboard(server.metrics())
 
         seeds = iter(range(1, 10_000))
 

@@ -216,4 +216,8 @@ def _series() -> dict[str, Any]:
     from opentelemetry import metrics
 
     meter = metrics.get_meter("kvkeep")
-    return {name: meter.create_counter(f"lmcache.kvkeep_{name}", description=text) for name, text in SERIES.items()}
+    series = {name: meter.create_counter(f"lmcache.kvkeep_{name}", description=text) for name, text in SERIES.items()}
+    # Prometheus sees no increase in a series that is born at 1, so it would miss the first failure.
+    for counter in series.values():
+        counter.add(0)
+    return series

@@ -201,7 +201,9 @@ fn every_metric_in_the_dashboard_the_alerts_and_the_docs_is_served() {
     save(&site.client("acme"), "key");
     assert!(holds(&site.client("acme"), "key"));
     let named = ["deploy/grafana-dashboard.json", "deploy/alerts.yml", "docs/monitoring.md"];
-    let named = metric_names(&named.map(|path| fs::read_to_string(Path::new(ROOT).join(path)).unwrap()).concat());
+    let text = named.map(|path| fs::read_to_string(Path::new(ROOT).join(path)).unwrap()).concat();
+    // The engines serve those with this prefix, and tests/engines looks for them there.
+    let named = metric_names(&text.replace("(vllm|sglang|lmcache)[:_]", "engine_"));
     assert!(named.len() > 20);
     let servers = [("master", &site.cluster.masters[0].address), ("node", &site.cluster.nodes[0].address)];
     let mut last = Vec::new();
