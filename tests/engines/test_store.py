@@ -49,7 +49,7 @@ def test_counts_what_it_moves(connect, options, caplog):
     assert counts.pop("load_seconds") > 0
     assert counts == {
         **{"queried_objects": 3, "hit_objects": 2, "saved_objects": 2, "saved_bytes": 2000},
-        **{"loaded_objects": 2, "loaded_bytes": 2000, "failed_loads": 1},
+        **{"loaded_objects": 2, "loaded_bytes": 2000, "node_bytes": 2000, "failed_loads": 1},
     }
 
 
@@ -182,7 +182,17 @@ def test_loads_side_by_side_count_their_time_once_for_each_origin(monkeypatch):
             with clock.timing() as short:
                 short[origin] = 10
     assert clock.take_totals() == [Measurement({Origin.LOCAL: 10}, 1), Measurement({Origin.NODE: 110}, 10)]
-    assert counters.take() == {"loaded_bytes": 120, "load_seconds": 10}
+    assert counters.take() == {"loaded_bytes": 120, "local_bytes": 10, "node_bytes": 110, "load_seconds": 10}
+
+
+def test_a_peers_bytes_are_counted_apart_and_timed_with_the_nodes(monkeypatch):
+    clock = LoadClock(Costs(Settings.parse({"masters": "127.0.0.1:1"})))
+    monkeypatch.setattr("kvkeep.adapter.load_clock.time", SimpleNamespace(monotonic=iter([0, 2]).__next__))
+    counters.take()
+    with clock.timing() as sizes:
+        sizes.update({Origin.PEER: 30, Origin.NODE: 10})
+    assert clock.take_totals() == [Measurement({Origin.NODE: 40}, 2)]
+    assert counters.take() == {"loaded_bytes": 40, "peer_bytes": 30, "node_bytes": 10, "load_seconds": 2}
 
 
 def test_a_request_waits_for_a_lookup_as_long_as_that_pays():

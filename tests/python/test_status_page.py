@@ -254,7 +254,7 @@ def test_the_page_shows_late_loads_and_the_busiest_node(start, stack, page):
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#headline")).to_contain_text("loads are late, and some links out of nodes are full")
     expect(page.locator("#on-time")).to_have_text(re.compile(r"^[1-8]?\d\.\d%$"))
-    expect(page.locator("#on-time-detail")).to_have_text("0.0% local, 100.0% from nodes")
+    expect(page.locator("#on-time-detail")).to_have_text("0.0% local, 0.0% from peers, 100.0% from nodes")
     expect(page.locator("#saturated")).to_contain_text("1 of 3 links out of nodes")
     rows = page.locator("#namespaces tr")
     page.get_by_role("button", name="Link out").click()

@@ -156,9 +156,9 @@ fn clients(status: &ClusterStatus) -> Option<String> {
     let mut lines = Vec::new();
     if got.hit_rate().is_some() {
         let (hit_rate, on_time) = (share(got.hit_rate()), share(got.on_time_share()));
-        let (local, node) = (size(got.local_bytes), size(got.node_bytes));
+        let [local, peer, node] = [got.local_bytes, got.peer_bytes, got.node_bytes].map(size);
         lines.push(format!(
-            "loads, last 10 s: hit rate {hit_rate}, on time {on_time}, {local} local, {node} from nodes"
+            "loads, last 10 s: hit rate {hit_rate}, on time {on_time}, {local} local, {peer} from peers, {node} from nodes"
         ));
     }
     let (saved, declined, failed) = (got.saved_blocks, got.declined_blocks, got.unsaved_blocks);

@@ -71,6 +71,7 @@ class LoadClock:
         return list(totals.values())
 
     def _end(self, began: float, sizes: Sizes) -> None:
+        counters.add(local_bytes=sizes[Origin.LOCAL], peer_bytes=sizes[Origin.PEER], node_bytes=sizes[Origin.NODE])
         # Whether peers will send a node's bytes is not known before a load, so one rate has to cover both.
         if Origin.PEER in sizes:
             sizes[Origin.NODE] += sizes.pop(Origin.PEER)

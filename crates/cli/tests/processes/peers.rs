@@ -119,6 +119,13 @@ fn a_busy_node_refers_readers_to_the_workers_that_saved_or_loaded_an_object() ->
             let key = rig.put(&names.next().unwrap(), 1, &[BLOCK])?.keys().remove(0);
             worker.hold(&key)?;
             Ok(origin_of(&rig, &key)? == Origin::Peer)
+        })?;
+        eventually("operators to see a worker's bytes", || {
+            let name = names.next().unwrap();
+            worker.put_and_hold(&name, BLOCK)?;
+            origin_of(&rig, &format!("{name}-0"))?;
+            let from_peers = r#"kvkeep_cluster_loaded_bytes_total{source="peer"}"#;
+            Ok(rig.masters.iter().any(|master| metric(&master.address, from_peers) > Default::default()))
         })
     })?;
     rig.finish()

@@ -59,10 +59,10 @@ function drawTile(id, measure, format, top = 0) {
 }
 
 function drawDetails(got) {
-  const loaded = got.local_bytes + got.node_bytes;
+  const loaded = got.local_bytes + got.peer_bytes + got.node_bytes;
   const offered = got.saved_blocks + got.declined_blocks + got.unsaved_blocks;
   const shares = (whole, parts) => (whole ? parts.map(([part, what]) => `${share(part, whole)} ${what}`).join(", ") : "");
-  show("on-time-detail", shares(loaded, [[got.local_bytes, "local"], [got.node_bytes, "from nodes"]]));
+  show("on-time-detail", shares(loaded, [[got.local_bytes, "local"], [got.peer_bytes, "from peers"], [got.node_bytes, "from nodes"]]));
   show("hit-rate-detail", shares(askedBlocks(got), [[got.failed_blocks, "found and not loaded"]]));
   show("puts-detail", shares(offered, [[got.declined_blocks, "declined"], [got.unsaved_blocks, "failed"]]));
 }

@@ -79,7 +79,7 @@ fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
     );
     out.one("kvkeep_cluster_found_bytes_total", "Bytes that clients' loads found.", got.found_bytes);
     out.one("kvkeep_cluster_on_time_bytes_total", "Those of them that came on time.", got.on_time_bytes);
-    let sources = [("local", got.local_bytes), ("node", got.node_bytes)];
+    let sources = [("local", got.local_bytes), ("peer", got.peer_bytes), ("node", got.node_bytes)];
     out.by("kvkeep_cluster_loaded_bytes_total", "Bytes that clients loaded, by source.", "source", sources);
     let saves = [("saved", got.saved_blocks), ("declined", got.declined_blocks), ("failed", got.unsaved_blocks)];
     out.by("kvkeep_cluster_save_blocks_total", "Blocks that clients offered, by what they got.", "result", saves);
