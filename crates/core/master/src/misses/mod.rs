@@ -5,7 +5,6 @@
 //!
 //! Invariant: it takes under 2 MB whatever the cluster's size, and a key outside the sample costs one multiplication.
 
-mod doubled;
 mod sample;
 
 use std::{
@@ -16,13 +15,11 @@ use std::{
 
 use kvkeep_catalog::{Catalog, Cause, Change, Removal};
 use kvkeep_protocol::{KeyDigest, TenantId, Time, outcomes::Misses};
-use rustc_hash::FxHashMap;
+use lru::LruCache;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub(crate) use self::sample::Missed;
-use self::{
-    doubled::{Doubled, Stay},
-    sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State},
-};
+use self::sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State};
 
 /// More than a fair sample holds. It bounds what a tenant can cause by choosing its keys.
 const MAX_STORED: usize = 3 * SAMPLED_OBJECTS as usize;
@@ -33,6 +30,8 @@ const REPORT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 enum Fate {
+    /// Twice the disks would still hold it.
+    EvictedLately,
     Evicted,
     Declined,
     Removed,
@@ -42,7 +41,16 @@ enum Fate {
 struct LastUse {
     key: KeyDigest,
     time: Time,
-    saves: u64,
+}
+
+/// What a second set of disks would hold: the latest blocks to be evicted that have not come back, oldest first.
+/// That is exact for LRU. journal/explaining-misses.md has how it does for the real policy.
+struct Spared(LruCache<Fingerprint, (), FxBuildHasher>);
+
+impl Default for Spared {
+    fn default() -> Self {
+        Self(LruCache::unbounded_with_hasher(FxBuildHasher))
+    }
 }
 
 #[derive(Default)]
@@ -51,15 +59,13 @@ pub(crate) struct MissTracker {
     sample: Sample,
     now: Time,
     is_primary: bool,
-    /// The copies saved so far.
-    saves: u64,
     /// Lacks what came from a snapshot.
     stored: FxHashMap<Fingerprint, LastUse>,
     /// How each key last went. It is not cleared by a save, and is only asked about a key that was absent.
     fates: FxHashMap<Fingerprint, Fate>,
     earlier_fates: FxHashMap<Fingerprint, Fate>,
     just_declined: VecDeque<(Time, Fingerprint)>,
-    doubled: Doubled,
+    spared: Spared,
     total: Misses,
     /// Only of tenants that the log knows, since a client without credentials can take any name.
     by_tenant: BTreeMap<TenantId, Misses>,
@@ -99,9 +105,10 @@ impl MissTracker {
     }
 
     fn saved(&mut self, key: KeyDigest) {
-        self.saves += 1;
-        if let Some(fingerprint) = self.sample.pick(&key).filter(|_| self.stored.len() < MAX_STORED) {
-            self.stored.insert(fingerprint, LastUse { key, time: self.now, saves: self.saves });
+        let Some(fingerprint) = self.sample.pick(&key) else { return };
+        self.spared.0.pop(&fingerprint);
+        if self.stored.len() < MAX_STORED {
+            self.stored.insert(fingerprint, LastUse { key, time: self.now });
         }
     }
 
@@ -109,7 +116,6 @@ impl MissTracker {
     pub fn used(&mut self, key: &KeyDigest) {
         if let Some(last_use) = self.sample.pick(key).and_then(|key| self.stored.get_mut(&key)) {
             last_use.time = self.now;
-            last_use.saves = self.saves;
         }
     }
 
@@ -123,13 +129,16 @@ impl MissTracker {
     fn lost_last_copy(&mut self, catalog: &Catalog, key: Fingerprint, removal: &Removal) {
         let last_use = self.stored.remove(&key);
         if removal.cause != Cause::Evicted {
-            self.doubled.forget(key);
             return self.remember(key, Fate::Removed);
         }
-        self.remember(key, Fate::Evicted);
-        let stay = Stay { last_used: last_use.map_or(0, |last_use| last_use.saves), evicted: self.saves };
+        self.remember(key, Fate::EvictedLately);
+        self.spared.0.put(key, ());
         let room = (catalog.objects() / self.sample.weight()).min(MAX_STORED as u64) as usize;
-        self.doubled.evicted(key, stay, room, |key| self.stored.contains_key(key));
+        while self.spared.0.len() > room
+            && let Some((oldest, ())) = self.spared.0.pop_lru()
+        {
+            self.remember(oldest, Fate::Evicted);
+        }
         if let Some(last_use) = last_use.filter(|_| self.is_primary) {
             let unread_ms = (self.now - last_use.time).as_millis() as u64;
             self.count(Some(catalog.tenant(removal.record.tenant).id), |counts, weight| {
@@ -140,6 +149,7 @@ impl MissTracker {
     }
 
     fn remember(&mut self, key: Fingerprint, fate: Fate) {
+        self.spared.0.pop(&key);
         if self.fates.len() >= REMEMBERED {
             self.earlier_fates = mem::take(&mut self.fates);
         }
@@ -150,13 +160,13 @@ impl MissTracker {
     pub fn missed(&mut self, catalog: &Catalog, &Missed { name: (tenant, key), state }: &Missed) {
         let Some(key) = self.sample.pick(&key) else { return };
         let fate = self.fates.get(&key).or(self.earlier_fates.get(&key)).copied();
-        let is_spared = self.doubled.holds(key);
         self.count(catalog.tenant_number(tenant).map(|_| tenant), |counts, weight| {
             let (cause, is_avoidable) = match (state, fate) {
                 (State::Hidden, _) => (&mut counts.hidden, false),
                 // The blocks behind an evicted one are the next to go, so that one went only just now.
                 (State::CutOff, _) => (&mut counts.evicted, true),
-                (State::Absent, Some(Fate::Evicted)) => (&mut counts.evicted, is_spared),
+                (State::Absent, Some(Fate::EvictedLately)) => (&mut counts.evicted, true),
+                (State::Absent, Some(Fate::Evicted)) => (&mut counts.evicted, false),
                 (State::Absent, Some(Fate::Declined)) => (&mut counts.declined, false),
                 (State::Absent, Some(Fate::Removed)) => (&mut counts.removed, false),
                 (State::Absent, None) => (&mut counts.never_saved, false),
