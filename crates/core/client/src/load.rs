@@ -10,7 +10,8 @@ use kvkeep_protocol::{
     data::{Backlog, DataRequest, Read, Refusal, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK},
     objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
-    probe, time_for,
+    probe::{self, Guard},
+    time_for,
 };
 
 use crate::{
@@ -102,7 +103,7 @@ impl Load {
         load.slots[0].location = Some(location);
         load.unasked_from = 1;
         // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
-        load.is_fresh = cx.has_local_cache;
+        load.is_fresh = cx.has_local_cache || probe::broken(Guard::PeersNeedLookup);
         if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
         load
     }
@@ -399,6 +400,7 @@ impl Task for Load {
             referral.ended(cx, result);
             return match result {
                 Ok(()) => self.arrived(cx, index, size, Origin::Peer),
+                Err(_) if probe::broken(Guard::PeersAreHints) => self.settle(cx, index, Status::Miss.into()),
                 Err(_) => self.ask_next_peer(cx, index),
             };
         }

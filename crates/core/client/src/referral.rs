@@ -80,7 +80,8 @@ impl Referral {
             Ok(()) => {
                 probe::reached("client: read from a peer");
                 cx.peers.served(&peer);
-                let holding = cx.peers.own_address.clone().into_iter().chain([peer]).collect();
+                // Having been read, the peer's copy is protected from eviction, and this client's is not yet.
+                let holding = [peer].into_iter().chain(cx.peers.own_address.clone()).collect();
                 self.tell_node(cx, holding);
             }
             Err(Failure::Refused(Refusal::Overloaded)) => {}

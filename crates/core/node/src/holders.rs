@@ -56,3 +56,35 @@ impl Holders {
         self.recent.insert(name, holders);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn news(object: u128, holding: &[&str], gone: &[&str]) -> HolderNews {
+        let addresses = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
+        HolderNews { object: object.into(), holding: addresses(holding), gone: addresses(gone) }
+    }
+
+    #[test]
+    fn a_tenant_hears_of_its_own_latest_holders_but_for_those_that_are_gone() {
+        let (mut holders, tenant) = (Holders::default(), TenantId::of("acme"));
+        for name in ["a:1", "b:1", "c:1", "d:1", "e:1", "c:1"] {
+            holders.hear(tenant, news(7, &[name], &[]));
+        }
+        holders.hear(tenant, news(7, &[], &["d:1"]));
+        holders.hear(TenantId::of("rival"), news(7, &["z:1"], &["e:1"]));
+        assert_eq!(holders.of(tenant, 7.into()), ["c:1", "e:1", "b:1"].map(Address::from));
+    }
+
+    #[test]
+    fn memory_is_bounded_and_keeps_what_is_heard_of_again() {
+        let (mut holders, tenant) = (Holders::default(), TenantId::of("acme"));
+        for object in 1..3 * GENERATION as u128 {
+            holders.hear(tenant, news(object, &["a:1"], &[]));
+            holders.hear(tenant, news(0, &["a:1"], &[]));
+        }
+        assert!(holders.recent.len() + holders.older.len() <= 2 * GENERATION);
+        assert_eq!([0, 1].map(|object| holders.of(tenant, object.into()).len()), [1, 0]);
+    }
+}

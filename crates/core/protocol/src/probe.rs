@@ -57,6 +57,10 @@ pub enum Guard {
     RollCall,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
+    /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.
+    PeersNeedLookup,
+    /// Broken: a peer that lacks an object makes its key a miss.
+    PeersAreHints,
 }
 
 #[cfg(not(feature = "probes"))]

@@ -15,7 +15,7 @@ use crate::{
     Promise,
     oracle::{Moment, Oracle, Value},
     transfers::{Body, encode},
-    world::{HostId, World},
+    world::{HostId, World, address},
 };
 
 /// Calls that one client has under way at once.
@@ -68,6 +68,11 @@ impl ClientHost {
         oracle.entering(pending.names[buffer], *first, offset, bytes);
     }
 
+    /// The key of a buffer, and when its call began.
+    pub fn wanted(&self, call: CallId, buffer: usize) -> (Name, Moment) {
+        (self.calls[&call].names[buffer], self.calls[&call].began)
+    }
+
     /// The key of a buffer that the local cache may still fill, and when its call began.
     pub fn wanted_locally(&self, call: CallId, buffer: usize) -> Option<(Name, Moment)> {
         let pending = self.calls.get(&call).filter(|pending| pending.open_locally.contains(&buffer))?;
@@ -95,6 +100,9 @@ impl World {
             Machine::new(Settings { streams: self.rng.random_range(1..=4), ..Settings::default() }, self.rng.random());
         if self.plan.local_cache {
             machine.use_local_cache();
+        }
+        if self.plan.peers {
+            machine.serve_peers_at(address(host));
         }
         self.clients.insert(
             host,
@@ -233,8 +241,9 @@ impl World {
                     }
                     self.start_job(host, job, body);
                 }
+                Effect::Tell(node, news) => self.tell_node(host, &node, news),
                 Effect::Ping(node) => self.ping(host, node),
-                Effect::Tell(..) | Effect::Width(..) | Effect::PurgeLocalCache(_) | Effect::Disconnect(_) => {}
+                Effect::Width(..) | Effect::PurgeLocalCache(_) | Effect::Disconnect(_) => {}
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }

@@ -14,6 +14,7 @@ mod masters;
 mod nodes;
 mod operator;
 mod oracle;
+mod peers;
 mod plan;
 mod recovery;
 mod serving;

@@ -20,6 +20,8 @@ pub struct Plan {
     pub lender: bool,
     /// Whether the clients share a cache on their machine.
     pub local_cache: bool,
+    /// Whether nodes refer reads to clients.
+    pub peers: bool,
     /// A few objects' worth, so that every range is reused constantly.
     pub disk_bytes: u64,
     /// The first disk is then large enough for every key, and each put asks for one copy. Nothing need be evicted.
@@ -101,6 +103,7 @@ impl Plan {
             least_policy_turn: any(rng, &[0, 3, 64]),
             wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
             removes: rng.random_ratio(4, 5),
+            peers: seed % 4 == 1,
             link_queue: 200,
             shared_link_time: Duration::ZERO,
             lookup_time: us(any(rng, &[10, 10, 2000])),

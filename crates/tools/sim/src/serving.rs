@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Reader, Scheduler, Writer};
+use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Holders, Reader, Scheduler, Writer};
 use kvkeep_protocol::{
     Principal, Time, chunk_count,
     data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
@@ -38,6 +38,7 @@ pub struct Server {
     /// Each I/O pins its range as it is issued, and gives what to do once the device has served it.
     drive: DriveQueue<(u64, Io)>,
     is_ticking: bool,
+    pub holders: Holders,
 }
 
 type Step = Box<dyn FnOnce(&mut World)>;
@@ -65,15 +66,25 @@ fn buffer_for(footprint: u64) -> Vec<u8> {
 }
 
 impl World {
-    fn server(&mut self, host: HostId) -> &mut Server {
+    pub fn server(&mut self, host: HostId) -> &mut Server {
         self.transfers.servers.entry(host).or_insert_with(|| {
             let (schedulers, served, drive) = Default::default();
-            Server { schedulers, cache: Cache::new(1 << 20), served, drive, is_ticking: false }
+            Server {
+                schedulers,
+                cache: Cache::new(1 << 20),
+                served,
+                drive,
+                is_ticking: false,
+                holders: Holders::default(),
+            }
         })
     }
 
     /// A request has reached a node. `body` is the source of a write.
     pub fn serve(&mut self, host: HostId, from: Session, principal: Principal, begin: Begin, body: Option<Body>) {
+        if self.refer(host, &principal, &begin) {
+            return;
+        }
         let (id, tenant) = (begin.id, if let Principal::Tenant(tenant) = principal { Some(tenant) } else { None });
         let (direction, bytes, start): (_, _, Step) = match begin.request.clone() {
             DataRequest::Read(read) => {
@@ -90,7 +101,9 @@ impl World {
                 let bytes = reader.access().footprint();
                 (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
             }
-            DataRequest::Cached(_) => return self.answer(id, host, Err(Refusal::Absent)),
+            DataRequest::Cached(identity) => {
+                (0, identity.size, Box::new(move |world| world.send_cached(id, host, &principal, identity)))
+            }
             DataRequest::Write(write) => {
                 let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
                 (1, bytes, Box::new(move |world| world.give_credit(id, (from.peer, host), &principal, write, body)))

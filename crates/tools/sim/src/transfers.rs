@@ -147,6 +147,15 @@ impl World {
         self.send(node, client, Duration::ZERO, hear);
     }
 
+    pub fn say_referred(&mut self, id: TransferId, node: HostId, backlog: Backlog, peers: Vec<Address>) {
+        let Some(Transfer { from, purpose: Purpose::Job(job), .. }) = self.transfers.wanted.get(&id) else { return };
+        let (client, id) = (*from, job.begin.id);
+        let hear = move |world: &mut World| {
+            world.drive_client(client.host, |client, now| client.referred(now, id, backlog, peers))
+        };
+        self.send(node, client, Duration::ZERO, hear);
+    }
+
     pub fn say_alive(&mut self, node: HostId, peer: HostId) {
         self.give_sign(node, peer, Sign::Idle);
     }
@@ -193,6 +202,13 @@ impl World {
             return;
         };
         tracing::debug!(?id, ?result);
+        if let Purpose::Job(job) = &purpose
+            && let (DataRequest::Cached(identity), Ok(())) = (&job.begin.request, result)
+        {
+            // Even a held location must not bring back from a peer what its key no longer holds.
+            let (name, began) = self.clients[&host].wanted(job.call, job.buffer);
+            self.oracle.check_hit(name, began, Some(identity.object));
+        }
         match purpose {
             Purpose::Job(Job { node: Some(address), .. }) if result == Err(Failure::Broken) => {
                 let was_open = self.hosts[node].up;

@@ -14,6 +14,7 @@ fn crowd(seed: u64) -> Plan {
         clients: 600,
         lender: false,
         local_cache: false,
+        peers: false,
         crowded: true,
         lookup_time: Duration::from_micros(250),
         delay: Duration::from_micros(200),

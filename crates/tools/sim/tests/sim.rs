@@ -66,6 +66,7 @@ fn aimed(seed: u64, faults: &[Fault]) -> Plan {
         lease: Duration::from_millis(1200),
         call_gap: Duration::from_millis(15),
         stalls: 0.005,
+        peers: false,
         faults: faults.to_vec(),
         fault_gap: Duration::from_millis(500),
         ..Plan::from_seed(seed)

@@ -3,6 +3,7 @@
 mod loads;
 mod masters;
 mod overload;
+mod peers;
 mod reports;
 mod saves;
 mod stage;

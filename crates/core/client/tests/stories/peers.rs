@@ -1,0 +1,168 @@
+//! Reads that a busy node refers to peers.
+
+use std::time::Duration;
+
+use kvkeep_client_core::*;
+use kvkeep_protocol::{
+    Address,
+    data::{Backlog, DataRequest, HolderNews, Refusal},
+    objects::Reply,
+};
+
+use crate::stage::*;
+
+const ABSENT: Failure = Failure::Refused(Refusal::Absent);
+
+fn peer(number: u32) -> Address {
+    format!("peer{number}:1").as_str().into()
+}
+
+fn news(holding: &[u32], gone: &[u32]) -> (Address, HolderNews) {
+    let peers = |numbers: &[u32]| numbers.iter().copied().map(peer).collect();
+    (node(1), HolderNews { object: 7.into(), holding: peers(holding), gone: peers(gone) })
+}
+
+/// Begins a get of one object, which node 1 refers to these peers.
+fn referred(stage: &mut Stage, peers: &[u32]) -> CallId {
+    stage.sent.clear();
+    let call = stage.get(&[MIB], false);
+    stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
+    let job = stage.running.remove(0);
+    assert!(job.begin.may_refer);
+    let backlog = Backlog { micros: 20_000, own_micros: 1000 };
+    stage.machine.referred(stage.now, job.begin.id, backlog, peers.iter().copied().map(peer).collect());
+    stage.collect();
+    call
+}
+
+/// Whom the only read under way asks.
+#[track_caller]
+fn asked(stage: &Stage) -> Address {
+    let [job] = &stage.running[..] else { panic!("{:?}", stage.running) };
+    let address = job.node.clone().unwrap();
+    assert_eq!(matches!(job.begin.request, DataRequest::Cached(_)), address != node(1));
+    assert!(!job.begin.may_refer, "a read is referred only once");
+    address
+}
+
+#[test]
+fn peers_are_asked_in_turn_and_the_node_hears_which_had_the_object() {
+    let mut stage = Stage::new();
+    stage.machine.serve_peers_at(peer(0));
+    let call = referred(&mut stage, &[0, 1, 2]);
+    assert_eq!(asked(&stage), peer(1));
+    stage.end(0, Err(ABSENT));
+    assert_eq!(asked(&stage), peer(2));
+    stage.end(0, Ok(()));
+    assert_eq!(stage.statuses(call), [Status::Hit]);
+    assert_eq!(stage.told, [news(&[2, 0], &[1])]);
+}
+
+#[test]
+fn no_failure_of_a_peer_is_a_miss_or_reaches_the_masters() {
+    let refusals = [Refusal::Absent, Refusal::Corrupt, Refusal::Overloaded, Refusal::Malformed];
+    for failure in refusals.map(Failure::Refused).into_iter().map(Some).chain([None]) {
+        let mut stage = Stage::new();
+        let call = referred(&mut stage, &[1]);
+        match failure {
+            Some(failure) => drop(stage.end(0, Err(failure))),
+            None => stage.machine.disconnected(stage.now, &peer(1), false),
+        }
+        stage.wait_ms(1);
+        stage.collect();
+        assert_eq!(asked(&stage), node(1));
+        stage.end(0, Ok(()));
+        assert_eq!(stage.statuses(call), [Status::Hit]);
+        stage.wait_ms(1500);
+        assert!(stage.sent.is_empty(), "{:?}", stage.sent);
+    }
+}
+
+#[test]
+fn a_silent_peer_costs_one_short_wait_and_is_passed_over_until_it_answers_a_ping() {
+    let mut stage = Stage::new();
+    referred(&mut stage, &[1, 2]);
+    stage.wait_ms(150);
+    assert_eq!(asked(&stage), node(1), "the next peer may be silent too");
+    assert_eq!(stage.told, [news(&[], &[1])]);
+    stage.finish_all();
+
+    for pings in [0, 1, 1, 2] {
+        referred(&mut stage, &[1]);
+        assert_eq!(asked(&stage), node(1));
+        assert_eq!(stage.pinged.len(), pings);
+        stage.finish_all();
+        stage.wait_ms(1000);
+    }
+    stage.machine.heard(&peer(1), Sign::Pong);
+    referred(&mut stage, &[1]);
+    assert_eq!(asked(&stage), peer(1));
+}
+
+#[test]
+fn a_peer_that_trickles_is_left_and_passed_over() {
+    let mut stage = Stage::new();
+    referred(&mut stage, &[1]);
+    stage.trickle_ms(200);
+    assert_eq!(asked(&stage), node(1));
+    stage.finish_all();
+    referred(&mut stage, &[1, 2]);
+    assert_eq!(asked(&stage), peer(2));
+}
+
+#[test]
+fn a_firewall_between_all_workers_costs_only_a_few_waits() {
+    let mut stage = Stage::new();
+    let mut waits = 0;
+    for number in 1..100 {
+        referred(&mut stage, &[number]);
+        if asked(&stage) != node(1) {
+            waits += 1;
+            stage.wait_ms(150);
+        }
+        stage.finish_all();
+    }
+    assert_eq!(waits, 3);
+
+    stage.machine.heard(&peer(99), Sign::Pong);
+    referred(&mut stage, &[100]);
+    assert_eq!(asked(&stage), peer(100));
+}
+
+#[test]
+fn a_read_leaves_a_peer_whose_queue_is_longer_than_the_nodes() {
+    let mut stage = Stage::new();
+    referred(&mut stage, &[1]);
+    for (micros, expected) in [(15_000, peer(1)), (50_000, node(1))] {
+        stage.machine.queued(stage.now, stage.running[0].begin.id, Backlog { micros, own_micros: 1000 });
+        stage.collect();
+        assert_eq!(asked(&stage), expected);
+    }
+    assert!(stage.told.is_empty());
+}
+
+#[test]
+fn a_held_location_and_a_call_with_little_time_are_not_referred() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Locate { key: keys(1)[0] });
+    stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
+    let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!("it was found") };
+    stage.start(Call::Read { location, capacity: MIB });
+    assert_eq!(asked(&stage), node(1));
+    stage.finish_all();
+
+    stage.start_within(Call::Get { keys: keys(1), capacities: vec![MIB], prefix: false }, Duration::from_millis(100));
+    stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
+    assert_eq!(asked(&stage), node(1));
+}
+
+#[test]
+fn a_session_with_a_peer_is_closed_once_it_goes_unused() {
+    let mut stage = Stage::new();
+    for number in [1, 2] {
+        referred(&mut stage, &[number]);
+        stage.finish_all();
+        stage.wait_ms(11_000);
+    }
+    assert_eq!(stage.disconnected, [peer(1)]);
+}
