@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
-use kvkeep::{Answer, Client, KeyDigest, Location, Operation, PutOptions, Sink};
+use kvkeep::{Answer, Client, KeyDigest, Location, Operation, Origin, PutOptions, Sink};
 use kvkeep_cluster::{MARKER, is_blank};
 use kvkeep_protocol::TenantId;
 
@@ -122,7 +122,8 @@ impl<'a> Caller<'a> {
             _ => Operation::get_many_into(&names, sinks),
         };
         let begin = now();
-        let answers = self.client.run(operation)?.answers?;
+        let completion = self.client.run(operation)?;
+        let answers = completion.answers?;
         let end = now();
         let mut statuses: Vec<Status> = answers.iter().map(|answer| answer.status.into()).collect();
         if let (Call::LoadPrefix | Call::MatchPrefix, Some(gap)) = (call, answers.iter().position(|a| !a.is_hit())) {
@@ -137,6 +138,11 @@ impl<'a> Caller<'a> {
         });
         let (found, call) = (found.collect(), if definite { call } else { if_unavailable });
         self.recorder.record(&Event::Read { begin, end, call, found })?;
+        let origins = answers.iter().zip(completion.origins);
+        let hits = origins.filter(|(answer, origin)| answer.is_hit() && *origin == Origin::Peer).count() as u64;
+        if hits > 0 {
+            self.recorder.record(&Event::FromPeers { hits })?;
+        }
         Ok(definite)
     }
 

@@ -63,6 +63,10 @@ pub enum Event {
         call: Call,
         found: Vec<Found>,
     },
+    /// So many of the last read's hits came from other workers' local caches.
+    FromPeers {
+        hits: u64,
+    },
     /// A buffer changed while no call had it.
     Touched {
         at: Micros,

@@ -50,6 +50,9 @@ pub struct Args {
     /// The keys may not all fit on one disk, so a miss is not to be judged a loss.
     #[arg(long)]
     pub evicting: bool,
+    /// The deadline of most calls. A read with under 300 ms is never referred to a peer.
+    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = parse_duration)]
+    pub usual_timeout: Duration,
     /// Also record a dump every second. Needs an operator's credentials.
     #[arg(long)]
     pub dumps: bool,
@@ -85,7 +88,8 @@ pub fn run(args: &Args) -> Result<()> {
     let tenants = (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads));
     let workers = tenants.map(|tenant| (caller(tenant), Vec::new(), SmallRng::from_rng(&mut seeds)));
     let driver = Driver::default();
-    let call = || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, chains, rng));
+    let call =
+        || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, chains, args.usual_timeout, rng));
     let watch = || driver.repeat(admin, |admin| watch(admin, &recorder));
     // With no threads, it only lends its disk.
     driver.during(|| side_by_side(call, watch).map(drop), || Ok(driver.sleep_until(args.duration)))?;
@@ -108,7 +112,13 @@ fn connect(args: &Args, tenant: usize) -> Result<Client> {
     Ok(Client::new(config)?)
 }
 
-fn call_once(caller: &mut Caller, held: &mut Vec<Located>, chains: usize, rng: &mut SmallRng) -> Result<()> {
+fn call_once(
+    caller: &mut Caller,
+    held: &mut Vec<Located>,
+    chains: usize,
+    usual_timeout: Duration,
+    rng: &mut SmallRng,
+) -> Result<()> {
     // A few chains are fought over, and most lie undisturbed through many faults.
     let head = (rng.random::<f64>().powi(4) * chains as f64) as usize * CHAIN;
     let start = head + rng.random_range(0..CHAIN);
@@ -117,7 +127,7 @@ fn call_once(caller: &mut Caller, held: &mut Vec<Located>, chains: usize, rng: &
     caller.set_timeout(match rng.random_range(0..10) {
         0 => Duration::from_micros(rng.random_range(100..3000)),
         1 => TIMEOUT,
-        _ => Duration::from_millis(100),
+        _ => usual_timeout,
     });
     match rng.random_range(0..100) {
         kind @ 0..25 => {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep_cluster::{Driver, PATIENCE, catch_interrupts, interrupted, program, spawn_tied};
+use kvkeep_cluster::{Driver, PATIENCE, Spec, catch_interrupts, interrupted, program, spawn_tied};
 use kvkeep_protocol::admin::AdminRequest;
 use kvkeep_units::parse_duration;
 
@@ -42,6 +42,9 @@ pub struct Args {
     /// Make every round one in which most masters' disks go back in time. Otherwise one in sixteen is.
     #[arg(long)]
     turn_back: bool,
+    /// Use nodes so slow that they refer reads to the workers' local caches, and caches so small that they keep evicting.
+    #[arg(long)]
+    peers: bool,
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=9))]
     masters: u8,
     /// Where the cluster's files go while it runs, up to 1.9 GB [default: under TMPDIR]
@@ -80,8 +83,12 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     let mut load_args: Vec<OsString> = vec!["--out".into(), out.into()];
     load_args.extend(args.evicting.then(|| "--evicting".into()));
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
-    let mut stage =
-        Stage::start(args.masters.into(), disk_size, args.dir.as_deref(), seed, args.faketime.as_deref(), &load_args)?;
+    let mut spec = Spec { masters: args.masters.into(), disk_size, scratch: args.dir.clone(), ..Spec::default() };
+    if args.peers {
+        spec.node_args.push("--bandwidth=2MB".into());
+        load_args.extend(["--usual-timeout=1s", "--local-cache-size=6MiB"].map(Into::into));
+    }
+    let mut stage = Stage::start(spec, seed, args.faketime.as_deref(), &load_args)?;
     let admin = stage.cluster.admin()?;
     let driver = Driver::default();
     let watch = || driver.repeat([admin], |admin| load::watch(admin, &recorder));

@@ -43,20 +43,14 @@ pub struct Stage {
 
 impl Stage {
     /// Each worker is `kvkeep chaos load`, with `load_args` added.
-    pub fn start(
-        masters: usize,
-        disk_size: u64,
-        dir: Option<&Path>,
-        seed: u64,
-        faketime: Option<&Path>,
-        load_args: &[OsString],
-    ) -> Result<Self> {
+    pub fn start(spec: Spec, seed: u64, faketime: Option<&Path>, load_args: &[OsString]) -> Result<Self> {
         // With an even seed clients use the standbys, as those of a large cluster do.
         let direct = format!("--direct-connections={}", if seed.is_multiple_of(2) { 0 } else { u32::MAX });
         let master_args = ["--lease", &format!("{}s", LEASE.as_secs()), "--snapshot-after", "256KiB", &direct];
-        let (master_args, scratch) = (master_args.map(Into::into).into(), dir.map(Path::to_owned));
+        let master_args = master_args.map(Into::into).into();
+        let Spec { masters, disk_size, .. } = spec;
         let tenants = vec!["acme".into(), "globex".into()];
-        let spec = Spec { masters, nodes: NODES, disk_size, master_args, scratch, tenants, ..Spec::default() };
+        let spec = Spec { nodes: NODES, master_args, tenants, ..spec };
         let (mut cluster, network) = (Cluster::plan(spec)?, Network::default());
         relay::before_masters(&mut cluster, |index, master| network.interpose(index, master))?;
         (masters..).zip(&mut cluster.nodes).try_for_each(|(index, node)| network.interpose(index, node))?;

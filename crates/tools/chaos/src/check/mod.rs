@@ -76,6 +76,7 @@ impl Checker {
             Event::Read { begin, end, call, found } => {
                 found.into_iter().for_each(|found| self.read(self.span(begin, end), call, found));
             }
+            Event::FromPeers { hits } => self.verdict.hits_from_peers += hits,
             Event::Touched { at } => self.verdict.broke(Rule::ForeignBytes, format!("an idle buffer changed by {at}")),
             Event::Fault { .. } => self.verdict.faults += 1,
             Event::DiskLost { at, namespace, since } => {

@@ -56,6 +56,7 @@ pub struct Verdict {
     /// Reads into a buffer, each of which was inspected.
     pub reads: u64,
     pub hits: u64,
+    pub hits_from_peers: u64,
     pub unavailable: u64,
     pub read_back: u64,
     pub misses_from_lost_disks: u64,
@@ -79,6 +80,9 @@ impl fmt::Display for Verdict {
         self.seed.map_or(Ok(()), |seed| writeln!(f, "Seed {seed}"))?;
         writeln!(f, "{faults} faults, {dumps} dumps, {puts} puts ({saved} saved), {removed} removed")?;
         writeln!(f, "{reads} reads ({hits} hits, {unavailable} unavailable, {read_back} in the read-back)")?;
+        if self.hits_from_peers > 0 {
+            writeln!(f, "{} hits came from peers", self.hits_from_peers)?;
+        }
         match (self.evicting, self.saw_eviction) {
             (true, _) => writeln!(f, "Eviction was allowed, so misses were not judged"),
             (false, true) => writeln!(f, "The cluster evicted: use larger disks, or record with --evicting"),
