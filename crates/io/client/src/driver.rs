@@ -477,7 +477,8 @@ impl State {
     fn start(&mut self, Job { call, buffer, node, begin }: Job, deferred: &mut Deferred) {
         let pending = self.calls.get_mut(&call).expect("the call is not done");
         let (identity, id) = (*begin.request.identity(), begin.id);
-        pending.origins[buffer] = if let DataRequest::Cached(_) = begin.request { Origin::Peer } else { Origin::Node };
+        let is_from_peer = matches!(begin.request, DataRequest::Cached(_));
+        pending.origins[buffer] = if is_from_peer { Origin::Peer } else { Origin::Node };
         let body = match begin.request {
             DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(identity)),
             DataRequest::Write(_) => Body::Write(pending.encodings[buffer].clone()),
@@ -491,7 +492,8 @@ impl State {
             Body::Read(_) => pending.blocks.get(&buffer).map(|block| block.filler.clone()),
             Body::Write(_) => self.local.as_ref().map(|local| local.filler_for_save(identity, pending.patience)),
         };
-        let transfer = Arc::new(Transfer { id, identity, priority: begin.request.priority(), gate, body, filler });
+        let transfer =
+            Arc::new(Transfer { id, identity, priority: begin.request.priority(), is_from_peer, gate, body, filler });
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),

@@ -23,6 +23,7 @@ pub(crate) struct Transfer {
     pub id: TransferId,
     pub identity: Identity,
     pub priority: u8,
+    pub is_from_peer: bool,
     pub gate: Gate,
     pub body: Body,
     /// Puts its chunks in the local cache too.
@@ -59,7 +60,7 @@ impl Transfer {
     }
 
     fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
-        self.filler.iter().for_each(|filler| filler.keep(header, stored));
+        self.filler.iter().for_each(|filler| filler.keep(header, stored, self.is_from_peer));
     }
 
     /// Takes chunks from the client's own disk, while `next` names any. Several tasks may share one read.

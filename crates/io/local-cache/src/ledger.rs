@@ -59,6 +59,11 @@ pub enum Event {
     },
     /// Only shows that its author is running.
     Pulse,
+    /// An object that is being filled comes from another machine's cache. It starts on probation even if it was evicted
+    /// before, or every machine would come to protect the same objects, and peers would have nothing to give each other.
+    Borrow {
+        name: Name,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -191,6 +196,7 @@ impl Ledger {
                 let used = self.entries().flat_map(|(_, entry)| entry.runs.clone()).collect();
                 (self.pages, self.free) = (pages, FreePages::excluding(pages, used).expect("the rest fit"));
             }
+            Event::Borrow { name } => _ = self.ghosts.remove(&name),
             Event::Pulse => {}
         }
         self.rebalance();
@@ -295,11 +301,29 @@ mod tests {
                 0 => Event::Resize { pages: pages * 4 },
                 1 => Event::Dismiss { sharer },
                 2..4 => Event::Discard { name, ticket },
-                4..12 => Event::Use { name },
+                4 => Event::Borrow { name },
+                5..12 => Event::Use { name },
                 12..28 => Event::Finish { name, ticket, pages },
                 _ => Event::Claim { name, ticket, pages },
             }
         })
+    }
+
+    #[test]
+    fn an_evicted_object_that_returns_is_protected_unless_it_is_borrowed() {
+        for (is_borrowed, segment) in [(false, Segment::Protected), (true, Segment::Probation)] {
+            let mut ledger = Ledger::default();
+            ledger.apply(Event::Resize { pages: 4 });
+            for (number, serial) in [0, 1, 2, 3, 4, 0].into_iter().zip(0..) {
+                let (name, ticket) = ([number; 16], Ticket { sharer: 0, serial });
+                ledger.apply(Event::Claim { name, ticket, pages: 1 });
+                if is_borrowed {
+                    ledger.apply(Event::Borrow { name });
+                }
+                ledger.apply(Event::Finish { name, ticket, pages: 1 });
+            }
+            assert_eq!(ledger.get(&[0; 16]).unwrap().segment, segment);
+        }
     }
 
     proptest! {

@@ -182,6 +182,11 @@ impl Fill {
         }
     }
 
+    /// Says that its chunks come from another machine's cache, which makes it less worth keeping. Call it before the last.
+    pub fn mark_borrowed(&self) {
+        self.place.shared.with(|state| state.log.append(Event::Borrow { name: self.place.name }));
+    }
+
     fn try_write(&self, index: u32, stored: &[u8], checksum: u64) -> io::Result<()> {
         let Place { shared, name, ticket, .. } = &self.place;
         // The pages of a claim that was dismissed may be another object's by now.

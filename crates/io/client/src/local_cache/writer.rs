@@ -35,6 +35,8 @@ enum Order {
     Adopt(FillerId, Fill),
     /// A save claims its room only at its first chunk, as it may wait long for its turn and no one waits for it.
     Claim(FillerId, Identity),
+    /// Its chunks come from a peer.
+    Borrow(FillerId),
     Write(FillerId, Chunk),
     /// Passes the duty on, if the object is not whole.
     End(FillerId),
@@ -108,6 +110,7 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
         match order {
             Order::Adopt(id, fill) => drop(fills.insert(id, fill)),
             Order::Claim(id, identity) => fills.extend(shared.cache().fill(&identity).map(|fill| (id, fill))),
+            Order::Borrow(id) => fills.get(&id).into_iter().for_each(Fill::mark_borrowed),
             Order::Write(id, Chunk { header, stored, arrived, longest_wait }) => {
                 if arrived.elapsed() > longest_wait {
                     fills.remove(&id);
@@ -167,8 +170,11 @@ impl Filler {
         self.send(Order::Adopt(self.id, fill));
     }
 
-    pub fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
+    pub fn keep(&self, header: &ChunkHeader, stored: &[u8], is_from_peer: bool) {
         if self.takes_chunk() {
+            if is_from_peer && header.index == 0 {
+                self.send(Order::Borrow(self.id));
+            }
             let stored = self.backlog.hold(stored);
             let chunk = Chunk { header: *header, stored, arrived: Instant::now(), longest_wait: self.longest_wait };
             self.send(Order::Write(self.id, chunk));
