@@ -55,8 +55,10 @@ pub enum Claim {
     Hit(Hit),
     /// The caller is to fetch it, and write it here too.
     Fill(Fill),
-    /// A running sharer is fetching it, or other fetches hold the room. Ask again shortly.
+    /// A running sharer is fetching it. Ask again shortly.
     Later,
+    /// Other fetches hold the room. Ask again shortly.
+    NoRoomYet,
     /// There is no room, or the folder has failed. The caller is to fetch it.
     Refused,
 }
@@ -149,7 +151,11 @@ impl LocalCache {
                 // The room may be held by the dead.
                 let oldest = state.log.ledger.claims().next();
                 oldest.map(|(name, _)| state.check_claim(&name, PATIENCE)).transpose()?;
-                return Ok(if can_wait && pages <= state.log.ledger.pages() { Claim::Later } else { Claim::Refused });
+                return Ok(if can_wait && pages <= state.log.ledger.pages() {
+                    Claim::NoRoomYet
+                } else {
+                    Claim::Refused
+                });
             };
             let place = || Place::new(&self.shared, &state.log, identity, name, entry);
             if entry.segment != Segment::Claimed {

@@ -63,7 +63,7 @@ fn load(cache: &LocalCache, identity: &Identity) -> bool {
             Claim::Hit(_) => {}
             Claim::Fill(fill) => break write(&fill, identity),
             Claim::Refused => break,
-            Claim::Later => thread::sleep(Duration::from_millis(1)),
+            Claim::Later | Claim::NoRoomYet => thread::sleep(Duration::from_millis(1)),
         }
         claim = cache.claim(identity, false);
     }
@@ -141,7 +141,7 @@ fn what_is_reused_outlasts_a_scan() {
     assert_eq!([hits(0..20), hits(0..20), hits(100..400), hits(0..20)], [0, 20, 0, 20]);
     // A long prefix claims all that it can at once.
     let claims: Vec<_> = (400..500).filter_map(|number| cache.fill(&object(2 * number, MIB))).collect();
-    assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true), Claim::Later));
+    assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true), Claim::NoRoomYet));
     drop(claims);
     assert_eq!(hits(0..20), 20);
     // A new working set takes over, although it is too large for the room that the old one leaves.

@@ -19,7 +19,7 @@ use kvkeep_protocol::{Identity, chunk_count};
 use tokio::time;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Filler, Patience, Shared, waits::Wait};
+use super::{Filler, Patience, Shared, room::Need, waits::Wait};
 use crate::gate::Gate;
 
 /// How often a load asks about the blocks that others are fetching, and about how many of the first of them.
@@ -151,8 +151,10 @@ impl Load {
         }
         let mut most_waiting = missing.len();
         let mut fetching: Vec<&Arc<Target>> = Vec::new();
+        let ticket = self.shared.room.ticket();
         loop {
             let mut waiting = Vec::new();
+            let mut unmet_need = None;
             fetching.retain(|target| target.filler.strong_count() > 0);
             while waiting.len() < most_waiting
                 && let Some(target) = missing.pop_front()
@@ -164,14 +166,27 @@ impl Load {
                     waiting.push(target);
                     break;
                 }
-                // A block may wait for room only while the load has to wait for its earlier blocks anyway.
-                let can_wait = !waiting.is_empty() || !fetching.is_empty();
-                match waits.during(|| cache.claim(&target.identity, can_wait)) {
+                // A block may wait for room while the load has to wait for its earlier blocks anyway, or room keeps coming.
+                let can_wait = !waiting.is_empty() || !fetching.is_empty() || self.shared.room.is_moving();
+                // The blocks of one load mostly have one size.
+                let bytes_left = (missing.len() as u64 + 1) * target.identity.size;
+                let need = Need { is_prefetch: self.is_prefetch, bytes_left };
+                let claim = waits.during(|| {
+                    let must_yield = can_wait && ticket.is_behind_another(need) && !cache.holds(&target.identity);
+                    if must_yield { Claim::NoRoomYet } else { cache.claim(&target.identity, can_wait) }
+                });
+                match claim {
                     Claim::Hit(hit) => self.read(target, hit),
                     Claim::Later => waiting.push(target),
+                    Claim::NoRoomYet => {
+                        unmet_need = Some(need);
+                        waiting.push(target);
+                        break;
+                    }
                     Claim::Refused if self.is_prefetch => self.answer(target, true),
                     Claim::Refused => self.fetch(target, None),
                     Claim::Fill(fill) => {
+                        ticket.got_room();
                         fetching.push(target);
                         self.fetch(target, Some(fill));
                     }
@@ -180,6 +195,7 @@ impl Load {
             if waiting.is_empty() {
                 return;
             }
+            ticket.set_need(unmet_need);
             waiting.into_iter().rev().for_each(|target| missing.push_front(target));
             most_waiting = POLLED_BLOCKS;
             time::sleep(POLL_PERIOD).await;

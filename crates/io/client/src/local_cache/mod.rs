@@ -4,6 +4,7 @@
 //! the folder: [readers](load) and one [writer]. Every wait for them is timed on the client's other threads.
 
 mod load;
+mod room;
 mod waits;
 mod writer;
 
@@ -22,6 +23,7 @@ use tokio::{runtime::Handle, sync::oneshot, time};
 
 pub(crate) use load::Block;
 use load::Load;
+use room::RoomQueue;
 pub(crate) use waits::Patience;
 use waits::Waits;
 pub(crate) use writer::Filler;
@@ -47,6 +49,7 @@ struct Shared {
     /// The tenant's latest purge, for a folder that opens only after it.
     purge: Mutex<Option<ExtentGeneration>>,
     waits: Waits,
+    room: RoomQueue,
     most_readers: usize,
 }
 
@@ -54,8 +57,13 @@ impl Local {
     /// Fails only for a mistake in the settings. A folder that is in trouble is opened once it has recovered.
     pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
         let most_readers = config.settings.streams;
-        let shared =
-            Arc::new(Shared { cache: Arc::default(), purge: Mutex::default(), waits: Waits::default(), most_readers });
+        let shared = Arc::new(Shared {
+            cache: Arc::default(),
+            purge: Mutex::default(),
+            waits: Waits::default(),
+            room: RoomQueue::default(),
+            most_readers,
+        });
         let local = Self {
             writer: Writer::start(shared.clone())?,
             readers: Threads::start("kvkeep-local", most_readers)?,
