@@ -16,10 +16,11 @@ use rustc_hash::FxHashMap;
 /// 60 million objects, each of 400 nodes has 19,000 of them.
 const GENERATION: usize = 1 << 16;
 
-/// Whether a disk's reads are better left to peers. Past half of a drive's or link's rate most reads meet a queue. Below
-/// that they seldom do, and a referral would only add round trips.
+/// Whether a disk's reads are better left to peers. Below a quarter of a drive's or link's rate reads seldom meet a queue,
+/// and a referral would only add round trips. It can't wait until the node is full: peers keep what they are asked for, so
+/// they have more to give when they are asked steadily.
 pub fn is_busy(load: &Load) -> bool {
-    [load.read, load.send].iter().any(|gauge| gauge.fullness().is_some_and(|fullness| fullness > 0.5))
+    [load.read, load.send].iter().any(|gauge| gauge.fullness().is_some_and(|fullness| fullness > 0.25))
 }
 
 type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
