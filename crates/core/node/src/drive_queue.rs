@@ -26,6 +26,7 @@ pub enum Direction {
 pub struct Issued {
     direction: Direction,
     bytes: u64,
+    asked: Time,
     at: Time,
     /// How many were then in flight in its direction, itself included.
     depth: usize,
@@ -37,12 +38,22 @@ pub struct DriveQueue<J> {
     sides: [Side<J>; 2],
 }
 
+struct Waiting<J> {
+    bytes: u64,
+    asked: Time,
+    job: J,
+}
+
 struct Side<J> {
-    waiting: VecDeque<(u64, J)>,
+    waiting: VecDeque<Waiting<J>>,
     in_flight: usize,
     depth: usize,
     /// Of what is waiting or in flight.
     bytes: u64,
+    /// When an I/O last ended, or one was asked for while there was none.
+    last_progress: Time,
+    /// Whether the last I/O to end took longer than [`TARGET`] from when it was asked for.
+    was_late: bool,
     /// Its busy time has been counted up to here.
     counted_to: Time,
     /// Since the last measurement: the I/Os that have ended, and the time that all have spent in flight.
@@ -52,6 +63,10 @@ struct Side<J> {
 }
 
 impl<J> Side<J> {
+    fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.in_flight == 0
+    }
+
     fn is_full(&self) -> bool {
         self.waiting.len() + self.in_flight > self.depth
     }
@@ -72,6 +87,8 @@ impl<J> Default for DriveQueue<J> {
             in_flight: 0,
             depth: *depths.start(),
             bytes: 0,
+            last_progress: Time::default(),
+            was_late: false,
             counted_to: Time::default(),
             ended: 0,
             time_in_flight: Duration::ZERO,
@@ -82,10 +99,19 @@ impl<J> Default for DriveQueue<J> {
 }
 
 impl<J> DriveQueue<J> {
-    pub fn push(&mut self, direction: Direction, bytes: u64, job: J) {
+    pub fn push(&mut self, now: Time, direction: Direction, bytes: u64, job: J) {
         let side = &mut self.sides[direction as usize];
-        side.waiting.push_back((bytes, job));
+        if side.is_idle() {
+            side.last_progress = now;
+        }
+        side.waiting.push_back(Waiting { bytes, asked: now, job });
         side.bytes += bytes;
+    }
+
+    /// Whether transfers wait for the device, because it is slow, full or stalled.
+    pub fn is_behind(&self, now: Time, direction: Direction) -> bool {
+        let side = &self.sides[direction as usize];
+        !side.is_idle() && (side.was_late || now - side.last_progress > TARGET)
     }
 
     /// How many times [`Self::pop`] would give an I/O.
@@ -105,12 +131,12 @@ impl<J> DriveQueue<J> {
         let direction = [Direction::Read, Direction::Write].into_iter().find(|it| self.ready_in(*it) > 0)?;
         let side = &mut self.sides[direction as usize];
         side.count_time(now);
-        let (bytes, job) = side.waiting.pop_front()?;
+        let Waiting { bytes, asked, job } = side.waiting.pop_front()?;
         side.in_flight += 1;
-        Some((Issued { direction, bytes, at: now, depth: side.in_flight }, job))
+        Some((Issued { direction, bytes, asked, at: now, depth: side.in_flight }, job))
     }
 
-    pub fn finish(&mut self, now: Time, Issued { direction, bytes, at, depth }: Issued) {
+    pub fn finish(&mut self, now: Time, Issued { direction, bytes, asked, at, depth }: Issued) {
         let side = &mut self.sides[direction as usize];
         let depths = &DEPTHS[direction as usize];
         side.count_time(now);
@@ -120,6 +146,8 @@ impl<J> DriveQueue<J> {
             side.depth = side.depth.max(depth + 1).min(*depths.end());
         }
         side.in_flight -= 1;
+        side.last_progress = now;
+        side.was_late = now - asked > TARGET;
         side.ended = side.ended.saturating_add(1);
         side.bytes -= bytes;
         side.meter.moved(bytes);
@@ -165,9 +193,9 @@ mod tests {
     #[test]
     fn reads_pass_any_backlog_of_writes_which_get_the_rest() {
         let [reads, writes] = run(&mut DriveQueue::default(), |queue, now| {
-            (0..4).for_each(|_| queue.push(Direction::Write, MB, now));
+            (0..4).for_each(|_| queue.push(now, Direction::Write, MB, now));
             if now.0.as_millis() % 5 == 0 {
-                queue.push(Direction::Read, MB, now);
+                queue.push(now, Direction::Read, MB, now);
             }
         });
         assert!(reads.iter().all(|took| *took < 2 * TARGET), "{reads:?}");
@@ -175,10 +203,26 @@ mod tests {
     }
 
     #[test]
+    fn a_drive_is_behind_only_while_its_work_is_slow() {
+        let (mut queue, at) = (DriveQueue::default(), |millisecond| Time(MS * millisecond));
+        let is_behind = |queue: &DriveQueue<()>, millisecond| queue.is_behind(at(millisecond), Direction::Read);
+        (0..3).for_each(|_| queue.push(at(100), Direction::Read, MB, ()));
+        let [first, second, third] = [(); 3].map(|()| queue.pop(at(100)).unwrap().0);
+        queue.finish(at(101), first);
+        assert!(!is_behind(&queue, 105) && is_behind(&queue, 120) && !queue.is_behind(at(120), Direction::Write));
+        queue.finish(at(130), second);
+        assert!(is_behind(&queue, 130));
+        queue.finish(at(131), third);
+        assert!(!is_behind(&queue, 500));
+    }
+
+    #[test]
     fn a_flood_of_reads_leaves_writes_a_floor_and_shows_the_rate() {
         let queue = &mut DriveQueue::default();
         let [reads, writes] = run(queue, |queue, now| {
-            [Direction::Read, Direction::Read, Direction::Write].into_iter().for_each(|it| queue.push(it, MB, now));
+            [Direction::Read, Direction::Read, Direction::Write]
+                .into_iter()
+                .for_each(|it| queue.push(now, it, MB, now));
         });
         assert!((100..=250).contains(&writes.len()), "{}", writes.len());
         let (gauge, is_the_limit) = queue.measure(Time(MS * 1000), Direction::Read);

@@ -11,8 +11,8 @@
 //! | Read | [`Node::begin_read`]; for each chunk [`Node::pin`], [`Reader::read`], [`Node::finish_read`] |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
 //!
-//! After any of these, carry out [`Node::take_effects`] in order. Each disk has a [`Scheduler`] for each direction, which
-//! says when a transfer may begin, and a [`DriveQueue`], which says when an I/O may. A process's disks share a [`Cache`].
+//! After any of these, carry out [`Node::take_effects`] in order. A process's disks share a [`Cache`], and a [`Scheduler`]
+//! for each direction, which says when a transfer may begin. Each has a [`DriveQueue`], which says when an I/O may.
 
 mod access;
 mod audit;

@@ -1,4 +1,4 @@
-//! When each transfer may begin, for one drive in one direction.
+//! When each transfer may begin, for all of a node's drives in one direction.
 //!
 //! TCP shares a full link by the connection, so if everything ran at once, everything would be half done at its
 //! deadline. Instead peers take turns, and the rest wait in order. What can't finish in time is refused, as early as that
@@ -9,17 +9,19 @@
 //! | What is full | Limit |
 //! |---|---|
 //! | A peer's own link | The bytes that it may have running |
-//! | The node's link or CPU | The turns of each queue |
-//! | The drive | The same turns, since each drive has its own scheduler, and below them its [`DriveQueue`](crate::DriveQueue) |
+//! | The node's link or CPU | The link's turns, which the drives share |
+//! | A drive | That drive's turns, and below them its [`DriveQueue`](crate::DriveQueue) |
 //!
 //! From the node, peers behind a full link of their own look just like peers of a full node. So each pace of peer has
 //! its own queue, in each tenant. Slow peers then wait only for each other. If it is the node that is full, all peers
-//! become slow, and still take turns.
+//! are late, and still take turns.
 //!
 //! No decision walks the peers, and a tick walks only those that have a turn.
 
+mod drive;
 mod flow;
 mod queue;
+mod turns;
 
 use std::{
     cmp::Reverse,
@@ -34,16 +36,16 @@ use kvkeep_protocol::{
 };
 
 use self::{
-    flow::{Flow, Lesson, MIN_WINDOW, Pace, Transfer},
-    queue::{FIRST_TURNS, Queue},
+    drive::Drive,
+    flow::{Flow, Pace, Transfer},
+    queue::{Crowding, Queue},
+    turns::FIRST_TURNS,
 };
 
 /// A transfer should run for no longer than this and [`time_for`] its bytes. That is half of what a load may take.
 const TARGET: Duration = Duration::from_millis(50);
 /// A tenant's further transfers are refused. These take about 100 MB.
 const MAX_TRANSFERS: usize = 1 << 18;
-/// For this long, one quick transfer shows that the slow peers are slow by themselves.
-const QUICK_MEMORY: Duration = Duration::from_secs(1);
 
 /// Whether work that should take `expected` is worth beginning. A third of the time is kept for bad luck.
 fn fits(expected: Duration, time_left: Duration) -> bool {
@@ -69,17 +71,17 @@ pub enum Decision<P> {
     Refuse(P, TransferId),
 }
 
+/// A peer, and the number of a drive.
+type FlowName<P> = (P, usize);
+
 pub struct Scheduler<P> {
+    drives: Vec<Drive>,
     /// Nodes that copy from this one count as the tenant `None`.
     tenants: BTreeMap<Option<TenantId>, Tenant<P>>,
-    /// Every peer that has asked for anything, until it leaves.
-    flows: BTreeMap<P, Flow>,
-    with_turn: BTreeSet<P>,
-    deadlines: BTreeSet<(Time, P, TransferId)>,
-    /// When a fast peer last showed that the node had room, unless one has been late since.
-    last_quick: Option<Time>,
-    /// The highest rate of any peer that was not quick, in bytes a second, since there were last no transfers.
-    best_slow_rate: f64,
+    /// Every peer that has asked a drive for anything, until it leaves.
+    flows: BTreeMap<FlowName<P>, Flow>,
+    with_turn: BTreeSet<FlowName<P>>,
+    deadlines: BTreeSet<(Time, FlowName<P>, TransferId)>,
     decisions: Vec<Decision<P>>,
 }
 
@@ -90,129 +92,122 @@ struct Tenant<P> {
     transfers: usize,
 }
 
-impl<P> Default for Tenant<P> {
-    fn default() -> Self {
-        Self { queues: Default::default(), flows: 0, transfers: 0 }
-    }
-}
-
-impl<P> Default for Scheduler<P> {
-    fn default() -> Self {
+impl<P: Ord + Clone> Scheduler<P> {
+    /// The drives are numbered from zero.
+    pub fn new(drives: usize) -> Self {
         Self {
+            drives: vec![Drive::default(); drives],
             tenants: BTreeMap::new(),
             flows: BTreeMap::new(),
             with_turn: BTreeSet::new(),
-            best_slow_rate: 0.0,
             deadlines: BTreeSet::new(),
-            last_quick: None,
             decisions: Vec::new(),
         }
     }
-}
 
-impl<P: Ord + Clone> Scheduler<P> {
-    /// A transfer of `bytes` has been asked for. Does nothing if its peer has one with that id already.
-    pub fn begin(&mut self, now: Time, tenant: Option<TenantId>, peer: &P, begin: &Begin, bytes: u64) {
-        if self.deadlines.is_empty() {
-            self.best_slow_rate = 0.0;
+    /// A transfer of `bytes` has been asked for. Does nothing if its peer has one with that id on that drive already.
+    pub fn begin(&mut self, now: Time, tenant: Option<TenantId>, peer: &P, drive: usize, begin: &Begin, bytes: u64) {
+        let name = &(peer.clone(), drive);
+        self.drives[drive].forget_rates_if_idle();
+        if !self.flows.contains_key(name) {
+            self.add_flow(name, tenant);
         }
-        if !self.flows.contains_key(peer) {
-            self.flows.insert(peer.clone(), Flow::new(tenant));
-            self.tenants.entry(tenant).or_default().flows += 1;
-        }
-        let flow = &self.flows[peer];
+        let flow = &self.flows[name];
         if flow.has(begin.id) {
             return;
         }
+
         let priority = Reverse(begin.request.priority());
         let time_left = Duration::from_millis(begin.time_left_ms.into());
-        let Tenant { queues, transfers, .. } = &self.tenants[&flow.tenant];
-        let wait = flow.expected_wait(now, priority).max(queues[flow.queue as usize].expected_wait(now, priority));
-        let is_admitted = flow.verdict_on(now, begin.call).unwrap_or(fits(wait, time_left));
-        if !is_admitted || *transfers >= MAX_TRANSFERS {
+        let wait_for_own = flow.expected_wait(now, priority);
+        let wait_for_others = self.queue_of(flow).expected_wait(now, &self.drives, drive, priority);
+        let is_admitted =
+            flow.verdict_on(now, begin.call).unwrap_or(fits(wait_for_own.max(wait_for_others), time_left));
+        if !is_admitted || self.tenants[&flow.tenant].transfers >= MAX_TRANSFERS {
             probe::reached("node: refused a call at once");
-            self.change(peer, |flow| flow.refuse_call(now, begin.call));
+            self.change(name, |flow| flow.refuse_call(now, begin.call));
             return self.decisions.push(Decision::Refuse(peer.clone(), begin.id));
         }
 
         let rank = (priority, now + time_for(begin.bytes_ahead), begin.id);
         let deadline = now + time_left;
-        self.deadlines.insert((deadline, peer.clone(), begin.id));
-        self.change(peer, |flow| flow.add(begin.call, Transfer::new(rank, bytes, now, deadline)));
+        self.deadlines.insert((deadline, name.clone(), begin.id));
+        self.change(name, |flow| flow.add(begin.call, Transfer::new(rank, bytes, now, deadline)));
         self.dispatch(now, tenant);
     }
 
     /// A transfer will move no more, and `is_whole` if it has moved all of its body. Does nothing if it is not known.
-    pub fn end(&mut self, now: Time, peer: &P, id: TransferId, is_whole: bool) {
-        let Some(transfer) = self.remove(peer, id) else { return };
-        let tenant = self.flows[peer].tenant;
-        if let Some(lesson) = self.change(peer, |flow| flow.learn(now, &transfer, is_whole)) {
-            let was_crowded = self.was_crowded(now, &lesson);
-            self.queue(tenant, lesson.started_as).learn(&lesson, was_crowded);
-            if self.last_quick >= Some(lesson.started) {
-                self.change(peer, Flow::change_queue);
+    pub fn end(&mut self, now: Time, peer: &P, drive: usize, id: TransferId, is_whole: bool) {
+        let name = &(peer.clone(), drive);
+        let Some(transfer) = self.remove(name, id) else { return };
+        let tenant = self.flows[name].tenant;
+        let known_so_far = self.drives[drive].clone();
+        if let Some(lesson) = self.change(name, |flow| flow.learn(now, &transfer, is_whole, &known_so_far)) {
+            let crowding = self.drives[drive].learn(now, &lesson);
+            let queues = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues;
+            queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
+            if self.drives[drive].had_room_since(lesson.started) {
+                self.change(name, Flow::change_queue);
             }
         }
         self.dispatch(now, tenant);
     }
 
-    /// Whether a transfer would have run faster with fewer peers beside it.
-    fn was_crowded(&mut self, now: Time, lesson: &Lesson) -> bool {
-        let fills_a_window_in_time = lesson.rate * TARGET.as_secs_f64() >= MIN_WINDOW as f64;
-        if !fills_a_window_in_time {
-            self.best_slow_rate = self.best_slow_rate.max(lesson.rate);
-        }
-        // Among thousands on a full node, some transfer is always quick by chance. So only fast peers are asked.
-        if lesson.was_fast && lesson.was_late {
-            self.last_quick = None;
-        } else if lesson.was_fast && fills_a_window_in_time {
-            self.last_quick = Some(now);
-        }
-        if !lesson.was_late || self.last_quick >= Some(lesson.started) {
-            return false;
-        }
-        // Peers that each have a slow link of their own run as fast in any company, and so earn more of it.
-        lesson.started_as != Pace::Slow || lesson.rate < self.best_slow_rate * 0.8
-    }
-
     /// A peer has gone, with all its transfers.
     pub fn leave(&mut self, now: Time, peer: &P) {
-        let Some(flow) = self.flows.get(peer) else { return };
-        let tenant = flow.tenant;
-        for id in flow.ids() {
-            self.remove(peer, id);
+        let names = Vec::from_iter((0..self.drives.len()).map(|drive| (peer.clone(), drive)));
+        let mut left_tenant = None;
+        for name in &names {
+            let Some(flow) = self.flows.get(name) else { continue };
+            let tenant = flow.tenant;
+            for id in flow.ids() {
+                self.remove(name, id);
+            }
+            self.flows.remove(name);
+            self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").flows -= 1;
+            left_tenant = Some(tenant);
         }
-        self.flows.remove(peer);
-        self.dispatch(now, tenant);
-        let flows = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").flows;
-        *flows -= 1;
-        if *flows == 0 {
-            self.tenants.remove(&tenant);
+        match left_tenant {
+            Some(tenant) if self.tenants[&tenant].flows == 0 => _ = self.tenants.remove(&tenant),
+            Some(tenant) => self.dispatch(now, tenant),
+            None => {}
         }
+    }
+
+    /// Says whether a drive [is behind](crate::DriveQueue::is_behind). Call it at least before each tick.
+    pub fn set_behind(&mut self, now: Time, drive: usize, is_behind: bool) {
+        self.drives[drive].set_behind(now, is_behind);
     }
 
     /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
     pub fn tick(&mut self, now: Time) {
         let mut changed = BTreeSet::new();
-        while let Some((_, peer, id)) = self.deadlines.first().filter(|(deadline, ..)| *deadline <= now).cloned() {
-            self.remove(&peer, id);
-            changed.insert(self.flows[&peer].tenant);
-            self.decisions.push(Decision::Refuse(peer, id));
+        while let Some((_, name, id)) = self.deadlines.first().filter(|(deadline, ..)| *deadline <= now).cloned() {
+            self.remove(&name, id);
+            changed.insert(self.flows[&name].tenant);
+            self.decisions.push(Decision::Refuse(name.0, id));
         }
-        for peer in self.with_turn.clone() {
-            let flow = &self.flows[&peer];
-            // While nobody runs quickly, the node may be what is slow, and letting more in would make that worse.
-            let was_crowded = self.last_quick < flow.turn_since();
-            let typical = self.tenants[&flow.tenant].queues[flow.queue as usize].typical;
-            if flow.has_overstayed(now, if was_crowded { typical } else { Duration::ZERO }) {
-                probe::reached("node: a slow peer lost its turn");
-                changed.insert(flow.tenant);
-                self.queue(flow.tenant, flow.queue).overstayed(was_crowded);
-                self.change(&peer, |flow| flow.lose_turn(now));
-            }
+        for name in self.with_turn.clone() {
+            // If its drive has fallen behind, its turn on the link is free for another.
+            changed.insert(self.flows[&name].tenant);
+            self.take_turn_if_overstayed(now, &name);
         }
         for tenant in changed {
             self.dispatch(now, tenant);
+        }
+    }
+
+    fn take_turn_if_overstayed(&mut self, now: Time, name: &FlowName<P>) {
+        let (flow, drive) = (&self.flows[name], name.1);
+        let since = flow.turn_since().expect("it has a turn");
+        let crowding = self.drives[drive].crowding_since(since);
+        let node_had_room = crowding == Crowding::None;
+        let typical = if node_had_room { Duration::ZERO } else { self.queue_of(flow).typical(drive) };
+        if flow.has_overstayed(now, typical) {
+            probe::reached("node: a slow peer lost its turn");
+            let queues = &mut self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept").queues;
+            queues[flow.queue as usize].overstayed(&self.drives, drive, crowding);
+            self.change(name, |flow| flow.lose_turn(now, node_had_room));
         }
     }
 
@@ -226,88 +221,107 @@ impl<P: Ord + Clone> Scheduler<P> {
         self.deadlines.len()
     }
 
-    /// The bytes that have not begun to move, but for those that only wait for their own peer's link.
+    /// A drive's bytes that have not begun to move, but for those that only wait for their own peer's link.
     /// If nobody moves quickly, what runs slowly counts too: a few peers can fill a slow link with nothing left waiting.
-    pub fn backlog(&self, now: Time) -> u64 {
+    pub fn backlog(&self, now: Time, drive: usize) -> u64 {
         let mut bytes = 0;
-        for queue in self.queues_for_the_node(now) {
-            bytes += queue.waiting_bytes();
-            if queue.typical > TARGET && !self.is_node_quick(now) {
-                bytes += queue.running_bytes();
+        for queue in self.queues_for_the_node(now, drive) {
+            bytes += queue.waiting_bytes(drive);
+            if queue.typical(drive) > TARGET && !self.drives[drive].has_room(now) {
+                bytes += queue.running_bytes(drive);
             }
         }
         bytes
     }
 
     /// All that the same peers have waiting or running.
-    pub fn unfinished_bytes(&self, now: Time) -> u64 {
-        self.queues_for_the_node(now).map(|queue| queue.waiting_bytes() + queue.running_bytes()).sum()
+    pub fn unfinished_bytes(&self, now: Time, drive: usize) -> u64 {
+        self.queues_for_the_node(now, drive).map(|queue| queue.waiting_bytes(drive) + queue.running_bytes(drive)).sum()
     }
 
-    fn queues_for_the_node(&self, now: Time) -> impl Iterator<Item = &Queue<P>> {
-        let counted = if self.is_node_quick(now) { Pace::New } else { Pace::Slow };
+    fn queues_for_the_node(&self, now: Time, drive: usize) -> impl Iterator<Item = &Queue<P>> {
+        let counted = if self.drives[drive].has_room(now) { Pace::New } else { Pace::Slow };
         self.tenants.values().flat_map(move |tenant| &tenant.queues[..=counted as usize])
     }
 
-    fn is_node_quick(&self, now: Time) -> bool {
-        self.last_quick.is_some_and(|at| now - at < QUICK_MEMORY)
+    fn queue_of(&self, flow: &Flow) -> &Queue<P> {
+        &self.tenants[&flow.tenant].queues[flow.queue as usize]
     }
 
-    fn queue(&mut self, tenant: Option<TenantId>, pace: Pace) -> &mut Queue<P> {
-        &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues[pace as usize]
+    fn add_flow(&mut self, name: &FlowName<P>, tenant: Option<TenantId>) {
+        let queues = || std::array::from_fn(|_| Queue::new(self.drives.len()));
+        let new = || Tenant { queues: queues(), flows: 0, transfers: 0 };
+        self.tenants.entry(tenant).or_insert_with(new).flows += 1;
+        self.flows.insert(name.clone(), Flow::new(tenant));
     }
 
     /// The only way to change a flow, so that the sums which it is part of stay right.
-    fn change<T>(&mut self, peer: &P, change: impl FnOnce(&mut Flow) -> T) -> T {
-        let flow = self.flows.get_mut(peer).expect("the caller found it");
+    fn change<T>(&mut self, name: &FlowName<P>, change: impl FnOnce(&mut Flow) -> T) -> T {
+        let (peer, drive) = (&name.0, name.1);
+        let flow = self.flows.get_mut(name).expect("the caller found it");
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept");
         let had_turn = flow.has_turn();
-        tenant.queues[flow.queue as usize].withdraw(peer, flow);
+        tenant.queues[flow.queue as usize].withdraw(drive, peer, flow);
         tenant.transfers -= flow.transfers();
+        self.drives[drive].transfers -= flow.transfers();
+
         let result = change(flow);
         if flow.transfers() == 0 {
             flow.change_queue();
         }
-        tenant.queues[flow.queue as usize].enter(peer, flow);
+
+        tenant.queues[flow.queue as usize].enter(drive, peer, flow);
         tenant.transfers += flow.transfers();
+        self.drives[drive].transfers += flow.transfers();
         match (had_turn, flow.has_turn()) {
-            (false, true) => _ = self.with_turn.insert(peer.clone()),
-            (true, false) => _ = self.with_turn.remove(peer),
+            (false, true) => _ = self.with_turn.insert(name.clone()),
+            (true, false) => _ = self.with_turn.remove(name),
             _ => {}
         }
         result
     }
 
-    fn remove(&mut self, peer: &P, id: TransferId) -> Option<Transfer> {
-        self.flows.get(peer)?;
-        let transfer = self.change(peer, |flow| flow.remove(id))?;
-        self.deadlines.remove(&(transfer.deadline, peer.clone(), id));
+    fn remove(&mut self, name: &FlowName<P>, id: TransferId) -> Option<Transfer> {
+        self.flows.get(name)?;
+        let transfer = self.change(name, |flow| flow.remove(id))?;
+        self.deadlines.remove(&(transfer.deadline, name.clone(), id));
         Some(transfer)
     }
 
     /// Starts a tenant's waiting transfers in order, while their peers have turns or can take them.
     fn dispatch(&mut self, now: Time, tenant: Option<TenantId>) {
         for pace in [Pace::Fast, Pace::Doubted, Pace::New, Pace::Slow] {
-            while let Some(peer) = self.queue(tenant, pace).first().cloned() {
-                let queue = &self.tenants[&tenant].queues[pace as usize];
-                let flow = &self.flows[&peer];
-                if !flow.has_turn() && !queue.has_free_turn() {
-                    break;
-                }
-                let next = flow.next().expect("a queue holds only flows that can start a transfer");
-                let (_, due, id) = next.rank;
-                if next.has_waited(now) && !fits(flow.typical.unwrap_or(queue.typical), next.deadline - now) {
-                    probe::reached("node: refused a transfer at its turn");
-                    self.remove(&peer, id);
-                    self.change(&peer, Flow::leave_the_newcomers);
-                    self.decisions.push(Decision::Refuse(peer, id));
-                } else {
-                    let turns_taken = queue.turns_taken() + usize::from(!flow.has_turn());
-                    let read_ahead = read_ahead(flow.pace, turns_taken);
-                    self.change(&peer, |flow| flow.start(now, id, turns_taken));
-                    self.decisions.push(Decision::Start(peer, id, due, read_ahead));
-                }
+            while let Some(name) = self.next_in(tenant, pace) {
+                self.start_or_refuse(now, name);
             }
         }
+    }
+
+    fn next_in(&self, tenant: Option<TenantId>, pace: Pace) -> Option<FlowName<P>> {
+        let has_turn = |drive, peer: &P| self.with_turn.contains(&(peer.clone(), drive));
+        let (drive, peer) = self.tenants[&tenant].queues[pace as usize].next(&self.drives, has_turn)?;
+        Some((peer, drive))
+    }
+
+    fn start_or_refuse(&mut self, now: Time, name: FlowName<P>) {
+        let (flow, drive) = (&self.flows[&name], name.1);
+        let queue = self.queue_of(flow);
+        let next = flow.next().expect("a queue holds only flows that can start a transfer");
+        let (_, due, id) = next.rank;
+        if next.has_waited(now) && !fits(flow.typical.unwrap_or(queue.typical(drive)), next.deadline - now) {
+            probe::reached("node: refused a transfer at its turn");
+            self.remove(&name, id);
+            self.change(&name, Flow::leave_the_newcomers);
+            return self.decisions.push(Decision::Refuse(name.0, id));
+        }
+
+        let mut company = queue.company(&self.drives, drive);
+        if !flow.has_turn() {
+            company.on_drive += 1;
+            company.on_link += 1;
+        }
+        let read_ahead = read_ahead(flow.pace, company.on_drive);
+        self.change(&name, |flow| flow.start(now, id, company));
+        self.decisions.push(Decision::Start(name.0, id, due, read_ahead));
     }
 }

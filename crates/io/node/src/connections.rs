@@ -46,7 +46,7 @@ impl Connections {
         // The rest are for master links, copies, and whatever else the process does.
         let descriptors = open_file_limit();
         let limit = MAX_CONNECTIONS.min(descriptors.saturating_sub((descriptors / 8).max(32)));
-        let turns = Arc::new(Turns::new(shared.volumes.len() + usize::from(shared.peer_cache.is_some())));
+        let turns = Arc::new(Turns::new(&shared));
         Self { shared, turns, limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
     }
 

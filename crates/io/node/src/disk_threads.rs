@@ -40,10 +40,14 @@ impl DiskThreads {
     pub fn run(self: &Arc<Self>, direction: Direction, bytes: u64, job: Job) {
         let mut state = self.state();
         let was_ready = state.queue.ready();
-        state.queue.push(direction, bytes, job);
+        state.queue.push(self.now(), direction, bytes, job);
         if state.queue.ready() > was_ready {
             self.call_a_thread(state);
         }
+    }
+
+    pub fn is_behind(&self, direction: Direction) -> bool {
+        self.state().queue.is_behind(self.now(), direction)
     }
 
     pub fn measure(&self, direction: Direction) -> (Gauge, bool) {

@@ -1,4 +1,4 @@
-//! One peer's transfers, which all its lanes share, and their way through the drives' schedulers.
+//! One peer's transfers, which all its lanes share, and their way through the schedulers.
 
 use std::{
     cmp::Ordering,
@@ -181,12 +181,12 @@ impl Session {
                 return Ok(());
             }
         };
-        let line = transfer.line;
+        let line @ (drive, _) = transfer.line;
         let replaced = self.state().transfers.insert(begin.id, transfer);
         if replaced.is_some() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
         }
-        self.turns.step(line, |scheduler, now| scheduler.begin(now, self.name.0, self, begin, bytes));
+        self.turns.step(line, |scheduler, now| scheduler.begin(now, self.name.0, self, drive, begin, bytes));
         if let Some(cached) = cached {
             let (session, id) = (Arc::downgrade(self), begin.id);
             cached.if_absent(move || _ = session.upgrade().map(|session| session.end(id, Some(Err(Refusal::Absent)))));
@@ -267,20 +267,20 @@ impl Session {
 
     /// Ends a transfer, if it has not ended. `reply` is what to tell the peer, unless it is the peer that ended it.
     pub fn end(self: &Arc<Self>, id: TransferId, reply: Option<WriteReply>) {
-        if let Some((line, is_whole)) = self.remove(id, reply) {
-            self.turns.step(line, |scheduler, now| scheduler.end(now, self, id, is_whole));
+        if let Some((line @ (drive, _), is_whole)) = self.remove(id, reply) {
+            self.turns.step(line, |scheduler, now| scheduler.end(now, self, drive, id, is_whole));
         }
     }
 
     /// Lets others have the turn of a write whose body has reached the drive.
     pub fn end_turn(self: &Arc<Self>, id: TransferId) {
         let line = self.state().transfers.get(&id).map(|transfer| transfer.line);
-        if let Some(line) = line {
-            self.turns.step(line, |scheduler, now| scheduler.end(now, self, id, true));
+        if let Some(line @ (drive, _)) = line {
+            self.turns.step(line, |scheduler, now| scheduler.end(now, self, drive, id, true));
         }
     }
 
-    /// [`Self::end`], but for telling the scheduler. Gives which that is, and whether this was a read that went out whole.
+    /// [`Self::end`], but for telling the scheduler. Gives its line, and whether this was a read that went out whole.
     pub fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<(Line, bool)> {
         let mut state = self.state();
         let Transfer { line: line @ (drive, direction), began, stage } = state.transfers.remove(&id)?;

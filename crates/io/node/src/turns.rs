@@ -1,8 +1,9 @@
-//! The schedulers of a node's drives, and the load that they and the drives' queues show.
+//! A node's schedulers of reads and of writes, and the load that they and the drives' queues show.
 //!
 //! A session's lock and a scheduler's are never held together.
 
 use std::{
+    ops::Range,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -17,17 +18,20 @@ use kvkeep_protocol::{
     mount::Load,
 };
 
-use crate::{session::Session, shared::Shared};
+use crate::{disk_threads::DiskThreads, session::Session, shared::Shared};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Read, Direction::Write];
 
-/// Names one scheduler: a drive's place among the node's, and a direction.
+/// Where a transfer waits: a drive's place among the node's, and a direction.
 pub(crate) type Line = (usize, Direction);
 
 pub(crate) struct Turns {
     origin: Instant,
-    by_drive: Vec<[Mutex<Scheduler<Arc<Session>>>; 2]>,
-    /// By drive, as of its scheduler's last step.
+    /// By [`Direction`].
+    schedulers: [Mutex<Scheduler<Arc<Session>>>; 2],
+    /// Of the drives that are disks. A local cache comes after them, and has none.
+    device_queues: Vec<Arc<DiskThreads>>,
+    /// By drive, as of the last step or tick.
     unread_bytes: Vec<AtomicU64>,
     /// Bytes a second as last measured, or zero: each drive's reads, and the link's sends.
     read_rates: Vec<AtomicU64>,
@@ -37,11 +41,13 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    pub fn new(drives: usize) -> Self {
+    pub fn new(shared: &Shared) -> Self {
+        let drives = shared.volumes.len() + usize::from(shared.peer_cache.is_some());
         let zeros = || (0..drives).map(|_| AtomicU64::new(0)).collect();
         Self {
             origin: Instant::now(),
-            by_drive: (0..drives).map(|_| Default::default()).collect(),
+            schedulers: DIRECTIONS.map(|_| Mutex::new(Scheduler::new(drives))),
+            device_queues: shared.volumes.iter().map(|volume| volume.threads.clone()).collect(),
             unread_bytes: zeros(),
             read_rates: zeros(),
             send_rate: AtomicU64::new(0),
@@ -54,16 +60,39 @@ impl Turns {
     }
 
     pub fn transfers(&self) -> usize {
-        self.by_drive.iter().flatten().map(|scheduler| scheduler.lock().unwrap().transfers()).sum()
+        self.schedulers.iter().map(|scheduler| scheduler.lock().unwrap().transfers()).sum()
     }
 
-    /// Runs one step of a scheduler, and carries out what it decides.
+    /// Runs a step that concerns one drive.
     pub fn step(&self, (drive, direction): Line, step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time)) {
-        let mut scheduler = self.by_drive[drive][direction as usize].lock().unwrap();
+        self.step_for(drive..drive + 1, direction, step);
+    }
+
+    /// Runs a step that concerns every drive, in each direction.
+    pub fn step_all(&self, step: impl Fn(&mut Scheduler<Arc<Session>>, Time)) {
+        for direction in DIRECTIONS {
+            self.step_for(0..self.unread_bytes.len(), direction, &step);
+        }
+    }
+
+    /// Tells a scheduler how these drives are doing, runs one step of it, and carries out what it decides.
+    fn step_for(
+        &self,
+        drives: Range<usize>,
+        direction: Direction,
+        step: impl FnOnce(&mut Scheduler<Arc<Session>>, Time),
+    ) {
+        let mut scheduler = self.schedulers[direction as usize].lock().unwrap();
         let now = self.now();
+        for drive in drives.clone() {
+            let is_behind = self.device_queues.get(drive).is_some_and(|queue| queue.is_behind(direction));
+            scheduler.set_behind(now, drive, is_behind);
+        }
         step(&mut scheduler, now);
         if direction == Direction::Read {
-            self.unread_bytes[drive].store(scheduler.unfinished_bytes(now), Relaxed);
+            for drive in drives {
+                self.unread_bytes[drive].store(scheduler.unfinished_bytes(now, drive), Relaxed);
+            }
         }
         let decisions = scheduler.take_decisions();
         drop(scheduler);
@@ -72,12 +101,6 @@ impl Turns {
                 Decision::Start(session, id, due, read_ahead) => session.start(id, due, read_ahead),
                 Decision::Refuse(session, id) => _ = session.remove(id, Some(Err(Refusal::Overloaded))),
             }
-        }
-    }
-
-    pub fn step_all(&self, step: impl Fn(&mut Scheduler<Arc<Session>>, Time)) {
-        for drive in 0..self.by_drive.len() {
-            DIRECTIONS.into_iter().for_each(|direction| self.step((drive, direction), &step));
         }
     }
 
@@ -101,10 +124,11 @@ impl Turns {
         let now = self.now();
         let mut link_backlogs = [0; 2];
         let mut drives = Vec::new();
-        for (volume, schedulers) in shared.volumes.iter().zip(&self.by_drive) {
+        let backlog_of = |drive, direction| self.schedulers[direction as usize].lock().unwrap().backlog(now, drive);
+        for (drive, queue) in self.device_queues.iter().enumerate() {
             drives.push(DIRECTIONS.map(|direction| {
-                let backlog = schedulers[direction as usize].lock().unwrap().backlog(now);
-                let (mut gauge, was_full) = volume.threads.measure(direction);
+                let backlog = backlog_of(drive, direction);
+                let (mut gauge, was_full) = queue.measure(direction);
                 if was_full {
                     gauge.queued += backlog;
                 } else {
@@ -113,8 +137,8 @@ impl Turns {
                 gauge
             }));
         }
-        if let Some([reads, _]) = self.by_drive.get(shared.cache_drive()) {
-            link_backlogs[Direction::Read as usize] += reads.lock().unwrap().backlog(now);
+        if shared.peer_cache.is_some() {
+            link_backlogs[Direction::Read as usize] += backlog_of(shared.cache_drive(), Direction::Read);
         }
         let send = shared.sending.measure(now, link_backlogs[Direction::Read as usize]);
         let receive = shared.receiving.measure(now, link_backlogs[Direction::Write as usize]);

@@ -68,7 +68,8 @@ fn buffer_for(footprint: u64) -> Vec<u8> {
 impl World {
     pub fn server(&mut self, host: HostId) -> &mut Server {
         self.transfers.servers.entry(host).or_insert_with(|| {
-            let (schedulers, served, drive) = Default::default();
+            let schedulers = [Scheduler::new(1), Scheduler::new(1)];
+            let (served, drive) = Default::default();
             Server {
                 schedulers,
                 cache: Cache::new(1 << 20),
@@ -111,11 +112,14 @@ impl World {
         };
         let (bytes, now) = (self.scaled(bytes), self.clock(host));
         self.server(host).served.insert(id, Served { from, direction, start: Some(start) });
-        self.schedule_transfers(host, direction, |scheduler, now| scheduler.begin(now, tenant, &from, &begin, bytes));
+        self.schedule_transfers(host, direction, |scheduler, now| {
+            scheduler.begin(now, tenant, &from, 0, &begin, bytes)
+        });
         let Server { served, schedulers, .. } = self.server(host);
         if direction == 0 && served.get(&id).is_some_and(|served| served.start.is_some()) {
             // As if it sent 1 GB a second.
-            let [micros, own_micros] = [schedulers[0].unfinished_bytes(now), bytes].map(|bytes| (bytes / 1000) as u32);
+            let [micros, own_micros] =
+                [schedulers[0].unfinished_bytes(now, 0), bytes].map(|bytes| (bytes / 1000) as u32);
             self.say_queued(id, host, Backlog { micros, own_micros });
         }
         if !std::mem::replace(&mut self.server(host).is_ticking, true) {
@@ -125,7 +129,9 @@ impl World {
 
     fn schedule_transfers(&mut self, host: HostId, direction: usize, act: impl FnOnce(&mut Scheduler<Session>, Time)) {
         let now = self.clock(host);
-        let scheduler = &mut self.server(host).schedulers[direction];
+        let server = self.server(host);
+        let scheduler = &mut server.schedulers[direction];
+        scheduler.set_behind(now, 0, server.drive.is_behind(now, [Direction::Read, Direction::Write][direction]));
         act(scheduler, now);
         for decision in scheduler.take_decisions() {
             match decision {
@@ -157,7 +163,7 @@ impl World {
     /// The node is done with a transfer, or has heard that its peer is.
     pub fn stop_serving(&mut self, host: HostId, id: TransferId, is_whole: bool) {
         if let Some(Served { from, direction, .. }) = self.server(host).served.remove(&id) {
-            self.schedule_transfers(host, direction, |scheduler, now| scheduler.end(now, &from, id, is_whole));
+            self.schedule_transfers(host, direction, |scheduler, now| scheduler.end(now, &from, 0, id, is_whole));
         }
     }
 
@@ -173,7 +179,8 @@ impl World {
         io: impl FnOnce(&mut World) -> Step + 'static,
     ) {
         let scaled = self.scaled(bytes);
-        self.server(host).drive.push(direction, scaled, (bytes, Box::new(io)));
+        let now = self.clock(host);
+        self.server(host).drive.push(now, direction, scaled, (bytes, Box::new(io)));
         self.issue_io(host);
     }
 

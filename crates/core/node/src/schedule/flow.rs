@@ -8,12 +8,13 @@ use std::{
 
 use kvkeep_protocol::{TenantId, Time, data::TransferId, time_for};
 
-use super::TARGET;
+use super::{TARGET, drive::Drive};
 
 /// Two of the smallest blocks that engines save, so that one moves while the other's end is on its way.
 pub(super) const MIN_WINDOW: u64 = 4 << 20;
 
-/// A fast peer must stay late for this long to count as slow. The way back leads through the slow peers' queue.
+/// A fast peer counts as slow once it has stayed late for this long while others were quick. The way back leads through the
+/// slow peers' queue, which hardly moves unless some peer is fast. So peers that are all late together must not go there.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
 
 /// How a peer's transfers have run lately. It moves one step at a time, so one stall makes nobody slow.
@@ -37,6 +38,13 @@ pub(super) struct Transfer {
     start: Option<Start>,
 }
 
+/// How many flows of one queue have turns.
+#[derive(Clone, Copy)]
+pub(super) struct Company {
+    pub on_drive: usize,
+    pub on_link: usize,
+}
+
 #[derive(Clone, Copy)]
 struct Start {
     at: Time,
@@ -44,8 +52,8 @@ struct Start {
     queue: Pace,
     /// Its flow's, at that time.
     delivered: (u64, Time),
-    /// Of its queue, its own included.
-    turns_taken: usize,
+    /// Its own flow included.
+    company: Company,
     /// All that its flow then had running, itself included.
     bytes_running: u64,
 }
@@ -64,7 +72,7 @@ impl Transfer {
 /// What a transfer that has ended tells the queue that started it.
 pub(super) struct Lesson {
     pub started_as: Pace,
-    pub turns_taken: usize,
+    pub company: Company,
     pub bytes: u64,
     pub took: Duration,
     pub started: Time,
@@ -180,7 +188,7 @@ impl Flow {
         self.transfers.insert(transfer.rank.2, transfer);
     }
 
-    pub fn start(&mut self, now: Time, id: TransferId, turns_taken: usize) {
+    pub fn start(&mut self, now: Time, id: TransferId, company: Company) {
         let transfer = self.transfers.get_mut(&id).expect("it is waiting");
         self.waiting.remove(&transfer.rank);
         self.waiting_bytes -= transfer.bytes;
@@ -193,7 +201,7 @@ impl Flow {
             pace: self.pace,
             queue: self.queue,
             delivered: self.delivered,
-            turns_taken,
+            company,
             bytes_running: self.running_bytes,
         });
         self.turn.get_or_insert(now);
@@ -220,10 +228,10 @@ impl Flow {
     }
 
     /// What it has running goes on, but keeps nobody else waiting.
-    pub fn lose_turn(&mut self, now: Time) {
+    pub fn lose_turn(&mut self, now: Time, node_had_room: bool) {
         self.turn = None;
         self.window = MIN_WINDOW;
-        self.demote(now);
+        self.demote(now, node_had_room);
         self.change_queue();
     }
 
@@ -238,9 +246,10 @@ impl Flow {
         }
     }
 
-    fn demote(&mut self, now: Time) {
+    fn demote(&mut self, now: Time, node_had_room: bool) {
         self.pace = match self.pace {
             Pace::Fast => Pace::Doubted,
+            Pace::Doubted if !node_had_room => Pace::Doubted,
             Pace::Doubted if self.demoted_at.is_some_and(|at| now - at < BENEFIT_OF_DOUBT) => return,
             _ => Pace::Slow,
         };
@@ -248,7 +257,7 @@ impl Flow {
     }
 
     /// Takes account of a transfer that has just been removed. One that was cut short shows nothing by ending soon.
-    pub fn learn(&mut self, now: Time, transfer: &Transfer, is_whole: bool) -> Option<Lesson> {
+    pub fn learn(&mut self, now: Time, transfer: &Transfer, is_whole: bool, drive: &Drive) -> Option<Lesson> {
         let start = transfer.start?;
         let took = now - start.at;
         let allowed = TARGET + time_for(transfer.bytes);
@@ -272,7 +281,7 @@ impl Flow {
         if was_quick {
             self.pace = if self.pace == Pace::Slow { Pace::Doubted } else { Pace::Fast };
         } else if least_time > 2 * allowed && self.demoted_at.is_none_or(|at| at < start.at) {
-            self.demote(now);
+            self.demote(now, drive.had_room_since(start.at));
         }
 
         let mut rate = 0.0;
@@ -283,7 +292,7 @@ impl Flow {
         }
         Some(Lesson {
             started_as: start.queue,
-            turns_taken: start.turns_taken,
+            company: start.company,
             bytes: transfer.bytes,
             took,
             started: start.at,

@@ -1,4 +1,7 @@
-//! The flows of one tenant and one pace, which take turns.
+//! The flows of one tenant and one pace. They wait in a line for each drive, and the link's queue is those lines merged.
+//!
+//! A flow needs a turn on its drive and one on the link, and takes both at once, so it never holds one while it waits for
+//! the other. A drive that is behind sends too little to fill the link, so its flows need no turn there.
 
 use std::{
     cmp::Reverse,
@@ -10,64 +13,88 @@ use kvkeep_protocol::Time;
 
 use super::{
     TARGET,
-    flow::{Flow, Lesson, MIN_WINDOW, Rank},
+    drive::Drive,
+    flow::{Company, Flow, Lesson, Rank},
+    turns::{Running, Turns},
 };
 
-/// Enough to keep a link full while one peer's last bytes are acknowledged and another pauses.
-const MIN_TURNS: usize = 3;
-pub(super) const FIRST_TURNS: usize = 16;
-
 pub(super) struct Queue<P> {
-    /// How long the transfers that it started have run for lately.
-    pub typical: Duration,
-    turns: usize,
-    turns_taken: usize,
+    /// By drive.
+    lines: Vec<Line<P>>,
+    link: Turns,
+}
+
+struct Line<P> {
+    turns: Turns,
+    running: Running,
     /// The flows that have room to start a transfer, by that transfer's rank, with when it arrived.
     ready: BTreeMap<(Rank, P), Time>,
     /// By the priority of each flow's first.
     waiting_bytes: BTreeMap<Reverse<u8>, u64>,
-    /// Of the flows that have turns.
-    running_bytes: u64,
-    /// The mean of that lately. Going by the present figure would admit calls at its every peak.
-    typical_bytes: u64,
 }
 
-impl<P> Default for Queue<P> {
-    fn default() -> Self {
+/// Why a transfer was late, as far as the number of turns could help.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Crowding {
+    /// It was on time, or its own peer was slow.
+    None,
+    /// Its drive was behind.
+    Drive,
+    /// Either may have been full.
+    DriveOrLink,
+}
+
+impl<P> Line<P> {
+    fn new() -> Self {
         Self {
-            typical: Duration::ZERO,
-            turns: FIRST_TURNS,
-            turns_taken: 0,
+            turns: Turns::default(),
+            running: Running::default(),
             ready: BTreeMap::new(),
             waiting_bytes: BTreeMap::new(),
-            running_bytes: 0,
-            typical_bytes: 0,
         }
+    }
+
+    /// The bytes that a new call would wait behind. A line that has only just formed says nothing of its rate, and gives `None`.
+    fn bytes_ahead(&self, now: Time, priority: Reverse<u8>) -> Option<u64>
+    where
+        P: Ord,
+    {
+        let ((first, _), arrived) = self.ready.first_key_value()?;
+        if first.0 > priority || now < *arrived + TARGET {
+            return None;
+        }
+        Some(self.waiting_bytes.range(..=priority).map(|(_, bytes)| bytes).sum())
     }
 }
 
 impl<P: Ord + Clone> Queue<P> {
-    pub fn enter(&mut self, peer: &P, flow: &Flow) {
+    pub fn new(drives: usize) -> Self {
+        Self { lines: (0..drives).map(|_| Line::new()).collect(), link: Turns::default() }
+    }
+
+    pub fn enter(&mut self, drive: usize, peer: &P, flow: &Flow) {
+        let line = &mut self.lines[drive];
         if flow.has_turn() {
-            self.turns_taken += 1;
-            self.running_bytes += flow.running_bytes;
+            line.running.flows += 1;
+            line.running.bytes += flow.running_bytes;
         }
         if let Some(first) = flow.first_waiting() {
-            *self.waiting_bytes.entry(first.rank.0).or_default() += flow.waiting_bytes;
+            *line.waiting_bytes.entry(first.rank.0).or_default() += flow.waiting_bytes;
         }
         if let Some(next) = flow.next() {
-            self.ready.insert((next.rank, peer.clone()), next.arrived);
+            line.ready.insert((next.rank, peer.clone()), next.arrived);
         }
     }
 
     /// Undoes [`Self::enter`], of a flow that has not changed since.
-    pub fn withdraw(&mut self, peer: &P, flow: &Flow) {
+    pub fn withdraw(&mut self, drive: usize, peer: &P, flow: &Flow) {
+        let line = &mut self.lines[drive];
         if flow.has_turn() {
-            self.turns_taken -= 1;
-            self.running_bytes -= flow.running_bytes;
+            line.running.flows -= 1;
+            line.running.bytes -= flow.running_bytes;
         }
         if let Some(first) = flow.first_waiting()
-            && let Entry::Occupied(mut bytes) = self.waiting_bytes.entry(first.rank.0)
+            && let Entry::Occupied(mut bytes) = line.waiting_bytes.entry(first.rank.0)
         {
             *bytes.get_mut() -= flow.waiting_bytes;
             if *bytes.get() == 0 {
@@ -75,65 +102,102 @@ impl<P: Ord + Clone> Queue<P> {
             }
         }
         if let Some(next) = flow.next() {
-            self.ready.remove(&(next.rank, peer.clone()));
+            line.ready.remove(&(next.rank, peer.clone()));
         }
     }
 
-    /// The peer with the most urgent transfer. Until it has a turn nobody passes it, so the others' turns soon end.
-    pub fn first(&self) -> Option<&P> {
-        self.ready.first_key_value().map(|((_, peer), _)| peer)
-    }
-
-    /// Any number of peers may share as few bytes as one may have running.
-    pub fn has_free_turn(&self) -> bool {
-        self.turns_taken < self.turns || self.running_bytes < MIN_WINDOW
-    }
-
-    pub fn turns_taken(&self) -> usize {
-        self.turns_taken
-    }
-
-    pub fn running_bytes(&self) -> u64 {
-        self.running_bytes
-    }
-
-    pub fn waiting_bytes(&self) -> u64 {
-        self.waiting_bytes.values().sum()
-    }
-
-    /// How long a new call would wait for a turn and then take, by Little's law.
-    pub fn expected_wait(&self, now: Time, priority: Reverse<u8>) -> Duration {
-        let Some(((first, _), arrived)) = self.ready.first_key_value() else { return Duration::ZERO };
-        if first.0 > priority || now < *arrived + TARGET {
-            return Duration::ZERO;
+    /// The drive and peer of the next transfer to start. Nobody passes the first in a line until it has a turn there, nor
+    /// the first on the link until it has one there. So the others' turns soon end.
+    pub fn next(&self, drives: &[Drive], has_turn: impl Fn(usize, &P) -> bool) -> Option<(usize, P)> {
+        let mut first_on_link: Option<(&Rank, usize, &P)> = None;
+        for (drive, line) in self.lines.iter().enumerate() {
+            let Some(((rank, peer), _)) = line.ready.first_key_value() else { continue };
+            if !line.turns.has_room_beside(line.running) && !has_turn(drive, peer) {
+                continue;
+            }
+            if drives[drive].is_behind {
+                return Some((drive, peer.clone()));
+            }
+            if first_on_link.is_none_or(|(first, ..)| rank < first) {
+                first_on_link = Some((rank, drive, peer));
+            }
         }
-        let ahead: u64 = self.waiting_bytes.range(..=priority).map(|(_, bytes)| bytes).sum();
-        self.typical.mul_f64(1.0 + ahead as f64 / self.typical_bytes.max(1) as f64)
+        let (_, drive, peer) = first_on_link?;
+        let may_start = self.link.has_room_beside(self.running_on_link(drives)) || has_turn(drive, peer);
+        may_start.then(|| (drive, peer.clone()))
     }
 
-    pub fn learn(&mut self, lesson: &Lesson, was_crowded: bool) {
-        let running_bytes = self.running_bytes + lesson.bytes;
-        if self.typical_bytes == 0 {
-            self.typical = lesson.took;
-            self.typical_bytes = running_bytes;
+    /// The flows that have turns now.
+    pub fn company(&self, drives: &[Drive], drive: usize) -> Company {
+        Company { on_drive: self.lines[drive].running.flows, on_link: self.running_on_link(drives).flows }
+    }
+
+    /// How long a drive's transfers have run for lately.
+    pub fn typical(&self, drive: usize) -> Duration {
+        self.lines[drive].turns.typical
+    }
+
+    pub fn running_bytes(&self, drive: usize) -> u64 {
+        self.lines[drive].running.bytes
+    }
+
+    pub fn waiting_bytes(&self, drive: usize) -> u64 {
+        self.lines[drive].waiting_bytes.values().sum()
+    }
+
+    /// How long a new call would wait for its turns and then take.
+    pub fn expected_wait(&self, now: Time, drives: &[Drive], drive: usize, priority: Reverse<u8>) -> Duration {
+        let line = &self.lines[drive];
+        let for_drive = line.bytes_ahead(now, priority).map_or(Duration::ZERO, |bytes| line.turns.time_behind(bytes));
+        if drives[drive].is_behind || self.link.has_room_beside(self.running_on_link(drives)) {
+            return for_drive;
         }
-        self.typical = (self.typical * 7 + lesson.took) / 8;
-        self.typical_bytes = (self.typical_bytes * 7 + running_bytes) / 8;
-        self.adjust_turns(lesson.turns_taken, was_crowded);
+        let ahead = self.lines_on_link(drives).filter_map(|line| line.bytes_ahead(now, priority));
+        let for_link = ahead.reduce(u64::saturating_add).map_or(Duration::ZERO, |bytes| self.link.time_behind(bytes));
+        for_drive.max(for_link)
+    }
+
+    /// A transfer has ended.
+    pub fn learn(&mut self, drives: &[Drive], drive: usize, lesson: &Lesson, crowding: Crowding) {
+        let line = &mut self.lines[drive];
+        line.turns.record(lesson, line.running);
+        if crowding != Crowding::Drive {
+            self.link.record(lesson, self.running_on_link(drives));
+        }
+        self.adjust_turns(drives, drive, lesson.company, crowding);
     }
 
     /// A flow is about to lose its turn.
-    pub fn overstayed(&mut self, was_crowded: bool) {
-        self.adjust_turns(self.turns_taken, was_crowded);
+    pub fn overstayed(&mut self, drives: &[Drive], drive: usize, crowding: Crowding) {
+        self.adjust_turns(drives, drive, self.company(drives, drive), crowding);
     }
 
-    /// Moves a quarter up or a third down from the turns that were `taken` then. Going by the present number would count one
-    /// round's lesson many times over, and overshoot.
-    fn adjust_turns(&mut self, taken: usize, was_crowded: bool) {
-        if was_crowded {
-            self.turns = self.turns.min(taken * 2 / 3).max(MIN_TURNS);
-        } else if !self.ready.is_empty() {
-            self.turns = self.turns.max(taken + taken.div_ceil(4));
+    fn adjust_turns(&mut self, drives: &[Drive], drive: usize, company: Company, crowding: Crowding) {
+        let line = &mut self.lines[drive];
+        if crowding != Crowding::None {
+            line.turns.shrink_from(company.on_drive);
+        } else if !line.ready.is_empty() {
+            line.turns.grow_from(company.on_drive);
         }
+
+        let is_link_wanted = self.lines_on_link(drives).any(|line| !line.ready.is_empty());
+        match crowding {
+            Crowding::DriveOrLink => self.link.shrink_from(company.on_link),
+            Crowding::None if is_link_wanted => self.link.grow_from(company.on_link),
+            Crowding::None | Crowding::Drive => {}
+        }
+    }
+
+    fn lines_on_link<'a>(&'a self, drives: &'a [Drive]) -> impl Iterator<Item = &'a Line<P>> {
+        self.lines.iter().zip(drives).filter(|(_, drive)| !drive.is_behind).map(|(line, _)| line)
+    }
+
+    fn running_on_link(&self, drives: &[Drive]) -> Running {
+        let mut total = Running::default();
+        for line in self.lines_on_link(drives) {
+            total.flows += line.running.flows;
+            total.bytes += line.running.bytes;
+        }
+        total
     }
 }

@@ -18,7 +18,6 @@ const STEP: Duration = Duration::from_millis(1);
 /// Its tenant, and its number.
 type Peer = (u128, u64);
 
-#[derive(Default)]
 struct Link {
     scheduler: Scheduler<Peer>,
     now: Time,
@@ -30,10 +29,15 @@ struct Link {
     calls: Vec<Call>,
     /// Peers of tenant 1 from this number on share a link of their own, of this rate.
     shared_link: Option<(u64, u64)>,
+    /// Calls go to the drives in turn.
+    drives: u64,
+    /// It reads nothing, and the scheduler hears so at the next tick.
+    stalled_drive: Option<usize>,
 }
 
 struct Call {
     peer: Peer,
+    drive: usize,
     began: Time,
     block: u64,
     arrived: u64,
@@ -42,13 +46,34 @@ struct Call {
     ended: Time,
 }
 
+impl Call {
+    fn is_on_time(&self) -> bool {
+        let allowed = Duration::from_millis(100 + BLOCKS * self.block / MB);
+        self.arrived == BLOCKS && self.ended - self.began <= allowed
+    }
+}
+
 fn tenant(peer: Peer) -> Option<TenantId> {
     Some(peer.0.into())
 }
 
 impl Link {
     fn new(rate: u64) -> Self {
-        Self { rate, ..Self::default() }
+        Self::with_drives(rate, 1)
+    }
+
+    fn with_drives(rate: u64, drives: u64) -> Self {
+        Self {
+            scheduler: Scheduler::new(drives as usize),
+            now: Time::default(),
+            rate,
+            peer_rates: BTreeMap::new(),
+            running: BTreeMap::new(),
+            calls: Vec::new(),
+            shared_link: None,
+            drives,
+            stalled_drive: None,
+        }
     }
 
     fn load(&mut self, peer: Peer, block: u64, timeout_ms: u32) {
@@ -63,11 +88,12 @@ impl Link {
 
     fn ask(&mut self, peer: Peer, block: u64, time_left_ms: u32, request: DataRequest) {
         let call = self.calls.len() as u64;
-        self.calls.push(Call { peer, began: self.now, block, arrived: 0, refused_at: None, ended: self.now });
+        let drive = (call % self.drives) as usize;
+        self.calls.push(Call { peer, drive, began: self.now, block, arrived: 0, refused_at: None, ended: self.now });
         for index in 0..BLOCKS {
             let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
             let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, may_refer: false, request };
-            self.scheduler.begin(self.now, tenant(peer), &peer, &begin, block);
+            self.scheduler.begin(self.now, tenant(peer), &peer, drive, &begin, block);
         }
     }
 
@@ -94,23 +120,29 @@ impl Link {
         // As TCP does, give the slowest what they can take and share the rest equally.
         let mut running: Vec<_> =
             self.running.iter_mut().map(|(peer, transfers)| (own_rate(peer), peer, transfers)).collect();
+        let can_move =
+            |calls: &[Call], id: TransferId| Some(calls[(id.0 / BLOCKS) as usize].drive) != self.stalled_drive;
+        running.retain(|(.., transfers)| transfers.keys().any(|(_, id)| can_move(&self.calls, *id)));
         running.sort_by_key(|(rate, ..)| *rate);
         let mut spare = self.rate;
         for (peers_left, (rate, peer, transfers)) in (1..=running.len() as u64).rev().zip(running) {
             let rate = rate.min(spare / peers_left);
             spare -= rate;
             let bytes = rate / 1000;
-            let mut first = transfers.first_entry().unwrap();
-            *first.get_mut() = first.get().saturating_sub(bytes);
-            if *first.get() == 0 {
-                let ((_, id), _) = first.remove_entry();
+            let (&(due, id), left) = transfers.iter_mut().find(|((_, id), _)| can_move(&self.calls, *id)).unwrap();
+            *left = left.saturating_sub(bytes);
+            if *left == 0 {
+                transfers.remove(&(due, id));
                 let call = &mut self.calls[(id.0 / BLOCKS) as usize];
                 call.arrived += u64::from(id.0 % BLOCKS == call.arrived);
                 call.ended = self.now;
-                self.scheduler.end(self.now, peer, id, true);
+                self.scheduler.end(self.now, peer, call.drive, id, true);
             }
         }
         if self.now.0.as_millis().is_multiple_of(TRANSFER_TICK.as_millis()) {
+            for drive in 0..self.drives as usize {
+                self.scheduler.set_behind(self.now, drive, self.stalled_drive == Some(drive));
+            }
             self.scheduler.tick(self.now);
         }
     }
@@ -149,6 +181,34 @@ fn nine_tenths_of_a_link_carries_whole_prefixes_at_any_overload() {
             "{peers} peers at {times} times, in {block} MB: {usable}%, {whole}% whole"
         );
     }
+}
+
+#[test]
+fn a_full_link_carries_whole_prefixes_however_many_drives_feed_it() {
+    for (drives, times, block) in [(2, 10, 2), (8, 2, 2), (8, 10, 2), (8, 10, 8)] {
+        let mut link = Link::with_drives(200 * MB, drives);
+        link.flood(251, times, block * MB, |_, _| {});
+        let shares = [link.usable_bytes(|_| true), link.usable_bytes(|call| call.arrived == BLOCKS)];
+        let [usable, whole] = shares.map(|bytes| bytes * 100 / (30 * link.rate));
+        assert!(
+            usable >= 90 && whole >= 75,
+            "{drives} drives at {times} times, in {block} MB: {usable}%, {whole}% whole"
+        );
+    }
+}
+
+#[test]
+fn a_stalled_drive_keeps_no_other_drive_from_the_link() {
+    let mut link = Link::with_drives(12_000 * MB, 4);
+    for millisecond in 0..4000 {
+        link.stalled_drive = (millisecond > 1000).then_some(0);
+        if millisecond % 2 == 0 {
+            link.load((1, millisecond % 251), 2 * MB, 5000);
+        }
+        link.step();
+    }
+    link.run(200);
+    assert!(link.calls.iter().filter(|call| call.drive != 0).all(Call::is_on_time));
 }
 
 #[test]
@@ -243,6 +303,29 @@ fn healthy_peers_that_pause_beside_a_slow_crowd_are_soon_on_time_again() {
     link.run(200);
     let mut later = link.calls.iter().filter(|call| call.peer.1 < 8 && call.began.0 >= Duration::from_millis(2400));
     assert!(later.all(|call| call.arrived == BLOCKS && call.ended - call.began <= Duration::from_millis(116)));
+}
+
+#[test]
+fn healthy_peers_that_all_pause_for_seconds_are_not_lost_in_a_slow_crowd() {
+    let mut link = Link::new(4000 * MB);
+    link.shared_link = Some((100, 50 * MB));
+    (0..8).for_each(|peer| link.load((1, peer), 2 * MB, 5000));
+    link.run(1000);
+    for millisecond in 0..10_000 {
+        link.load((1, 100 + millisecond % 1000), 2 * MB, 5000);
+        if millisecond == 0 {
+            link.peer_rates.extend((0..8).map(|peer| ((1, peer), 12 * MB)));
+        } else if millisecond == 4000 {
+            link.peer_rates.clear();
+        }
+        if millisecond % 250 == 0 {
+            link.load((1, millisecond / 250 % 8), 2 * MB, 5000);
+        }
+        link.step();
+    }
+    link.run(200);
+    let mut later = link.calls.iter().filter(|call| call.peer.1 < 8 && call.began.0 >= Duration::from_millis(6000));
+    assert!(later.all(Call::is_on_time));
 }
 
 #[test]
