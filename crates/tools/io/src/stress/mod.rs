@@ -7,6 +7,7 @@ mod crowd;
 mod flood;
 mod lookups;
 mod memory;
+mod roofline;
 mod space;
 mod stage;
 mod uneven;
@@ -39,6 +40,8 @@ enum Scenario {
     SlowDrive,
     /// One node's rate, refusals and silences, when thousands of sessions read from it
     Crowd,
+    /// CPU seconds a GB for each thing that a node must do to a chunk. It only reads the first of --disks
+    Roofline,
     /// The share of the prefixes' bytes that can be loaded while each node in turn is down
     NodeDown,
     /// Bytes of bodies held, over the size of the disks
@@ -111,6 +114,9 @@ pub struct Args {
     /// New files or blank devices for the first node, in place of its own disks. They serve for one measurement
     #[arg(long, value_delimiter = ',', value_name = "PATH,...")]
     disks: Vec<PathBuf>,
+    /// TCP's, between the machines of a deployed cluster [default: the host's]
+    #[arg(long, value_name = "NAME", value_parser = ["bbr", "cubic", "reno"], requires = "deployed")]
+    congestion_control: Option<String>,
     /// Added to each node's command line, as in --node-arg=--ram-cache=1GiB
     #[arg(long, value_name = "ARG")]
     node_arg: Vec<OsString>,
@@ -136,6 +142,7 @@ pub fn run(args: Args) -> Result<()> {
         Scenario::BesideSaves => uneven::beside_saves,
         Scenario::SlowDrive => uneven::slow_drive,
         Scenario::Crowd => crowd::crowd,
+        Scenario::Roofline => roofline::roofline,
         Scenario::NodeDown => space::node_down,
         Scenario::Held => space::held,
         Scenario::SharedPrefix => space::shared_prefix,

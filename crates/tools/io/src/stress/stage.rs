@@ -1,6 +1,6 @@
 //! A scenario's cluster, and the numbered prefixes that it saves and loads.
 
-use std::{ops::DerefMut, time::Instant};
+use std::{ops::DerefMut, sync::Mutex, time::Instant};
 
 use anyhow::{Result, ensure};
 use kvkeep::{Answer, Client, Config, Source, Status};
@@ -15,12 +15,17 @@ pub const TENANTS: [&str; 2] = ["busy", "quiet"];
 const PIECE: usize = 256 << 10;
 const OWN_BYTES: usize = 64;
 const SHARED_PIECES: usize = 61;
+const MOST_SPARE_BYTES: usize = 2 << 30;
 
 pub struct Stage<'a> {
     pub args: &'a Args,
     pub cluster: Cluster,
     shared: Vec<u8>,
+    /// Memory that whole prefixes have been loaded into. An engine's is used over and over too.
+    spare: Mutex<Vec<Memory>>,
 }
+
+type Memory = Box<dyn DerefMut<Target = [u8]> + Send>;
 
 impl<'a> Stage<'a> {
     pub fn start(args: &'a Args) -> Result<Self> {
@@ -43,12 +48,17 @@ impl<'a> Stage<'a> {
             }
             argv.extend(args.disks.iter().flat_map(|disk| ["--disk".into(), disk.into()]));
         }
+        if let Some((name, network)) = args.congestion_control.as_ref().zip(cluster.network.as_ref()) {
+            for machine in network.nodes.iter().chain(&network.workers) {
+                machine.configure("ip", &format!("route change default dev uplink congctl {name}\n"))?;
+            }
+        }
         change(&mut cluster)?;
         cluster.start_all()?;
         cluster.wait_ready()?;
         let mut shared = vec![0; SHARED_PIECES * PIECE];
         Bodies::new(&args.deployment.bodies())?.fill(Value::new(b"shared", 0), &mut shared);
-        Ok(Self { args, cluster, shared })
+        Ok(Self { args, cluster, shared, spare: Mutex::default() })
     }
 
     /// The bytes a second that the links and the nodes' caps let pass, each way.
@@ -133,10 +143,28 @@ impl<'a> Stage<'a> {
     ) -> Result<(usize, Instant)> {
         ensure!(!interrupted(), "interrupted");
         let (keys, size) = (self.keys(prefix), self.args.block_size as usize);
-        let mut memory = zeros(keys.len() * size)?;
+        let spare = self.spare.lock().unwrap().pop();
+        let mut memory = spare.map_or_else(|| zeros(keys.len() * size), Ok)?;
         let (hits, ended) = (get(&keys, memory.chunks_mut(size).collect())?, Instant::now());
         self.check(&keys, &memory, &hits)?;
-        Ok((hits.iter().filter(|hit| **hit).count(), ended))
+        let count = hits.iter().filter(|hit| **hit).count();
+        if count == keys.len() {
+            self.keep_spare(memory);
+        }
+        Ok((count, ended))
+    }
+
+    /// Wipes the blocks' own bytes, so that a later load which skips a chunk can't pass for right.
+    fn keep_spare(&self, mut memory: Memory) {
+        let blocks = memory.chunks_mut(self.args.block_size as usize);
+        for piece in blocks.flat_map(|block| block.chunks_mut(PIECE)) {
+            let own_bytes = OWN_BYTES.min(piece.len());
+            piece[..own_bytes].fill(0);
+        }
+        let mut spare = self.spare.lock().unwrap();
+        if (spare.len() + 1) * memory.len() <= MOST_SPARE_BYTES {
+            spare.push(memory);
+        }
     }
 
     pub fn check(&self, keys: &[String], memory: &[u8], hits: &[bool]) -> Result<()> {
@@ -155,7 +183,7 @@ fn caps(args: &Args) -> impl Iterator<Item = Option<u64>> {
 }
 
 /// Large ones take memory only as bytes arrive, since under overload most never do.
-fn zeros(length: usize) -> Result<Box<dyn DerefMut<Target = [u8]>>> {
+fn zeros(length: usize) -> Result<Memory> {
     if length <= PIECE {
         return Ok(Box::new(vec![0; length]));
     }

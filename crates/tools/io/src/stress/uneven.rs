@@ -4,6 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kvkeep_cluster::{Worker, side_by_side, usage::Resources};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
 
 use super::{
@@ -29,17 +30,28 @@ fn steady_loads<'a>(stage: &Stage, workers: &'a [Worker]) -> Result<Traffic<'a>>
     Ok(loads)
 }
 
-/// Runs both at once.
-fn beside(stage: &Stage, steady: &Traffic, other: &Traffic) -> Result<(Vec<Done>, Vec<Done>)> {
-    let length = stage.args.duration;
-    side_by_side(|| steady.run(stage, length), || other.run(stage, length))
-}
-
 fn p99_ms(done: &[Done]) -> Option<f64> {
     percentile_ms(done.iter().map(|one| one.ended - one.due), 99)
 }
 
+/// A quarter of this thread's cores, and the rest. Slow workers stand for other machines, so their thousands of threads must
+/// not take CPU from the node or the healthy workers.
+fn split_cores() -> Result<[CpuSet; 2]> {
+    let allowed = sched_getaffinity(None)?;
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+    ensure!(cores.len() > 1, "it needs two cores");
+    let (quarter, rest) = cores.split_at(cores.len().div_ceil(4));
+    Ok([quarter, rest].map(|cores| {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        set
+    }))
+}
+
 pub fn slow_workers(args: &Args) -> Result<()> {
+    // Threads and processes inherit the cores of the thread that starts them.
+    let [slow_cores, other_cores] = split_cores()?;
+    sched_setaffinity(None, &other_cores)?;
     for &call in &args.calls {
         for &slow_clients in &args.slow_clients {
             let stage = Stage::start(args)?;
@@ -51,14 +63,19 @@ pub fn slow_workers(args: &Args) -> Result<()> {
                 numbers.map(|number| stage.worker(TENANTS[0], machine + number * machines)).collect()
             };
             let healthy = on_machine(1, 0..args.clients[0].into())?;
+            sched_setaffinity(None, &slow_cores)?;
             let slow = on_machine(0, 0..slow_clients.into())?;
+            sched_setaffinity(None, &other_cores)?;
             let mut steady = steady_loads(&stage, &healthy)?;
             steady.call = call;
             steady.run(&stage, Duration::from_secs(1))?;
             network.slow_down_worker(0, args.slow_link)?;
-            // They share this machine's cores with the healthy ones, which they would take by asking again at once.
             let slow = Traffic { workers: &slow, rate: None, pause_after_refusal: AFTER_REFUSAL, ..steady };
-            let (done, slow_done) = beside(&stage, &steady, &slow)?;
+            let run_slow = || {
+                sched_setaffinity(None, &slow_cores)?;
+                slow.run(&stage, args.duration)
+            };
+            let (slow_done, done) = side_by_side(run_slow, || steady.run(&stage, args.duration))?;
             args.print(json!({
                 "call": call,
                 "slow_clients": slow_clients,
@@ -78,8 +95,8 @@ pub fn beside_saves(args: &Args) -> Result<()> {
     let loads = steady_loads(&stage, &loaders)?;
     for &bytes in &args.save_rates {
         let rate = Some(bytes as f64 / args.prefix_bytes() as f64);
-        let (done, saved) =
-            beside(&stage, &loads, &Traffic { call: Call::SavePrefix, workers: &savers, rate, ..loads })?;
+        let saves = Traffic { call: Call::SavePrefix, workers: &savers, rate, ..loads };
+        let (saved, done) = side_by_side(|| saves.run(&stage, args.duration), || loads.run(&stage, args.duration))?;
         args.print(json!({
             "saves_offered_gb_per_s": bytes as f64 / 1e9,
             "saved_gb_per_s": gb_per_second(args, &saved),
