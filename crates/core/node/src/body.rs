@@ -157,6 +157,14 @@ pub struct Verified {
     pub checksum: u64,
 }
 
+/// A chunk that has been read into a buffer. Only [`Reader::verify`] says where it is there.
+#[derive(Clone, Debug)]
+pub struct Unverified {
+    index: u32,
+    bytes: Range<usize>,
+    checksum: u64,
+}
+
 /// Reads chunks in any order, from any number of threads.
 #[derive(Debug)]
 pub struct Reader {
@@ -179,12 +187,13 @@ impl Reader {
         &self.layout.identity
     }
 
-    /// [`Self::read_span`] of one chunk.
+    /// Reads one chunk and verifies it. `None` if it or the table is corrupt.
     pub fn read(&self, pin: &Pin, disk: &impl Disk, index: u32, buffer: &mut [u8]) -> io::Result<Option<Verified>> {
-        Ok(self.read_span(pin, disk, index..index + 1, buffer)?.and_then(|mut chunks| chunks.pop()))
+        let chunks = self.read_span(pin, disk, index..index + 1, buffer)?;
+        Ok(chunks.and_then(|chunks| self.verify(&chunks[0], buffer)))
     }
 
-    /// Reads neighbouring chunks into `buffer` with one I/O, and verifies them there. `None` if any is corrupt. `buffer`
+    /// Reads neighbouring chunks into `buffer` with one I/O. `None` if the table is corrupt. `buffer`
     /// is [`BUFFER_BYTES`] long and a chunk longer for each but the first, or the footprint if that is less.
     pub fn read_span(
         &self,
@@ -192,7 +201,7 @@ impl Reader {
         disk: &impl Disk,
         span: Range<u32>,
         buffer: &mut [u8],
-    ) -> io::Result<Option<Vec<Verified>>> {
+    ) -> io::Result<Option<Vec<Unverified>>> {
         let layout = &self.layout;
         // An object that is read whole comes with its table, in the same I/O.
         let mut is_in_buffer = false;
@@ -209,11 +218,18 @@ impl Reader {
         if !is_in_buffer {
             pin.read(disk, at as u64, &mut buffer[..end_of(chunks).next_multiple_of(BLOCK) - at])?;
         }
-        let verify = |(index, chunk): (u32, &Chunk)| {
-            let bytes = chunk.bytes.start - at..chunk.bytes.end - at;
-            let is_intact = layout.identity.checksum(index, &buffer[bytes.clone()]) == chunk.checksum;
-            (is_intact || probe::broken(Guard::NodeVerifies)).then_some(Verified { bytes, checksum: chunk.checksum })
+        let in_buffer = |(index, chunk): (u32, &Chunk)| Unverified {
+            index,
+            bytes: chunk.bytes.start - at..chunk.bytes.end - at,
+            checksum: chunk.checksum,
         };
-        Ok(span.zip(chunks).map(verify).collect())
+        Ok(Some(span.zip(chunks).map(in_buffer).collect()))
+    }
+
+    /// Checks a chunk in the buffer that it was read into, which must not change afterwards. It needs no pin.
+    pub fn verify(&self, chunk: &Unverified, buffer: &[u8]) -> Option<Verified> {
+        let Unverified { index, bytes, checksum } = chunk.clone();
+        let is_intact = self.layout.identity.checksum(index, &buffer[bytes.clone()]) == checksum;
+        (is_intact || probe::broken(Guard::NodeVerifies)).then_some(Verified { bytes, checksum })
     }
 }

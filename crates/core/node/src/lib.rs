@@ -8,7 +8,7 @@
 //! | Start | [`format()`] if the disk is new, then [`Node::open`] |
 //! | Session | [`Node::on_master`], [`Node::on_closed`], and [`Node::tick`] at least every heartbeat |
 //! | Write | [`Node::begin_write`]; for each chunk [`Writer::accept`], [`Node::pin`], [`Pin::write`], [`Node::unpin`]; [`Node::finish_write`] or [`Node::abort_write`] |
-//! | Read | [`Node::begin_read`]; for each chunk [`Node::pin`], [`Reader::read`], [`Node::finish_read`] |
+//! | Read | [`Node::begin_read`]; for each I/O [`Node::pin`], [`Reader::read_span`], [`Node::finish_read`]; for each chunk [`Reader::verify`], and [`Node::failed_checksum`] if that fails |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
 //!
 //! After any of these, carry out [`Node::take_effects`] in order. A process's disks share a [`Cache`], and a [`Scheduler`]
@@ -37,7 +37,7 @@ mod witness;
 
 pub use access::{Access, Pin, WriteId};
 pub use audit::{Audit, audit};
-pub use body::{BUFFER_BYTES, Reader, Verified, Writer};
+pub use body::{BUFFER_BYTES, Reader, Unverified, Verified, Writer};
 pub use cache::{Cache, ChunkKey};
 pub use disk::{Disk, MemoryDisk};
 pub use drive_queue::{Direction, DriveQueue, Issued};

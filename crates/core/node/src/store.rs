@@ -237,11 +237,14 @@ impl Node {
     pub fn finish_read<T>(&mut self, now: Time, pin: Pin, outcome: io::Result<Option<T>>) -> Result<T, Refusal> {
         let access = self.pins[&pin.number].clone();
         self.unpin(now, pin, outcome.is_ok())?;
-        outcome.ok().flatten().ok_or_else(|| {
-            metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "read").increment(1);
-            self.found_corrupt(&access);
-            Refusal::Corrupt
-        })
+        outcome.ok().flatten().ok_or_else(|| self.failed_checksum(&access))
+    }
+
+    /// A reader has found its copy damaged. Gives what to tell its peer.
+    pub fn failed_checksum(&mut self, access: &Access) -> Refusal {
+        metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "read").increment(1);
+        self.found_corrupt(access);
+        Refusal::Corrupt
     }
 
     /// Drops a copy that failed its checksum, and tells the primary, so that the next put heals its key.

@@ -3,15 +3,16 @@
 //! other drive's.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     convert::Infallible,
     future::poll_fn,
     io,
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
 };
 
-use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
+use futures_util::FutureExt;
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     data::{ChunkHeader, FromNode, PING_PADDING, ToNode},
@@ -82,22 +83,24 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
     Ok(())
 }
 
-/// The chunks that a lane has on their way from each drive.
+/// The chunks that a lane has on their way from each drive. Only the next of each is polled, so a chunk is verified just
+/// before it is sent.
 struct ReadAhead<F: Future> {
-    by_drive: BTreeMap<usize, FuturesOrdered<F>>,
+    by_drive: BTreeMap<usize, VecDeque<Pin<Box<F>>>>,
     /// Drives take turns, from the one after this.
     last_drive: usize,
 }
 
 impl<F: Future> ReadAhead<F> {
     fn len(&self, drive: usize) -> usize {
-        self.by_drive.get(&drive).map_or(0, FuturesOrdered::len)
+        self.by_drive.get(&drive).map_or(0, VecDeque::len)
     }
 
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<F::Output> {
         for drives in [self.last_drive + 1..usize::MAX, 0..self.last_drive + 1] {
             for (drive, chunks) in self.by_drive.range_mut(drives) {
-                if let Poll::Ready(Some(chunk)) = chunks.poll_next_unpin(context) {
+                if let Some(Poll::Ready(chunk)) = chunks.front_mut().map(|next| next.poll_unpin(context)) {
+                    chunks.pop_front();
                     self.last_drive = *drive;
                     return Poll::Ready(chunk);
                 }
@@ -120,11 +123,11 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
         }
         while let Some(Claim { drive, transfer, source, span }) = session.claim(number, |drive| ahead.len(drive)) {
             for (index, chunk) in span.clone().zip(source.fetch(span)) {
-                ahead.by_drive.entry(drive).or_default().push_back(async move {
+                ahead.by_drive.entry(drive).or_default().push_back(Box::pin(async move {
                     let chunk = chunk.await;
                     shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
                     (transfer, index, chunk)
-                });
+                }));
             }
         }
         let (transfer, index, chunk) = match ahead.next().now_or_never() {

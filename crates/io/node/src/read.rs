@@ -1,13 +1,17 @@
 //! Reads a copy's chunks from the RAM cache or the drive. Each is verified in the memory that it is handed out in.
+//!
+//! A chunk is verified by whoever is about to use it, and not by the thread that read it. The checksum then brings it from RAM
+//! into the cache of the core that will encrypt it.
 
 use std::{ops::Range, sync::Arc};
 
 use futures_util::{FutureExt, future::BoxFuture};
-use kvkeep_node::{ChunkKey, Direction, Reader, Verified};
+use kvkeep_node::{ChunkKey, Direction, Reader, Unverified, Verified};
 use kvkeep_protocol::{
     Principal, chunk_count,
     data::{Read, Refusal},
 };
+use tokio::sync::SetOnce;
 
 use crate::{
     buffer::Buffer,
@@ -28,11 +32,20 @@ pub struct Reading {
     reader: Reader,
 }
 
-/// A chunk that the RAM cache does not have.
-struct Missing {
-    index: u32,
-    outcome: Pending,
-    is_kept: bool,
+/// Where one chunk will come from.
+enum Origin {
+    /// It is in the RAM cache, or another reader is bringing it there.
+    Cache(Pending),
+    /// This reader must bring it to the RAM cache.
+    DriveForCache(Pending),
+    Drive,
+}
+
+/// What one I/O has read.
+struct Span {
+    first: u32,
+    buffer: Arc<Buffer>,
+    chunks: Vec<Unverified>,
 }
 
 impl Reading {
@@ -54,56 +67,89 @@ impl Reading {
         self.footprint() / u64::from(self.chunks())
     }
 
-    /// Gives the outcome of each chunk, and which of those nobody is reading yet.
-    fn look_up(&self, span: Range<u32>) -> (Vec<Pending>, Vec<Missing>) {
+    fn look_up(&self, span: Range<u32>) -> Vec<(u32, Origin)> {
         let Read { namespace, generation, identity } = self.read;
         let cache = &self.shared.cache;
         let mut chunks = cache.chunks.lock().unwrap();
-        let mut outcomes = Vec::with_capacity(span.len());
-        let mut missing = Vec::new();
-        for index in span {
+        let mut origin_of = |index| {
             let key = ChunkKey { namespace, generation, object: identity.object, index };
             if let Some(found) = chunks.get(&key).filter(|found| !matches!(found.get(), Some(Err(_)))) {
                 cache.hits.increment(1);
-                outcomes.push(found);
-                continue;
+                return Origin::Cache(found);
             }
             cache.misses.increment(1);
-            let outcome = Pending::default();
-            let is_kept = chunks.missed(&key) >= READS_TO_KEEP;
-            if is_kept {
-                chunks.insert(key, outcome.clone(), self.bytes_per_chunk());
+            if chunks.missed(&key) < READS_TO_KEEP {
+                return Origin::Drive;
             }
-            outcomes.push(outcome.clone());
-            missing.push(Missing { index, outcome, is_kept });
-        }
-        (outcomes, missing)
+            let outcome = Pending::default();
+            chunks.insert(key, outcome.clone(), self.bytes_per_chunk());
+            Origin::DriveForCache(outcome)
+        };
+        span.map(|index| (index, origin_of(index))).collect()
     }
 
-    /// Runs on a disk thread. `span` covers all that are missing.
-    fn fill(&self, span: Range<u32>, missing: Vec<Missing>) {
-        let read = self.read_span(span.clone());
-        for Missing { index, outcome, is_kept } in missing {
-            let held = read.as_ref().map_err(|refusal| *refusal).and_then(|(buffer, chunks)| {
-                let Verified { bytes, checksum } = chunks[(index - span.start) as usize].clone();
-                let memory = match is_kept {
-                    true => self.shared.cache.copy(&buffer[bytes])?,
-                    false => Memory::Pooled(buffer.clone(), bytes),
-                };
-                Ok(Held { memory, checksum })
-            });
-            _ = outcome.set(held);
+    /// Starts one I/O for all of these that the RAM cache lacks, if there are any.
+    fn start_io(self: &Arc<Self>, origins: &[(u32, Origin)]) -> Arc<SetOnce<Result<Span, Refusal>>> {
+        let mut missing = Vec::new();
+        let mut for_cache = Vec::new();
+        for (index, origin) in origins {
+            match origin {
+                Origin::Cache(_) => continue,
+                Origin::DriveForCache(outcome) => for_cache.push((*index, outcome.clone())),
+                Origin::Drive => {}
+            }
+            missing.push(*index);
         }
+        let io = Arc::new(SetOnce::new());
+        let (Some(&first), Some(&last)) = (missing.first(), missing.last()) else { return io };
+
+        let bytes = self.bytes_per_chunk() * u64::from(last + 1 - first);
+        let (reading, io_for_job) = (self.clone(), io.clone());
+        self.volume.run(Direction::Read, bytes, move |_| {
+            let span = reading.read_span(first..last + 1);
+            for (index, outcome) in for_cache {
+                _ = outcome.set(reading.copy_for_cache(&span, index));
+            }
+            _ = io_for_job.set(span);
+        });
+        io
     }
 
-    fn read_span(&self, span: Range<u32>) -> Result<(Arc<Buffer>, Vec<Verified>), Refusal> {
+    /// Runs on a disk thread.
+    fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
         let volume = &self.volume;
-        let mut buffer = self.shared.buffers.take(span.len() as u32)?;
+        let first = indexes.start;
+        let mut buffer = self.shared.buffers.take(indexes.len() as u32)?;
         let pin = volume.pin(self.reader.access())?;
-        let outcome = self.reader.read_span(&pin, &volume.file.bodies(), span, &mut buffer);
+        let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);
         let chunks = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
-        Ok((Arc::new(buffer), chunks))
+        Ok(Span { first, buffer: Arc::new(buffer), chunks })
+    }
+
+    fn verify(&self, span: &Span, index: u32) -> Result<Verified, Refusal> {
+        let verified = self.reader.verify(&span.chunks[(index - span.first) as usize], &span.buffer);
+        verified.ok_or_else(|| self.volume.step(|node, _| node.failed_checksum(self.reader.access())))
+    }
+
+    fn copy_for_cache(&self, span: &Result<Span, Refusal>, index: u32) -> Result<Held, Refusal> {
+        let span = span.as_ref().map_err(|refusal| *refusal)?;
+        let Verified { bytes, checksum } = self.verify(span, index)?;
+        Ok(Held { memory: self.shared.cache.copy(&span.buffer[bytes])?, checksum })
+    }
+
+    async fn chunk_of_io(
+        self: Arc<Self>,
+        io: Arc<SetOnce<Result<Span, Refusal>>>,
+        index: u32,
+    ) -> Result<Chunk, Refusal> {
+        let span = self.volume.wait_for(Direction::Read, io.wait()).await?.as_ref().map_err(|refusal| *refusal)?;
+        let Verified { bytes, checksum } = self.verify(span, index)?;
+        Ok(Chunk::new(Held { memory: Memory::Pooled(span.buffer.clone(), bytes), checksum }))
+    }
+
+    async fn chunk_of_cache(self: Arc<Self>, outcome: Pending) -> Result<Chunk, Refusal> {
+        self.volume.wait_for(Direction::Read, Chunk::from(outcome)).await?
     }
 }
 
@@ -117,17 +163,12 @@ impl Source for Reading {
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
-        let (outcomes, missing) = self.look_up(span);
-        if let (Some(first), Some(last)) = (missing.first(), missing.last()) {
-            let span = first.index..last.index + 1;
-            let bytes = self.bytes_per_chunk() * span.len() as u64;
-            let reading = self.clone();
-            self.volume.run(Direction::Read, bytes, move |_| reading.fill(span, missing));
-        }
-        let wait = |outcome| {
-            let volume = self.volume.clone();
-            async move { volume.wait_for(Direction::Read, Chunk::from(outcome)).await? }.boxed()
+        let origins = self.look_up(span);
+        let io = self.start_io(&origins);
+        let wait = |(index, origin)| match origin {
+            Origin::Cache(outcome) | Origin::DriveForCache(outcome) => self.clone().chunk_of_cache(outcome).boxed(),
+            Origin::Drive => self.clone().chunk_of_io(io.clone(), index).boxed(),
         };
-        outcomes.into_iter().map(wait).collect()
+        origins.into_iter().map(wait).collect()
     }
 }

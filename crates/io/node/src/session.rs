@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    buffer::SPAN,
+    buffer::{READ_SPAN, SPAN},
     peer_cache::CachedReading,
     read::Reading,
     shared::Shared,
@@ -37,7 +37,9 @@ const MAX_UNSENT: usize = 1 << 18;
 
 /// The chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32) -> u32 {
-    (read_ahead / 2).clamp(1, SPAN)
+    static MOST: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("TRIAL_SPAN").map_or(READ_SPAN, |it| it.parse().unwrap()));
+    (read_ahead / 2).clamp(1, *MOST)
 }
 
 /// A peer's tenant, or `None` for a node, and the number that its lanes gave.
@@ -244,7 +246,7 @@ impl Session {
             }
             Stage::WaitingWrite(write) => {
                 drop(state);
-                self.give_credit(id, &write, span_for(read_ahead));
+                self.give_credit(id, &write, span_for(read_ahead).min(SPAN));
             }
             // The peer has ended a transfer and used its id again, as the first one's turn came.
             running => *stage = running,

@@ -17,22 +17,38 @@ pub(crate) trait Source: Send + Sync {
     /// Its bytes as they are stored.
     fn footprint(&self) -> u64;
 
-    /// Begins to fetch these chunks together, and gives a way to wait for each.
+    /// Begins to fetch these chunks together, and gives a way to wait for each. The fetch goes on if nobody waits.
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>>;
 }
 
 /// A verified chunk, as it is stored, in memory that nothing can change any more.
-pub struct Chunk(Pending);
+pub struct Chunk(Holder);
+
+enum Holder {
+    Alone(Held),
+    /// With other readers.
+    Shared(Pending),
+}
 
 impl Chunk {
+    pub(crate) fn new(held: Held) -> Self {
+        Self(Holder::Alone(held))
+    }
+
     /// Waits for the outcome of a read.
     pub(crate) async fn from(pending: Pending) -> Result<Self, Refusal> {
         pending.wait().await.as_ref().map_err(|refusal| *refusal)?;
-        Ok(Self(pending))
+        Ok(Self(Holder::Shared(pending)))
     }
 
     fn held(&self) -> &Held {
-        self.0.get().and_then(|outcome| outcome.as_ref().ok()).expect("made only from a read that succeeded")
+        match &self.0 {
+            Holder::Alone(held) => held,
+            Holder::Shared(pending) => {
+                let outcome = pending.get().and_then(|outcome| outcome.as_ref().ok());
+                outcome.expect("made only from a read that succeeded")
+            }
+        }
     }
 
     pub fn checksum(&self) -> u64 {

@@ -228,8 +228,12 @@ impl World {
             };
             Box::new(move |world| {
                 let mut buffer = buffer_for(reader.access().footprint());
-                let outcome = reader.read(&pin, &*world.disk(host), index, &mut buffer);
-                match world.drive_node(host, |node, now| node.finish_read(now, pin, outcome)) {
+                let outcome = reader.read_span(&pin, &*world.disk(host), index..index + 1, &mut buffer);
+                let verified = world.drive_node(host, |node, now| {
+                    let chunks = node.finish_read(now, pin, outcome)?;
+                    reader.verify(&chunks[0], &buffer).ok_or_else(|| node.failed_checksum(reader.access()))
+                });
+                match verified {
                     Ok(verified) => {
                         let chunk = Rc::new((buffer[verified.bytes].to_vec(), verified.checksum));
                         if keep {
