@@ -1,9 +1,6 @@
 //! More calls than the links or nodes can serve. Only what a caller could use counts: a prefix up to its first gap.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kvkeep::{Answer, Status};
@@ -12,17 +9,18 @@ use serde_json::json;
 
 use super::{
     Args, percentile_ms,
+    prefixes::Prefixes,
     stage::{Stage, TENANTS},
 };
 
 /// Saves take their prefixes from here on, past any that was stored.
-static FRESH: AtomicU64 = AtomicU64::new(1 << 32);
+const FIRST_FRESH: u64 = 1 << 32;
 /// Each call in flight has a thread.
 const MOST_IN_FLIGHT: f64 = 4096.0;
 /// Of the last saves, to check their bytes.
 const READ_BACK: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Call {
     LoadPrefix,
@@ -67,7 +65,7 @@ pub fn share_on_time(args: &Args, done: &[Done]) -> f64 {
 }
 
 impl Traffic<'_> {
-    fn call(&self, stage: &Stage, number: usize, due: Instant) -> Result<Done> {
+    fn call(&self, stage: &Prefixes, number: usize, due: Instant) -> Result<Done> {
         let client = self.workers[number % self.workers.len()].client()?;
         let mut prefix = rand::random_range(0..self.prefixes).into();
         let (usable_blocks, ended) = match self.call {
@@ -76,7 +74,7 @@ impl Traffic<'_> {
                 Ok(client.get_many_into(keys, buffers)?.iter().map(Answer::is_hit).collect())
             })?,
             Call::SavePrefix => {
-                prefix = FRESH.fetch_add(1, Relaxed);
+                prefix = rand::random_range(FIRST_FRESH..u64::MAX);
                 let answers = stage.save(&client, prefix)?;
                 (answers.iter().take_while(|answer| answer.status == Status::Saved).count(), Instant::now())
             }
@@ -85,7 +83,7 @@ impl Traffic<'_> {
     }
 
     /// Every call that was due within `length`, in the order in which they ended.
-    pub fn run(&self, stage: &Stage, length: Duration) -> Result<Vec<Done>> {
+    pub fn run(&self, stage: &Prefixes, length: Duration) -> Result<Vec<Done>> {
         let in_flight = |rate: f64| (rate * stage.args.timeout.as_secs_f64() * 1.2 + 8.0).min(MOST_IN_FLIGHT) as usize;
         let threads = self.rate.map_or(self.workers.len(), in_flight);
         // Time for the threads to start.

@@ -7,7 +7,9 @@ mod crowd;
 mod flood;
 mod lookups;
 mod memory;
+mod prefixes;
 mod roofline;
+mod slow_crowd;
 mod space;
 mod stage;
 mod uneven;
@@ -108,6 +110,9 @@ pub struct Args {
     slow_clients: Vec<u16>,
     #[arg(long, value_name = "SPEED", value_parser = parse_speed, default_value = "400Mbit")]
     slow_link: u64,
+    /// Makes this process the slow workers of another
+    #[arg(long, hide = true)]
+    slow_crowd: Option<String>,
     /// Bytes a second of saves
     #[arg(long, value_delimiter = ',', value_parser = parse_size, default_value = "500MB")]
     save_rates: Vec<u64>,
@@ -135,6 +140,9 @@ pub fn run(args: Args) -> Result<()> {
     anyhow::ensure!((1..=MAX_OBJECT_BYTES).contains(&args.block_size), "a block is from 1 byte to 1 GiB");
     anyhow::ensure!(!args.save_rates.contains(&0), "--save-rates must be above zero");
     kvkeep_cluster::catch_interrupts()?;
+    if let Some(order) = &args.slow_crowd {
+        return slow_crowd::serve(&args, order);
+    }
     let scenario = match args.scenario {
         Scenario::Flood => flood::flood,
         Scenario::QuietTenant => flood::quiet_tenant,

@@ -1,17 +1,16 @@
 //! Loads at a steady rate, beside something that should not delay them: slow workers, a flood of saves, or a slow drive.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kvkeep_cluster::{Worker, side_by_side, usage::Resources};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
 
 use super::{
     Args,
-    crowd::AFTER_REFUSAL,
     flood::{Call, Done, Traffic, gb_per_second, share_on_time},
     percentile_ms,
+    slow_crowd::{SlowCrowd, set_cores_aside},
     stage::{Stage, TENANTS},
 };
 
@@ -34,24 +33,8 @@ fn p99_ms(done: &[Done]) -> Option<f64> {
     percentile_ms(done.iter().map(|one| one.ended - one.due), 99)
 }
 
-/// A quarter of this thread's cores, and the rest. Slow workers stand for other machines, so their thousands of threads must
-/// not take CPU from the node or the healthy workers.
-fn split_cores() -> Result<[CpuSet; 2]> {
-    let allowed = sched_getaffinity(None)?;
-    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
-    ensure!(cores.len() > 1, "it needs two cores");
-    let (quarter, rest) = cores.split_at(cores.len().div_ceil(4));
-    Ok([quarter, rest].map(|cores| {
-        let mut set = CpuSet::new();
-        cores.iter().for_each(|core| set.set(*core));
-        set
-    }))
-}
-
 pub fn slow_workers(args: &Args) -> Result<()> {
-    // Threads and processes inherit the cores of the thread that starts them.
-    let [slow_cores, other_cores] = split_cores()?;
-    sched_setaffinity(None, &other_cores)?;
+    let slow_cores = set_cores_aside()?;
     for &call in &args.calls {
         for &slow_clients in &args.slow_clients {
             let stage = Stage::start(args)?;
@@ -59,29 +42,22 @@ pub fn slow_workers(args: &Args) -> Result<()> {
             let machines = network.workers.len();
             ensure!(machines > 1, "it needs two --machines");
             // The slow workers are on the first machine, and the others on the second.
-            let on_machine = |machine: usize, numbers: Range<usize>| -> Result<Vec<Worker>> {
-                numbers.map(|number| stage.worker(TENANTS[0], machine + number * machines)).collect()
-            };
-            let healthy = on_machine(1, 0..args.clients[0].into())?;
-            sched_setaffinity(None, &slow_cores)?;
-            let slow = on_machine(0, 0..slow_clients.into())?;
-            sched_setaffinity(None, &other_cores)?;
+            let healthy =
+                (0..args.clients[0].into()).map(|number: usize| stage.worker(TENANTS[0], 1 + number * machines));
+            let healthy = healthy.collect::<Result<Vec<_>>>()?;
+            let mut slow = SlowCrowd::connect(&stage.cluster, &network.workers[0], &slow_cores, slow_clients, call)?;
             let mut steady = steady_loads(&stage, &healthy)?;
             steady.call = call;
             steady.run(&stage, Duration::from_secs(1))?;
             network.slow_down_worker(0, args.slow_link)?;
-            let slow = Traffic { workers: &slow, rate: None, pause_after_refusal: AFTER_REFUSAL, ..steady };
-            let run_slow = || {
-                sched_setaffinity(None, &slow_cores)?;
-                slow.run(&stage, args.duration)
-            };
-            let (slow_done, done) = side_by_side(run_slow, || steady.run(&stage, args.duration))?;
+            slow.begin()?;
+            let done = steady.run(&stage, args.duration)?;
             args.print(json!({
                 "call": call,
                 "slow_clients": slow_clients,
                 "on_time": share_on_time(args, &done),
                 "p99_ms": p99_ms(&done),
-                "slow_gb_per_s": gb_per_second(args, &slow_done),
+                "slow_gb_per_s": slow.finish()?,
                 "node_peak_mb": Resources::of(&stage.cluster.nodes[0])?.peak_bytes / 1_000_000,
             }))?;
         }
