@@ -51,14 +51,20 @@ pub struct Model {
     standings: Standings,
 }
 
-/// For each class, the share of offered blocks that are no less likely to be read.
+/// For each class, the share of offered blocks that are likelier to be read, and its own share.
 #[derive(Clone)]
-pub struct Standings(Arc<[f64; CLASSES]>);
+pub struct Standings(Arc<[(f64, f64); CLASSES]>);
 
 impl Standings {
     /// From 0 for the saves likeliest to be read, to 1 for the least likely.
     pub fn of(&self, history: History) -> f64 {
-        if history.pinned { 0.0 } else { self.0[history.class()] }
+        self.among_equals(history, 0.5)
+    }
+
+    /// The same for a save that has this `place`, from 0 to 1, among those of its class.
+    pub fn among_equals(&self, history: History, place: f64) -> f64 {
+        let (ahead, own) = self.0[history.class()];
+        if history.pinned { 0.0 } else { ahead + own * place }
     }
 }
 
@@ -68,7 +74,7 @@ impl Model {
             tallies: vec![[Tally::default(); BANDS]; CLASSES],
             levels: vec![[0.0; BANDS]; CLASSES],
             offered: vec![0.0; CLASSES],
-            standings: Standings(Arc::new([0.0; CLASSES])),
+            standings: Standings(Arc::new([(0.0, 0.0); CLASSES])),
         };
         model.refit(1.0, 0);
         model
@@ -122,7 +128,7 @@ impl Model {
         let standings = Arc::make_mut(&mut self.standings.0);
         let mut ahead = 0.0;
         for class in order {
-            standings[class] = (ahead + self.offered[class] / 2.0) / all;
+            standings[class] = (ahead / all, self.offered[class] / all);
             ahead += self.offered[class];
             self.offered[class] *= keep;
         }

@@ -39,6 +39,11 @@ impl View {
         self.standings.of(rank.history())
     }
 
+    /// The same for a save that has this `place`, from 0 to 1, among those that are as likely.
+    pub fn standing_among_equals(&self, rank: Rank, place: f64) -> f64 {
+        self.standings.among_equals(rank.history(), place)
+    }
+
     /// Whether other chains go on from this block, or more than a few requests have ended just after it.
     pub fn is_shared(&self, slot: Slot) -> bool {
         self.entries.is_shared(slot)

@@ -155,11 +155,13 @@ impl Granting<'_> {
         let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, copies);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
         let (mut standing, mut is_blocked) = (0.0f64, false);
+        let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
             is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, copies);
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
-            is_cut |= wanted.link.is_some() && !self.admission.admits(tenant, standing);
+            let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);
+            is_cut |= wanted.link.is_some() && !self.admission.admits(tenant, own_standing);
             let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));

@@ -148,6 +148,25 @@ fn only_a_tenant_whose_saves_overrun_full_links_has_its_least_promising_chains_d
     assert!(!is_declined(&mut stage, CLIENT), "the nodes have time, so the client is what is slow");
 }
 
+#[test]
+fn of_chains_that_are_equally_promising_only_the_surplus_is_declined() {
+    let mut stage = Stage::new(0, |_| {});
+    (0..2u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 30, 1 << 16));
+    (0..1000).for_each(|_| _ = offer_chain(&mut stage, CLIENT, 1));
+    (0..2).for_each(|disk| stage.node(disk).load.write = used(200));
+    stage.pass_ms(6000);
+    stage.try_ask(CLIENT, Request::Unsaved(Vec::new()));
+    // In each heartbeat, 80 are offered and the drives can take 20.
+    let mut history = Vec::new();
+    for _ in 0..60 {
+        let granted = (0..80).filter(|_| offer_chain(&mut stage, CLIENT, 1) != Reserved::Declined).count() as u64;
+        (0..2).for_each(|disk| stage.node(disk).load.write = used((granted * 5).min(200)));
+        stage.pass_ms(200);
+        history.push(granted);
+    }
+    assert!(history[30..].iter().all(|granted| (5..=40).contains(granted)), "{history:?}");
+}
+
 /// Reserves a new chain, and commits its head if that is granted. Gives the answer for the head.
 fn offer_chain(stage: &mut Stage, client: ConnectionId, length: u16) -> Reserved {
     let number = stage.fresh();

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_protocol::{TenantId, Time, limits::HEARTBEAT};
+use kvkeep_protocol::{KeyDigest, TenantId, Time, limits::HEARTBEAT};
 
 /// The load of writes to hold the nodes at. It counts their queues too, which so stay short.
 const TARGET: f64 = 0.9;
@@ -17,6 +17,12 @@ const TARGET: f64 = 0.9;
 const GAIN: f64 = 0.1;
 /// The best saves are always granted.
 const LEAST_CUTOFF: f64 = 0.05;
+
+/// From 0 to 1, by a chain's first unsaved key. If chains that are equally likely shared one standing, a cutoff would grant all of
+/// them or none, and the drives would be flooded and idle by turns.
+pub(super) fn place_among_equals(key: KeyDigest) -> f64 {
+    f64::from(key.0[15]) / 256.0
+}
 
 #[derive(Default)]
 pub(in crate::primary) struct Admission {
