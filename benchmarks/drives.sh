@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# One node on drives of known speeds, beside saves, a slow drive and slow workers. Takes root, fio, and 20 GB of memory.
+# One node on drives of known speeds, beside saves, a slow drive and slow workers. Takes root, fio, and 8 GB of memory.
 # The drives are loop devices over files in memory, which a control group slows down.
 #
-#   benchmarks/drives.sh [saves] [slow-drive] [slow-workers] [crowd] [speed] [wide]
+#   benchmarks/drives.sh [roofline] [saves] [slow-drive] [slow-workers] [crowd] [speed] [wide]
 #
-# FILE_SYSTEMS lists any of ext4, xfs and raw. KVKEEP names the program.
+# FILE_SYSTEMS lists any of ext4, xfs and raw. KVKEEP names the program. CONGESTION_CONTROL replaces the host's.
 set -euo pipefail
 kvkeep=${KVKEEP:-target/release/kvkeep} duration=${DURATION:-10s}
 ulimit -n "$(ulimit -Hn)"
@@ -22,13 +22,13 @@ remove_drives() {
 }
 trap 'remove_drives; rm -rf "$work"' EXIT
 
-# FILE_SYSTEM COUNT GIB. Each has room for a disk of that size, and their paths go to $disks.
+# FILE_SYSTEM COUNT MIB. Each has room for a disk of that size, and their paths go to $disks.
 make_drives() {
     remove_drives
     mkdir "$group"
     local paths=() number
     for number in $(seq "$2"); do
-        fallocate --length "$(($3 * 1024 + 400))MiB" "$work/drive-$number.image"
+        fallocate --length "$(($3 * 21 / 20 + 150))MiB" "$work/drive-$number.image"
         devices+=("$(losetup --find --show "$work/drive-$number.image")")
         case $1 in
         raw) paths+=("${devices[-1]}") && continue ;;
@@ -56,55 +56,72 @@ limit() {
 stress() { (
     echo $BASHPID >"$group/cgroup.procs"
     exec "$kvkeep" bench stress "$@" --deployed --bodies random --nodes 1 --node-arg=--ram-cache=0 --duration "$duration" \
-        --dir "$work" --disks "$disks"
+        --dir "$work" --disks "$disks" ${CONGESTION_CONTROL:+--congestion-control "$CONGESTION_CONTROL"}
 ); }
 
-# read|write. The first drive's best in GB/s, with the raw device in place of its file system.
+# read|write. The best GB/s of all the drives together, with no file system. It overwrites them.
 raw_rate() {
-    fio --name raw --filename "${devices[0]}" --direct 1 --rw "$1" --bs 1M --ioengine io_uring --iodepth 8 --numjobs 4 \
-        --offset_increment 24% --size 24% --time_based --runtime 3 --group_reporting --output-format json |
+    local device jobs=()
+    for device in "${devices[@]}"; do jobs+=(--name raw --filename "$device"); done
+    fio --direct 1 --rw "$1" --bs 1M --ioengine io_uring --iodepth 8 --numjobs 2 --offset_increment 49% --size 49% --time_based \
+        --runtime 2 --group_reporting --output-format json "${jobs[@]}" |
         python3 -c "import json, sys; print(round(json.load(sys.stdin)['jobs'][0]['$1']['bw_bytes'] / 1e9, 2))"
 }
 
+# Of drives that a node has just used.
+print_raw_rates() {
+    local device
+    for device in "${devices[@]}"; do
+        if findmnt "$device" >/dev/null; then umount "$device"; fi
+    done
+    echo "raw_write_gb_per_s=$(raw_rate write) raw_read_gb_per_s=$(raw_rate read)"
+}
+
+roofline() {
+    make_drives raw 1 512
+    stress roofline
+}
+
 saves() {
-    make_drives "$1" 1 4
+    make_drives "$1" 1 4096
     limit write 400000000
     stress beside-saves --disk-size 4GiB --prefixes 32 --rate 20 --save-rates "${SAVE_RATES:-540MB,1600MB}"
 }
 
 slow-drive() {
-    make_drives "$1" 4 1
+    make_drives "$1" 4 1024
     limit read 50000000
     stress slow-drive --disk-size 1GiB --prefixes 256 --blocks 1 --block-size 4MiB --rate 100
 }
 
 slow-workers() {
     for count in ${SLOW_CLIENTS:-16 1000}; do
-        make_drives "$1" 1 2
-        # A client starts a thread for each core, and one process can't have 16,000.
-        (taskset -cp 0-7 $BASHPID >/dev/null && stress slow-workers --disk-size 2GiB --prefixes 32 --rate 20 --slow-clients "$count")
+        make_drives "$1" 1 2048
+        stress slow-workers --disk-size 2GiB --prefixes 32 --rate 20 --slow-clients "$count"
     done
 }
 
 crowd() {
-    make_drives "$1" 1 1
+    make_drives "$1" 1 1024
     stress crowd --disk-size 1GiB --clients 4000 --prefixes 1 --blocks 32
 }
 
 speed() {
-    for size in ${SIZES:-2MB 40MB}; do
+    local megabytes call
+    for megabytes in ${SIZES:-2 40}; do
         for call in load-prefix save-prefix; do
-            make_drives "$1" 1 6
-            stress flood --disk-size 6GiB --calls "$call" --clients 8 --prefixes 16 --blocks 4 --block-size "$size"
+            make_drives "$1" 1 4096
+            stress flood --disk-size 4GiB --calls "$call" --clients 8 --prefixes 24 --blocks $((80 / megabytes)) \
+                --block-size "${megabytes}MB"
         done
     done
-    make_drives raw 1 6
-    echo "raw device: writes $(raw_rate write) GB/s, reads $(raw_rate read) GB/s"
+    print_raw_rates
 }
 
 wide() {
-    make_drives "$1" 8 1
-    stress crowd --disk-size 1GiB --clients 6000 --prefixes 512 --blocks 1 --block-size 8MiB
+    make_drives "$1" 8 512
+    stress crowd --disk-size 512MiB --clients 6000 --prefixes 256 --blocks 1 --block-size 8MiB
+    print_raw_rates
 }
 
 (($#)) || set -- saves slow-drive slow-workers crowd speed wide
