@@ -15,31 +15,29 @@ use kvkeep_node::BUFFER_BYTES;
 use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
 use memmap2::{Advice, MmapMut, MmapRaw};
 
-/// The chunks in a large write. That is a megabyte, past which a drive gains nothing.
+/// The chunks in a large I/O. That is a megabyte, past which neither a drive nor the CPU gains.
 pub(crate) const SPAN: u32 = 4;
-/// The chunks in a large read. Each I/O wakes two threads, and this is enough for a small block and its table in one.
-pub(crate) const READ_SPAN: u32 = 8;
-/// The chunks that each size of buffer holds.
-const SIZES: [u32; 3] = [1, SPAN, READ_SPAN];
 
 /// Buffers for the I/Os of bodies.
 pub(crate) struct Buffers {
-    /// For each of [`SIZES`].
-    pools: [Arc<Pool>; 3],
+    for_chunks: Arc<Pool>,
+    for_spans: Arc<Pool>,
 }
 
 impl Buffers {
     pub fn new() -> Self {
-        Self { pools: SIZES.map(|chunks| Pool::new(BUFFER_BYTES + (chunks as usize - 1) * CHUNK_BYTES)) }
+        let span_bytes = BUFFER_BYTES + (SPAN as usize - 1) * CHUNK_BYTES;
+        Self { for_chunks: Pool::new(BUFFER_BYTES), for_spans: Pool::new(span_bytes) }
     }
 
-    /// With room for this many chunks, up to a [`READ_SPAN`].
+    /// With room for this many chunks, up to a [`SPAN`].
     pub fn take(&self, chunks: u32) -> Result<Buffer, Refusal> {
-        self.pools[SIZES.partition_point(|size| *size < chunks)].take()
+        if chunks > 1 { self.for_spans.take() } else { self.for_chunks.take() }
     }
 
     pub fn trim(&self) {
-        self.pools.iter().for_each(|pool| pool.trim());
+        self.for_chunks.trim();
+        self.for_spans.trim();
     }
 }
 

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    buffer::{READ_SPAN, SPAN},
+    buffer::SPAN,
     peer_cache::CachedReading,
     read::Reading,
     shared::Shared,
@@ -37,9 +37,7 @@ const MAX_UNSENT: usize = 1 << 18;
 
 /// The chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32) -> u32 {
-    static MOST: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_SPAN").map_or(READ_SPAN, |it| it.parse().unwrap()));
-    (read_ahead / 2).clamp(1, *MOST)
+    (read_ahead / 2).clamp(1, SPAN)
 }
 
 /// A peer's tenant, or `None` for a node, and the number that its lanes gave.
@@ -246,7 +244,7 @@ impl Session {
             }
             Stage::WaitingWrite(write) => {
                 drop(state);
-                self.give_credit(id, &write, span_for(read_ahead).min(SPAN));
+                self.give_credit(id, &write, span_for(read_ahead));
             }
             // The peer has ended a transfer and used its id again, as the first one's turn came.
             running => *stage = running,
