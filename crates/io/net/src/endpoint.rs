@@ -121,6 +121,9 @@ impl fmt::Debug for Endpoint {
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
+    if address.ip().to_canonical().is_loopback() {
+        crate::socket::avoid_pacing(&socket);
+    }
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())

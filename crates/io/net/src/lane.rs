@@ -37,7 +37,7 @@ use crate::{
     cipher::{Cipher, TAG_BYTES},
     error::{bad_frame, timed_out},
     handshake::{self, Established, Service, Target},
-    socket::set_option,
+    socket::{avoid_pacing, set_option},
     trust::Trust,
 };
 
@@ -117,8 +117,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     let (local, peer) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
     let socket = SockRef::from(socket);
     if peer == local || peer.to_canonical().is_loopback() {
-        // With no network in between, a congestion control that paces only adds stalls. Every user may choose Reno.
-        let _ = socket.set_tcp_congestion(b"reno");
+        avoid_pacing(&socket);
     }
     socket.set_tcp_keepalive(&KEEPALIVE)
 }

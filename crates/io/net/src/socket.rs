@@ -9,8 +9,9 @@ use std::{
 };
 
 use kvkeep_protocol::{Address, Principal};
+use socket2::SockRef;
 use tokio::{
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     sync::oneshot,
     time::{sleep, timeout},
 };
@@ -63,7 +64,7 @@ async fn connect(address: &Address) -> io::Result<TcpStream> {
         match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {
             // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
             Ok(Ok(socket)) if socket.local_addr()? == candidate => {
-                socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+                SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
                 failure = io::ErrorKind::ConnectionRefused.into();
             }
             Ok(Ok(socket)) => return make_prompt(&socket).map(|()| socket),
@@ -89,14 +90,28 @@ async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
 async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
     let after = async |delay| {
         sleep(delay).await;
-        TcpStream::connect(address).await
+        connect_once(address).await
     };
     tokio::select! {
         biased;
-        first = TcpStream::connect(address) => first,
+        first = connect_once(address) => first,
         second = after(REDIAL_AFTER) => second,
         third = after(5 * REDIAL_AFTER) => third,
     }
+}
+
+async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if address.ip().to_canonical().is_loopback() {
+        avoid_pacing(&SockRef::from(&socket));
+    }
+    socket.connect(address).await
+}
+
+/// With no network in between, a congestion control that paces only adds stalls and timers. Every user may choose Reno.
+/// Call it before the socket connects or listens if possible: once BBR has started a socket's pacing timer, it runs for good.
+pub(crate) fn avoid_pacing(socket: &socket2::Socket) {
+    let _ = socket.set_tcp_congestion(b"reno");
 }
 
 /// Sends small messages at once, and resends a lost packet after 50 ms rather than Linux's least of 200, which alone
@@ -125,7 +140,7 @@ mod tests {
     /// A listener whose queue is full drops opening packets, as a lossy network would.
     async fn full_listener() -> (TcpListener, Address, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        socket2::SockRef::from(&listener).listen(0).unwrap();
+        SockRef::from(&listener).listen(0).unwrap();
         let address = listener.local_addr().unwrap();
         (listener, address.to_string().parse().unwrap(), TcpStream::connect(address).await.unwrap())
     }
