@@ -141,7 +141,7 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             }
         };
         match chunk {
-            Ok(chunk) if session.has(transfer) => {
+            Ok(chunk) if session.send_chunk(transfer) => {
                 let header = ChunkHeader { transfer, index, length: chunk.len() as u32, checksum: chunk.checksum() };
                 lane.send_with(&FromNode::Chunk(header), &chunk).await?;
             }

@@ -94,8 +94,11 @@ struct Transfer {
 
 enum Stage {
     WaitingRead(Arc<dyn Source>),
-    /// With when it is due.
-    Read(Time),
+    Read {
+        due: Time,
+        /// The chunks that no lane has begun to send.
+        unsent: u32,
+    },
     WaitingWrite(Box<Write>),
     /// Empty while a lane has it, and from its last chunk on.
     Write(Option<Box<Writing>>),
@@ -229,9 +232,12 @@ impl Session {
     /// It is this transfer's turn.
     pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
         let mut state = self.state();
-        let Some(Transfer { line: (drive, direction), stage, .. }) = state.transfers.get_mut(&id) else { return };
+        let Some(Transfer { line: (drive, _), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;
-        let started = if *direction == Direction::Read { Stage::Read(due) } else { Stage::Write(None) };
+        let started = match stage {
+            Stage::WaitingRead(source) => Stage::Read { due, unsent: source.chunks() },
+            _ => Stage::Write(None),
+        };
         match mem::replace(stage, started) {
             Stage::WaitingRead(source) => {
                 let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
@@ -285,9 +291,10 @@ impl Session {
         let mut state = self.state();
         let Transfer { line: line @ (drive, direction), began, stage } = state.transfers.remove(&id)?;
         let mut is_whole = false;
-        if let Stage::Read(due) = stage {
-            let unclaimed = state.sending.get_mut(&drive).and_then(|reads| reads.remove(&(due, id)));
-            is_whole = unclaimed.is_none() && reply.is_none();
+        if let Stage::Read { due, unsent } = stage {
+            state.sending.get_mut(&drive).and_then(|reads| reads.remove(&(due, id)));
+            // A slow peer that gives a read up soon after its start must not pass for one that took it quickly.
+            is_whole = unsent == 0 && reply.is_none();
         }
         match reply {
             Some(reply) => self.say(state, FromNode::Ended(id, reply)),
@@ -302,8 +309,15 @@ impl Session {
         Some((line, is_whole))
     }
 
-    pub fn has(&self, id: TransferId) -> bool {
-        self.state().transfers.contains_key(&id)
+    /// Counts one of a read's chunks as sent. False if the read has ended, and the chunk should be dropped.
+    pub fn send_chunk(&self, id: TransferId) -> bool {
+        let mut state = self.state();
+        let Some(Transfer { stage: Stage::Read { unsent, .. }, .. }) = state.transfers.get_mut(&id) else {
+            return false;
+        };
+        // A peer that used the id again may get chunks of the earlier read too.
+        *unsent = unsent.saturating_sub(1);
+        true
     }
 
     /// Lends a write to the lane that its next chunk is arriving on.
