@@ -93,7 +93,7 @@ enum Bench {
     /// Time each kind of recovery
     Recovery(kvkeep_recovery::Args),
     /// Measure the data path under overload, on many nodes, and with bad addresses
-    Stress(kvkeep_bench_io::stress::Args),
+    Stress(Box<kvkeep_bench_io::stress::Args>),
     /// Measure what plain TCP allows between machines
     Tcp(kvkeep_bench_io::tcp::Args),
 }
@@ -122,7 +122,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Chaos(args) => kvkeep_chaos::run(args),
         Command::Bench(bench) => match bench {
             Bench::Cluster(args) => kvkeep_bench_io::cluster::run(args),
-            Bench::Stress(args) => kvkeep_bench_io::stress::run(args),
+            Bench::Stress(args) => kvkeep_bench_io::stress::run(*args),
             Bench::Tcp(args) => kvkeep_bench_io::tcp::run(args),
             Bench::Fleet(args) => kvkeep_fleet::run(args),
             Bench::Io(args) => kvkeep_bench_io::run(args),
