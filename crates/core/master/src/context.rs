@@ -101,7 +101,7 @@ impl Outbox {
 
     pub fn run(&mut self, work: Work) -> JobId {
         self.last_job.0 += 1;
-        self.effects.push(Effect::Run(Job { id: self.last_job, work }));
+        self.effects.push(Effect::Run(Box::new(Job { id: self.last_job, work })));
         self.last_job
     }
 

@@ -7,6 +7,8 @@ use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster};
 use crate::{Job, LoadJob, PolicyTurn, SnapshotJob, ToPeer};
 
 /// What a driver must do for a [`Master`](crate::Master).
+///
+/// Nearly all are replies, and each takes as much room as the largest variant. So the large ones are boxed.
 pub enum Effect {
     /// Keep the order on each connection. One that can't keep up is closed, never skipped.
     Send(ConnectionId, FromMaster),
@@ -15,15 +17,15 @@ pub enum Effect {
     /// Write it to the log, then call `stored`.
     Store(StoreBatch),
     /// Run it on the snapshot store, then call `transferred`.
-    Transfer(TransferJob),
+    Transfer(Box<TransferJob>),
     /// Run it on any thread, then call `finished`.
-    Run(Job),
+    Run(Box<Job>),
     /// Run it on any thread, then call `policy_ran`. Eviction waits for it, so give it a thread of its own.
     RunPolicy(PolicyTurn),
     /// Run it on any thread, then call `snapshot_written`.
-    WriteSnapshot(SnapshotJob),
+    WriteSnapshot(Box<SnapshotJob>),
     /// Run it on any thread, then call `snapshot_loaded`. If it fails, end the process.
-    LoadSnapshot(LoadJob),
+    LoadSnapshot(Box<LoadJob>),
     /// Send each of [`Image::into_extents`] as `AdminReply::Extents`, as fast as the reader takes them, then `Done`.
-    Dump { connection: ConnectionId, request: RequestId, image: Image },
+    Dump { connection: ConnectionId, request: RequestId, image: Box<Image> },
 }

@@ -6,7 +6,7 @@ use kvkeep_catalog::{Catalog, Change, Command};
 use kvkeep_consensus::{Bytes, Output};
 use kvkeep_protocol::{Epoch, Time};
 
-use crate::{Effect, LoadJob, Master, ToPeer, context::Context, primary::Primary, role::Role, secrets::derive};
+use crate::{Effect, Master, ToPeer, context::Context, primary::Primary, role::Role, secrets::derive};
 
 /// About how many keys are read ahead for at once: enough to overlap their cache misses, and few enough to stay cached.
 const PREFETCHED_KEYS: usize = 64;
@@ -34,7 +34,7 @@ impl Master {
                     self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Consensus(message) })
                 }
                 Output::Store(batch) => self.out.effects.push(Effect::Store(batch)),
-                Output::Transfer(job) => self.out.effects.push(Effect::Transfer(job)),
+                Output::Transfer(job) => self.out.effects.push(Effect::Transfer(job.into())),
                 Output::Apply { index, bytes } => {
                     watch(index, &bytes);
                     committed_bytes += bytes.len();
@@ -50,11 +50,7 @@ impl Master {
                     self.as_primary(now, |primary, cx| primary.confirmed(cx, up_to));
                 }
                 Output::TakeSnapshot(meta) => self.begin_snapshot(meta),
-                Output::LoadSnapshot(meta) => self.out.effects.push(Effect::LoadSnapshot(LoadJob {
-                    meta,
-                    seed: self.seed,
-                    run_all: self.config.run_all,
-                })),
+                Output::LoadSnapshot(meta) => self.begin_loading(meta),
             }
         }
         self.apply_entries(now, committed)

@@ -4,7 +4,7 @@ use std::mem;
 
 use kvkeep_consensus::SnapshotMeta;
 
-use crate::{Effect, Master, SnapshotJob, SnapshotWritten, State};
+use crate::{Effect, LoadJob, Master, SnapshotJob, SnapshotWritten, State};
 
 impl Master {
     /// Takes a snapshot soon, however little log there is.
@@ -32,6 +32,12 @@ impl Master {
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
         let image = self.lookups.read().image_with(self.config.run_all);
         let ranks = self.ranking.view.clone();
-        self.out.effects.push(Effect::WriteSnapshot(SnapshotJob { meta, image, ranks, run_all: self.config.run_all }));
+        let job = SnapshotJob { meta, image, ranks, run_all: self.config.run_all };
+        self.out.effects.push(Effect::WriteSnapshot(job.into()));
+    }
+
+    pub(crate) fn begin_loading(&mut self, meta: SnapshotMeta) {
+        let job = LoadJob { meta, seed: self.seed, run_all: self.config.run_all };
+        self.out.effects.push(Effect::LoadSnapshot(job.into()));
     }
 }

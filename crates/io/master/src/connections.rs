@@ -185,7 +185,7 @@ impl Connections {
                     Effect::Send(connection, message) => self.send(connection, message, &mut relayed),
                     Effect::Dump { connection, request, image } => {
                         if let Some(connection) = self.get(connection) {
-                            dumps.start(connection.sender.clone(), request, image);
+                            dumps.start(connection.sender.clone(), request, *image);
                         }
                     }
                     _ => unreachable!("the core thread carries out the others"),

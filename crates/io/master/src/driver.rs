@@ -144,11 +144,11 @@ impl Driver {
                 Effect::Send(..) | Effect::Dump { .. } => replies.push(effect),
                 Effect::SendToPeer { to, message } => peers.send(to, message),
                 Effect::Store(batch) => _ = background.log.send(batch),
-                Effect::Transfer(job) => _ = background.transfers.send(job),
-                Effect::Run(job) => _ = background.jobs.send(job),
+                Effect::Transfer(job) => _ = background.transfers.send(*job),
+                Effect::Run(job) => _ = background.jobs.send(*job),
                 Effect::RunPolicy(turn) => _ = background.policy.send(turn),
-                Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job.into())),
-                Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
+                Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
+                Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(*job)),
             }
         }
         self.lookups.log_grew();

@@ -168,7 +168,7 @@ impl World {
                 }
             }
             Effect::Transfer(job) => {
-                self.running(host).transfers.push_back(job);
+                self.running(host).transfers.push_back(*job);
                 self.step(host, delay, move |world| {
                     let Running { snapshots, transfers, .. } = world.running(host);
                     let done = snapshots.transfer(transfers.pop_front().expect("each step has its job"));

@@ -409,7 +409,7 @@ impl Primary {
             },
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
             Read::Dump(Caller { connection, request }) => {
-                let image = cx.catalog.image_with(cx.config.run_all);
+                let image = Box::new(cx.catalog.image_with(cx.config.run_all));
                 cx.out.effects.push(Effect::Dump { connection, request, image });
             }
         }

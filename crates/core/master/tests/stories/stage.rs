@@ -246,15 +246,15 @@ impl Stage {
         for effect in effects {
             match effect {
                 Effect::Store(batch) => self.unstored.push(batch),
-                Effect::Run(job) if self.hold_jobs => self.held.push(job),
+                Effect::Run(job) if self.hold_jobs => self.held.push(*job),
                 Effect::Run(job) => self.master.finished(now, job.run()),
                 Effect::RunPolicy(turn) => match &mut self.slow_policy {
                     Some(waiting) => waiting.push(turn),
                     None => self.master.policy_ran(now, turn.run()),
                 },
                 Effect::WriteSnapshot(job) => match &mut self.slow_snapshots {
-                    Some(waiting) => waiting.push(job),
-                    None => self.write_snapshot(job),
+                    Some(waiting) => waiting.push(*job),
+                    None => self.write_snapshot(*job),
                 },
                 Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
                 Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),

@@ -72,7 +72,7 @@ impl Host {
             match effect {
                 Effect::Send(connection, message) => sent.push((connection, message)),
                 Effect::Store(batch) => self.unstored.push(batch),
-                Effect::Run(job) => self.jobs.push(job),
+                Effect::Run(job) => self.jobs.push(*job),
                 Effect::RunPolicy(turn) => self.policy_turns.push(turn),
                 Effect::WriteSnapshot(job) => self.master.snapshot_written(job.run(&self.snapshots)),
                 Effect::LoadSnapshot(job) => {
