@@ -149,6 +149,10 @@ impl Index {
 
     /// Asks for the first words that each hash leads to.
     pub fn prefetch(&self, hashes: &[u64]) {
+        // One key's cache miss has nothing to overlap with.
+        if hashes.len() < 2 {
+            return;
+        }
         let shard = |hash: u64| &self.shards[hash as usize % SHARDS];
         for hashes in hashes.chunks(PREFETCHED) {
             let mut windows = [&[VACANT; WINDOW]; PREFETCHED];

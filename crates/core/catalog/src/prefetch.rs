@@ -42,14 +42,21 @@ impl Held {
 impl Catalog {
     /// [`Self::copies`] for each name. It leaves the records in the CPU's cache.
     pub fn find_all(&self, names: impl Iterator<Item = Name>) -> Held {
-        let keys: SmallVec<[_; 64]> = names.map(|name| (self.tenant_number(name.tenant), name.key)).collect();
-        let hashes: SmallVec<[_; 64]> =
-            keys.iter().map(|&(tenant, key)| self.hash(tenant.unwrap_or(TenantNumber(0)), key)).collect();
+        // Filled where they lie. Collecting them would copy all of their room, even for one key.
+        let (mut keys, mut hashes) = (SmallVec::<[_; 64]>::new(), SmallVec::<[_; 64]>::new());
+        for name in names {
+            let tenant = self.tenant_number(name.tenant);
+            keys.push((tenant, name.key));
+            hashes.push(self.hash(tenant.unwrap_or(TenantNumber(0)), name.key));
+        }
         self.index.prefetch(&hashes);
         let (mut slots, mut bounds) = (SmallVec::with_capacity(keys.len()), SmallVec::from_elem(0, keys.len() + 1));
         for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
             slots.extend(self.index.candidates(hash));
             *end = slots.len();
+        }
+        if slots.is_empty() {
+            return Held { slots, bounds };
         }
         self.prefetch_records(slots.iter().copied());
         // Drops the rare candidate that only shares a hash with its key.

@@ -4,7 +4,7 @@
 
 mod victims;
 
-use kvkeep_protocol::{KeyDigest, Time, tasks::RunAll};
+use kvkeep_protocol::{Few, KeyDigest, Time, tasks::RunAll};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 pub use victims::{End, Victims};
@@ -68,7 +68,7 @@ impl Policy {
     }
 
     /// One rank for each key of a save. Primary only, when the save is reserved.
-    pub fn assess(&self, save: &Save) -> Vec<Rank> {
+    pub fn assess(&self, save: &Save) -> Few<Rank> {
         view::assess(&self.table, &self.ghosts, save)
     }
 

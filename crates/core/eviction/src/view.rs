@@ -2,7 +2,7 @@
 //!
 //! A view reads the policy's own tables with no lock, so its answers may lag or be wrong. They are only hints.
 
-use kvkeep_protocol::KeyDigest;
+use kvkeep_protocol::{Few, KeyDigest};
 
 use crate::{
     Rank, Save, Slot,
@@ -24,7 +24,7 @@ pub struct View {
 
 impl View {
     /// One rank for each key of a save. Primary only, when the save is reserved.
-    pub fn assess(&self, save: &Save) -> Vec<Rank> {
+    pub fn assess(&self, save: &Save) -> Few<Rank> {
         assess(&self.entries, &self.ghosts, save)
     }
 
@@ -63,7 +63,7 @@ impl View {
     }
 }
 
-pub(crate) fn assess(entries: &Entries, ghosts: &Ghosts, save: &Save) -> Vec<Rank> {
+pub(crate) fn assess(entries: &Entries, ghosts: &Ghosts, save: &Save) -> Few<Rank> {
     let parent = save.parent.and_then(|parent| entries.stored(parent));
     let deepest = save.keys.iter().enumerate().rev().find_map(|(index, key)| Some((index + 1, ghosts.find(key)?)));
     let returning = deepest.map_or(0, |(count, _)| count);
@@ -80,7 +80,7 @@ pub(crate) fn assess(entries: &Entries, ghosts: &Ghosts, save: &Save) -> Vec<Ran
         (None, Some(parent)) if parent.history().fresh => growth(save.keys.len()).max(parent.history().growth),
         _ => growth(save.keys.len() - returning),
     };
-    let mut ranks = vec![Rank::default(); save.keys.len()];
+    let mut ranks = Few::from_elem(Rank::default(), save.keys.len());
     for (from_end, index) in (0..save.keys.len()).rev().enumerate() {
         let ghost = save.keys[..returning].get(index).and_then(|key| ghosts.find(key));
         if let Some(ghost) = ghost.filter(|ghost| history.fresh || ghost.history.uses >= history.uses) {

@@ -108,10 +108,7 @@ impl Master {
             return;
         }
         let mut requests = mem::take(&mut self.group).requests;
-        self.as_primary(now, |primary, cx| {
-            primary.prefetch_requests(cx, &requests);
-            requests.drain(..).for_each(|asked| primary.request(cx, asked));
-        });
+        self.as_primary(now, |primary, cx| primary.serve_requests(cx, &mut requests));
         // Any that are left came to a standby.
         for Asked { caller, request, .. } in requests.drain(..) {
             if !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_) | Request::Unsaved(_))

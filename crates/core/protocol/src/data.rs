@@ -15,8 +15,10 @@
 
 use std::time::Duration;
 
+use std::hash::Hasher;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use siphasher::sip128::SipHasher24;
+use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
     Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, ObjectId, TenantId, few, footprint,
@@ -212,11 +214,16 @@ impl std::fmt::Debug for GrantKey {
 impl GrantKey {
     /// SipHash-2-4 of everything in the grant but its address, its priority and the seal itself.
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
-        let mut message = smallvec::SmallVec::<[u8; 128]>::new();
-        let sealed =
-            (tenant, identity, grant.namespace, grant.mount, grant.generation, grant.committed, &grant.extents[..]);
-        sealed.serialize(&mut message).expect("writing to memory cannot fail");
-        SipHasher24::new_with_key(&self.0).hash(&message).as_bytes()
+        let Identity { key, object, size } = *identity;
+        let ids = [tenant.0, key.0, object.0, grant.namespace.0];
+        let numbers = [size, grant.mount.0, grant.generation.0, grant.committed];
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write(ids.as_flattened());
+        hasher.write(numbers.map(u64::to_le_bytes).as_flattened());
+        for extent in &grant.extents {
+            hasher.write([extent.offset, extent.length].map(u64::to_le_bytes).as_flattened());
+        }
+        hasher.finish128().as_bytes()
     }
 
     pub fn accepts(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> bool {

@@ -1,9 +1,14 @@
 //! Names and fencing numbers. Each has its own type, so that mixing two does not compile.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    str::FromStr,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smol_str::SmolStr;
 
 /// Text that is not 32 hexadecimal digits.
 #[derive(Debug, thiserror::Error)]
@@ -13,10 +18,18 @@ pub struct BadId(String);
 macro_rules! wide_id {
     ($($(#[$doc:meta])* $name:ident;)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
         // Unaligned, it would follow a `Result`'s tag at an odd offset, and the CPU would stall on each move of it.
         #[repr(align(8))]
         pub struct $name(pub [u8; 16]);
+
+        // An array would hash its length too, and then its bytes as a slice.
+        impl Hash for $name {
+            #[inline]
+            fn hash<H: Hasher>(&self, state: &mut H) {
+                state.write_u128(u128::from_le_bytes(self.0));
+            }
+        }
 
         impl BorshDeserialize for $name {
             #[inline]
@@ -165,10 +178,12 @@ impl ExtentGeneration {
 }
 
 /// An advertised `host:port`, cheap to clone. The host may be a name.
+///
+/// Every grant and every hit carries one. Up to 23 bytes lie inline, so threads don't contend for a reference count.
 #[derive(
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-pub struct Address(Arc<str>);
+pub struct Address(SmolStr);
 
 impl Address {
     pub fn as_str(&self) -> &str {

@@ -114,7 +114,7 @@ pub(super) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
 }
 
 /// One rank for each block of a chain, which is not empty.
-fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Vec<Rank> {
+fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Few<Rank> {
     let keys: Few<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
     let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
     let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
@@ -138,8 +138,13 @@ impl Granting<'_> {
 
     fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: &Held, answers: &mut Vec<Reserved>) {
         let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
-        let (directory, mut readable, mut existing) = (self.namespaces.directory(), Vec::new(), 0);
-        let find = |at, readable: &mut _| directory.find(cx.catalog, held.copies(first + at), readable);
+        let (catalog, mut readable, mut existing) = (cx.catalog, Vec::new(), 0);
+        // Most saves are of new keys only, and need no directory.
+        let directory = (!held.all().is_empty()).then(|| self.namespaces.directory());
+        let find = |at, readable: &mut _| match &directory {
+            Some(directory) => directory.find(catalog, held.copies(first + at), readable),
+            None => Err(Found::Miss),
+        };
         let ranks = assess(cx, tenant, blocks, self.request.pin);
         // The leading blocks that exist count as used.
         while existing < blocks.len() && find(existing, &mut readable).is_ok() {
@@ -166,7 +171,7 @@ impl Granting<'_> {
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));
             let block = Block { wanted, replaces, rank: ranks[at], standing, follows_grant, next };
-            let answer = match directory.find(cx.catalog, held.copies(first + at), &mut readable) {
+            let answer = match find(at, &mut readable) {
                 Ok(()) => Reserved::Exists,
                 Err(Found::Later) => Reserved::Later,
                 Err(_) if self.is_busy(wanted) => Reserved::Busy,

@@ -185,7 +185,14 @@ impl Primary {
         self.closed.insert(connection);
     }
 
-    pub fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
+    /// Serves the requests in order, and leaves none.
+    pub fn serve_requests(&mut self, cx: &mut Context, requests: &mut Vec<Asked>) {
+        self.prefetch_requests(cx, requests);
+        requests.drain(..).for_each(|asked| self.request(cx, asked));
+        self.reservations.end_commits(cx);
+    }
+
+    fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
         match request {
             Request::Lookup(_) | Request::Report(_) => unreachable!("any master takes these"),
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
@@ -209,6 +216,8 @@ impl Primary {
             Request::Remove { key, object: None } => self.reads.push(cx, Read::Holder(caller, Name { tenant, key })),
             Request::Remove { .. } if cx.out.is_backed_up() => cx.out.reply(caller, Reply::Overloaded),
             Request::Remove { key, object: Some(object) } => {
+                // A commit that came first must not be told that its object is gone.
+                self.reservations.end_commits(cx);
                 cx.out.propose(&Command::Remove { name: Name { tenant, key }, object });
                 self.removals.push(cx, (tenant, caller));
             }
@@ -558,7 +567,7 @@ impl Primary {
             cx.out.totals.saved += 1;
             self.evictions.growing.stored(cx, &reservation);
         }
-        reservation.settle(&mut self.namespaces, &mut self.evictions, verdict);
+        self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
     }
 
     fn passed(&mut self, cx: &mut Context, token: u64) {

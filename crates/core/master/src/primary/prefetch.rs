@@ -14,7 +14,7 @@ use super::Primary;
 use crate::{context::Context, requests::Asked};
 
 impl Primary {
-    pub fn prefetch_requests(&self, cx: &Context, group: &[Asked]) {
+    pub(super) fn prefetch_requests(&self, cx: &Context, group: &[Asked]) {
         // Another thread has just decoded them.
         for asked in group {
             match &asked.request {

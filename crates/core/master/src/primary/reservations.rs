@@ -3,7 +3,10 @@
 //! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
 //! or the range: no abort, disconnect or deadline does.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    mem,
+};
 
 use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, TenantNumber, Verdict};
@@ -24,6 +27,9 @@ use crate::{
     context::{Caller, Context},
     saving::SavingLog,
 };
+
+/// About as many as one batch ends, and 1 MB.
+const MAX_SPARE: usize = 2048;
 
 pub(super) struct Reservation {
     /// What its commit will propose. It has no places until then.
@@ -88,13 +94,6 @@ impl Reservation {
         self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
     }
 
-    /// Ends it as the log has decided.
-    // In its box, since moving it out would copy 500 bytes for each put.
-    pub fn settle(mut self: Box<Self>, namespaces: &mut Namespaces, evictions: &mut Evictions, verdict: &Verdict) {
-        self.refund(evictions);
-        self.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
-    }
-
     fn refund(&self, evictions: &mut Evictions) {
         if let Some(tenant) = self.charged {
             evictions.refund(tenant, self.copies().map(Hold::footprint).sum());
@@ -114,13 +113,27 @@ struct Commit {
 pub(super) struct Reservations {
     pub saving: SavingLog,
     by_name: HashMap<Name, Box<Reservation>, FixedState>,
-    commits: Barriers<Commit>,
+    /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    spare: Vec<Box<Reservation>>,
+    /// Commits that are in the log, oldest first.
+    commits: VecDeque<Commit>,
+    /// How many of those each barrier follows.
+    barriers: Barriers<usize>,
+    /// How many have no barrier behind them yet.
+    unbarred: usize,
 }
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
-        let saving = SavingLog::new(hash_seed);
-        Self { saving, by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)), commits: Barriers::default() }
+        Self {
+            saving: SavingLog::new(hash_seed),
+            by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            spare: Vec::new(),
+            commits: VecDeque::new(),
+            barriers: Barriers::default(),
+            unbarred: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -136,11 +149,34 @@ impl Reservations {
     }
 
     pub fn insert(&mut self, reservation: Reservation) {
-        self.saving.set(reservation.name(), true);
-        let earlier = self.by_name.insert(reservation.name(), Box::new(reservation));
-        assert!(earlier.is_none(), "reserved one key twice");
+        let name = reservation.name();
+        let boxed = match self.spare.pop() {
+            Some(mut spare) => {
+                *spare = reservation;
+                spare
+            }
+            None => Box::new(reservation),
+        };
+        self.saving.set(name, true);
+        assert!(self.by_name.insert(name, boxed).is_none(), "reserved one key twice");
     }
 
+    /// Ends a reservation from [`Self::take_decided`] as the log has decided.
+    pub fn settle(
+        &mut self,
+        mut reservation: Box<Reservation>,
+        namespaces: &mut Namespaces,
+        evictions: &mut Evictions,
+        verdict: &Verdict,
+    ) {
+        reservation.refund(evictions);
+        reservation.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
+        if self.spare.len() < MAX_SPARE {
+            self.spare.push(reservation);
+        }
+    }
+
+    /// Follow a run of these with [`Self::end_commits`].
     pub fn commit(
         &mut self,
         cx: &mut Context,
@@ -167,13 +203,24 @@ impl Reservations {
             }
         }
         let commit = Commit { caller, tenant, objects, may_replace };
-        if in_log { self.commits.push(cx, commit) } else { commit.answer(cx, witnesses) }
+        if in_log {
+            self.commits.push_back(commit);
+            self.unbarred += 1;
+        } else {
+            commit.answer(cx, witnesses);
+        }
+    }
+
+    /// The commits so far are answered together, once all of them have been applied.
+    pub fn end_commits(&mut self, cx: &mut Context) {
+        if self.unbarred > 0 {
+            self.barriers.push(cx, mem::take(&mut self.unbarred));
+        }
     }
 
     pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
-        if let Some(commit) = self.commits.passed(token) {
-            commit.answer(cx, witnesses);
-        }
+        let Some(count) = self.barriers.passed(token) else { return };
+        self.commits.drain(..count).for_each(|commit| commit.answer(cx, witnesses));
     }
 
     pub fn take_decided(&mut self, verdict: &Verdict) -> Option<Box<Reservation>> {
