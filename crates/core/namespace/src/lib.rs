@@ -114,6 +114,7 @@
 //! # }
 //! ```
 
+mod batch;
 mod directory;
 mod hold;
 mod namespace;
@@ -122,6 +123,7 @@ mod releases;
 mod serving;
 mod table;
 
+pub use batch::Take;
 pub use directory::{Directory, DirectoryCopy, Listing};
 pub use hold::{Hold, Proposed};
 pub use namespace::{Namespace, Visibility};
