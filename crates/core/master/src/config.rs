@@ -22,9 +22,6 @@ pub struct Config {
     pub direct_connections: usize,
     /// For freezing the records, and for writing and loading snapshots.
     pub run_all: RunAll,
-    /// Ranges are taken, sealed and released once a batch, in this many tasks that each have a share of the disks.
-    /// With none, each grant takes its own at once.
-    pub grant_tasks: usize,
 }
 
 impl Config {
@@ -39,7 +36,6 @@ impl Config {
             least_policy_turn: 64,
             direct_connections: 128,
             run_all: run_in_turn,
-            grant_tasks: 0,
         }
     }
 

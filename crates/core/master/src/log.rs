@@ -100,7 +100,7 @@ impl Master {
     fn apply_group(&mut self, now: Time, catalog: &mut Catalog, position: u64, group: &[Command]) {
         catalog.prefetch_for(group, &mut self.prefetch);
         match &self.role {
-            Role::Primary(primary) => primary.prefetch_commands(group, &self.prefetch, self.config.grant_tasks == 0),
+            Role::Primary(primary) => primary.prefetch_commands(group, &self.prefetch),
             _ => self.ranking.prefetch_told(catalog, group),
         }
         group.iter().for_each(|command| self.apply(now, catalog, position, command));

@@ -114,7 +114,6 @@
 //! # }
 //! ```
 
-mod batch;
 mod directory;
 mod hold;
 mod namespace;
@@ -123,7 +122,6 @@ mod releases;
 mod serving;
 mod table;
 
-pub use batch::Take;
 pub use directory::{Directory, DirectoryCopy, Listing};
 pub use hold::{Hold, Proposed};
 pub use namespace::{Namespace, Visibility};

@@ -32,8 +32,6 @@ pub struct Serving {
     /// The live grants, oldest first.
     grants: VecDeque<ExtentGeneration>,
     granted_extents: u64,
-    /// Of records that have gone since the last batch.
-    pub(crate) unreleased: Vec<kvkeep_protocol::Extent>,
 }
 
 impl Serving {
@@ -41,17 +39,7 @@ impl Serving {
         let Occupancy { mount, rebuild, freed, .. } = occupancy;
         let (ticket, key) = rebuild.expect("the free map came from its rebuild");
         freed.into_iter().for_each(|extent| free.release(extent));
-        Self {
-            free,
-            site,
-            last_grant,
-            number: ticket.number,
-            mount,
-            key,
-            grants: VecDeque::new(),
-            granted_extents: 0,
-            unreleased: Vec::new(),
-        }
+        Self { free, site, last_grant, number: ticket.number, mount, key, grants: VecDeque::new(), granted_extents: 0 }
     }
 
     pub fn locate(&self, record: &Record) -> CopyAt {

@@ -22,7 +22,7 @@ use crate::{
 
 #[derive(Default)]
 pub struct Namespaces {
-    pub(crate) all: Vec<Option<Namespace>>,
+    all: Vec<Option<Namespace>>,
     version: u64,
     /// With the version that it shows.
     directory: (u64, Arc<Directory>),
@@ -210,7 +210,7 @@ impl Namespaces {
     }
 
     /// The node may drop this copy, which is in no record and never will be.
-    pub(crate) fn release(&mut self, number: NamespaceNumber, copy: ExtentGeneration) {
+    fn release(&mut self, number: NamespaceNumber, copy: ExtentGeneration) {
         let namespace = self.at(number);
         if !matches!(namespace.state, State::Dormant) && namespace.releases.push(copy) {
             self.releases_due.push(number);

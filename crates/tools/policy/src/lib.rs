@@ -7,7 +7,6 @@ mod model;
 mod puts;
 mod space;
 mod speed;
-mod workers;
 
 use std::{
     io::{self, Write},
@@ -68,12 +67,6 @@ pub struct Args {
     #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=500_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
     puts: Option<u32>,
-    /// Take, seal and release each batch's ranges in this many parallel tasks
-    #[arg(long, requires = "puts", default_value_t = 0)]
-    grant_tasks: usize,
-    /// Give each of those tasks a thread of its own for good, which spins between batches
-    #[arg(long, requires = "puts")]
-    spin: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -94,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
     }
     if let Some(records) = args.puts {
-        return print(out, args.json, &puts::measure(records, args.seed, args.grant_tasks, args.spin)?, puts::print);
+        return print(out, args.json, &puts::measure(records, args.seed)?, puts::print);
     }
     let requests = match &args.trace {
         // Only a write budget goes by the clock.

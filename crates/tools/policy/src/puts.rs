@@ -2,7 +2,7 @@
 //!
 //! The eviction policy's turns run on a second thread, and are timed apart.
 //!
-//! Invariant: only the master's calls are timed, by the clock, since it may wait for other threads.
+//! Invariant: only the master's calls are timed, by the CPU time of their thread.
 
 use std::{
     io::{self, Write},
@@ -153,9 +153,9 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")
 }
 
-pub fn measure(records: u32, seed: u64, grant_tasks: usize, spin: bool) -> anyhow::Result<Vec<Row>> {
+pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
     let row = |chain| {
-        let mut bench = Bench::new(records.into(), seed, grant_tasks, spin)?;
+        let mut bench = Bench::new(records.into(), seed)?;
         // A whole turnover after the fill, so that the disks have aged.
         bench.run(2 * u64::from(records), chain)?;
         let (busy, policy_busy, granted) = (bench.busy, bench.policy.busy, bench.granted);
@@ -176,12 +176,10 @@ pub fn measure(records: u32, seed: u64, grant_tasks: usize, spin: bool) -> anyho
 }
 
 impl Bench {
-    fn new(records: u64, seed: u64, grant_tasks: usize, spin: bool) -> anyhow::Result<Self> {
+    fn new(records: u64, seed: u64) -> anyhow::Result<Self> {
         let folder = Discarding::default();
         let (opened, mut rng) = (kvkeep_consensus::open(Arc::new(folder.clone()))?, SmallRng::seed_from_u64(seed));
         let config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
-        let run_all = if spin { crate::workers::run_on_owners } else { crate::workers::run_on_pool };
-        let config = Config { grant_tasks, run_all, ..config };
         let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
         master.connected(CLIENT, Principal::Tenant(TenantId::default()));
         master.connected(NODES, Principal::Node);
@@ -283,15 +281,14 @@ impl Bench {
             (0..DISKS)
                 .for_each(|id| self.tell_as_node(id.into(), NodeMessage::Heartbeat(Health::Good, Default::default())));
         }
-        let advice = self.policy.end();
-        let began = std::time::Instant::now();
+        let began = cpu_time();
         if millis.is_multiple_of(10) {
             self.master.tick(now, 1);
         }
         mem::take(&mut self.inbox).into_iter().for_each(|(from, message)| self.master.receive(now, from, message));
-        advice.into_iter().for_each(|done| self.master.policy_ran(now, done));
+        self.policy.end().into_iter().for_each(|done| self.master.policy_ran(now, done));
         let effects: Vec<_> = self.master.flush(now)?.collect();
-        self.busy += began.elapsed();
+        self.busy += cpu_time() - began;
         if let Some(writer) = self.snapshot.take_if(|writer| writer.is_finished()) {
             self.master.snapshot_written(writer.join().expect("writing a snapshot does not panic"));
         }
@@ -355,6 +352,6 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
 mod tests {
     #[test]
     fn every_timed_put_finds_the_disks_full() {
-        assert!(super::measure(100_000, 1, 4, false).unwrap().iter().all(|row| row.fill > 0.94));
+        assert!(super::measure(100_000, 1).unwrap().iter().all(|row| row.fill > 0.94));
     }
 }

@@ -1,7 +1,6 @@
 //! Answering a reserve: which of its keys may be put, and the ranges that each is granted.
 
 mod admission;
-mod batch;
 mod chain;
 mod declined;
 
@@ -19,7 +18,7 @@ use kvkeep_protocol::{
 };
 
 use self::chain::{Chain, depth, parent};
-pub(super) use self::{admission::Admission, batch::Batch, declined::Declined};
+pub(super) use self::{admission::Admission, declined::Declined};
 use super::{
     eviction::Evictions,
     placement::{Need, Placed, Placement, Prefer},
@@ -54,7 +53,6 @@ pub(super) struct Granting<'a> {
     pub placement: &'a mut Placement,
     pub declined: &'a mut Declined,
     pub admission: &'a Admission,
-    pub batch: &'a mut Batch,
 }
 
 /// A block that is not stored, and what the eviction policy makes of it.
@@ -255,21 +253,16 @@ impl Granting<'_> {
         }
 
         let (mut holds, mut grants) = (Few::new(), Few::new());
-        let (is_batched, first_take) = (cx.config.grant_tasks > 0, self.batch.takes.len());
-        let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
         for (copy, &home) in homes.iter().enumerate() {
             self.placement.release_claim(name, copy);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
-            if is_batched {
-                self.batch.takes.push(kvkeep_namespace::Take { home, tenant: name.tenant, identity, bytes });
-                continue;
-            }
+            let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
             let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes);
             holds.push(hold);
             grants.push(Grant { priority, ..grant });
         }
         self.declined.granted(name);
-        if let Some(tenant) = charged.filter(|_| !is_batched) {
+        if let Some(tenant) = charged {
             self.evictions.charge(tenant, bytes * homes.len() as u64);
         }
         let expires_unix_s =
@@ -277,7 +270,7 @@ impl Granting<'_> {
         let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: request.pin };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
         let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places: Few::new(), hint, terms };
-        let reservation = Reservation {
+        self.reservations.insert(Reservation {
             save,
             holds,
             proposed: Few::new(),
@@ -285,13 +278,7 @@ impl Granting<'_> {
             charged,
             deadline,
             next: block.next,
-        };
-        if is_batched {
-            let takes = first_take..self.batch.takes.len();
-            self.batch.placed.push(batch::PlacedBlock { reservation, takes, priority });
-        } else {
-            self.reservations.insert(reservation);
-        }
+        });
         Ok(grants)
     }
 }

@@ -85,7 +85,6 @@ pub(crate) struct Primary {
     placement: Placement,
     declined: Declined,
     admission: Admission,
-    batch: grants::Batch,
     reservations: Reservations,
     evictions: Evictions,
     copies: Copies,
@@ -121,7 +120,6 @@ impl Primary {
             placement: Placement::new(hash_seed),
             declined: Declined::new(hash_seed),
             admission: Admission::default(),
-            batch: grants::Batch::default(),
             reservations: Reservations::new(hash_seed),
             evictions: Evictions::new(hash_seed),
             copies: Copies::new(now),
@@ -245,7 +243,7 @@ impl Primary {
         } else {
             self.own_disk(cx.catalog, tenant, request)
         };
-        let Self { namespaces, reservations, evictions, placement, declined, admission, batch, .. } = self;
+        let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
         let writer = caller.connection;
         let granting = Granting {
             writer,
@@ -258,14 +256,12 @@ impl Primary {
             placement,
             declined,
             admission,
-            batch,
         };
         match granting.answer(cx, &held) {
             Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
                 probe::reached("master: a put waited for the policy");
                 self.awaiting_policy.push((asked, confirmed));
             }
-            Reply::Reserved(answers) if cx.config.grant_tasks > 0 => self.batch.replies.push((caller, answers)),
             reply => cx.out.reply(caller, reply),
         }
     }
@@ -462,9 +458,6 @@ impl Primary {
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, cx: &mut Context) {
-        if cx.config.grant_tasks > 0 {
-            self.batch.finish(cx, &mut self.namespaces, &mut self.reservations, &mut self.evictions);
-        }
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
             self.copies.audit_soon();
         }
@@ -548,9 +541,7 @@ impl Primary {
 
     fn removed(&mut self, cx: &mut Context, removal: &Removal) {
         let freed_early = self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit);
-        if cx.config.grant_tasks > 0 {
-            self.namespaces.free_record_later(removal);
-        } else if !freed_early {
+        if !freed_early {
             self.namespaces.free_record(removal);
         }
         if matches!(removal.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten)

@@ -39,9 +39,6 @@ impl Primary {
 
         let grants = self.likely_grants(cx, group);
         grants.iter().for_each(|&(home, _)| cx.catalog.prefetch_namespace(home));
-        if cx.config.grant_tasks > 0 {
-            return self.namespaces.prefetch_holds(grants.iter().map(|&(home, _)| home));
-        }
         self.namespaces.prefetch_grants(&grants);
     }
 
@@ -64,14 +61,12 @@ impl Primary {
     }
 
     /// For commands that are about to be applied, and the ranges that the catalog has found them to touch.
-    pub fn prefetch_commands(&self, commands: &[Command], ranges: &Prefetch, frees_now: bool) {
+    pub fn prefetch_commands(&self, commands: &[Command], ranges: &Prefetch) {
         self.reservations.prefetch(commands.iter().filter_map(|command| match command {
             Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
             _ => None,
         }));
         self.namespaces.prefetch_holds(ranges.arriving.iter().map(|&(home, _)| home));
-        if frees_now {
-            self.namespaces.prefetch_releases(&ranges.leaving);
-        }
+        self.namespaces.prefetch_releases(&ranges.leaving);
     }
 }
