@@ -99,7 +99,11 @@ impl<'a> Run<'a> {
             Phase::Lone => self.lone(),
             Phase::Puts => self.puts(),
             Phase::Ballast if self.args.ballast == 0 => Ok(self.report.say("  skipped: there is no ballast")?),
-            Phase::Ballast => self.ballast_puts().and_then(|()| self.lone_ballast()),
+            Phase::Ballast => {
+                self.ballast_puts()?;
+                self.lone_ballast(false)?;
+                self.lone_ballast(true)
+            }
             Phase::Lookups => self.timed("flat_out_", &[Stream::flat_out(Lookup, LOOKUPS_IN_FLIGHT)]).map(drop),
             Phase::Failover if self.args.masters == 1 => Ok(self.report.say("  skipped: there is no standby")?),
             Phase::Failover => {
@@ -301,14 +305,22 @@ impl<'a> Run<'a> {
         Ok(self.report.measured("ballast_put_keys_per_s", rates.1)?)
     }
 
-    /// The peak's rates at one key a request, which real clients can't offer from one machine. They only time lookups.
-    fn lone_ballast(&mut self) -> Result<()> {
-        let offering = self.fleet.ballast.offer_lone([PEAK_PUTS, PEAK_GETS].map(|rate| rate * self.args.load));
+    /// The peak's puts at one key a request, which real clients can't offer from one machine. Those look up the peak's
+    /// keys in prefixes. With `lone_lookups` the ballast does that too, and they only time the masters.
+    fn lone_ballast(&mut self, lone_lookups: bool) -> Result<()> {
+        let (puts, gets) = (PEAK_PUTS * self.args.load, PEAK_GETS * self.args.load);
+        let (name, lookups, ballast_gets) = match lone_lookups {
+            true => ("lone_ballast_", self.traffic(1.0)[2], gets),
+            false => ("lone_puts_ballast_", Stream::prefixes(Lookup, gets), 0.0),
+        };
+        let offering = self.fleet.ballast.offer_lone([puts, ballast_gets]);
         let (began, saved, hits) = (Instant::now(), self.fleet.ballast.saved(), self.fleet.ballast.hits());
-        self.through_snapshot("lone_ballast_", &self.traffic(1.0)[2..])?;
+        self.through_snapshot(name, &[lookups])?;
         let rate = |count: u64| count as f64 / began.elapsed().as_secs_f64();
-        self.report.measured("lone_ballast_put_keys_per_s", rate(self.fleet.ballast.saved() - saved))?;
-        self.report.measured("lone_ballast_hit_keys_per_s", rate(self.fleet.ballast.hits() - hits))?;
+        self.report.measured(&format!("{name}put_keys_per_s"), rate(self.fleet.ballast.saved() - saved))?;
+        if lone_lookups {
+            self.report.measured("lone_ballast_hit_keys_per_s", rate(self.fleet.ballast.hits() - hits))?;
+        }
         drop(offering);
         self.fleet.wait("the last puts", |fleet| Ok(fleet.ballast.is_idle()))
     }
