@@ -4,19 +4,26 @@
 
 use std::{
     io, iter,
-    sync::mpsc::{Sender, channel},
+    sync::{
+        Arc,
+        mpsc::{Sender, channel},
+    },
     time::Instant,
 };
 
 use anyhow::Context;
 use kvkeep_consensus::{LogStore, SnapshotStore, StoreBatch, TransferJob};
 use kvkeep_master::{Job, LoadJob, PolicyTurn, SnapshotJob, State, Task};
-use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 use crate::{
     event::{Event, Events},
     threads::Threads,
 };
+
+const MOST_JOB_THREADS: usize = 8;
+/// One writes a snapshot while the other encodes it. More would take cores from the lookups in bursts.
+const SNAPSHOT_WRITERS: usize = 2;
 
 pub enum SnapshotTask {
     Write(Box<SnapshotJob>),
@@ -49,7 +56,9 @@ impl Background {
         };
         let snapshot = {
             let events = events.clone();
-            move |task| run_snapshot_task(task, &store, &events)
+            let writers = ThreadPoolBuilder::new().num_threads(SNAPSHOT_WRITERS).thread_name(|_| "snapshot".into());
+            let writers = Arc::new(writers.build().map_err(io::Error::other)?);
+            move |task| run_snapshot_task(task, &store, &writers, &events)
         };
         let run = {
             let events = events.clone();
@@ -71,7 +80,7 @@ impl Background {
             transfers: threads.pool("transfer", 1, transfer)?,
             // Two, so that a snapshot from the primary need not wait for one of this master's own.
             snapshots: threads.pool("snapshot", 2, snapshot)?,
-            jobs: threads.pool("job", rayon::current_num_threads(), run)?,
+            jobs: threads.pool("job", rayon::current_num_threads().min(MOST_JOB_THREADS), run)?,
         })
     }
 }
@@ -91,10 +100,15 @@ fn start_log(threads: &Threads, events: Events, mut log: LogStore) -> io::Result
     Ok(sender)
 }
 
-fn run_snapshot_task(task: SnapshotTask, store: &SnapshotStore, events: &Events) -> anyhow::Result<()> {
+fn run_snapshot_task(
+    task: SnapshotTask,
+    store: &SnapshotStore,
+    writers: &ThreadPool,
+    events: &Events,
+) -> anyhow::Result<()> {
     let began = Instant::now();
     match task {
-        SnapshotTask::Write(job) => events.urgent(Event::SnapshotWritten(job.run(store).into())),
+        SnapshotTask::Write(job) => events.urgent(Event::SnapshotWritten(writers.install(|| job.run(store)).into())),
         SnapshotTask::Load(job) => {
             let state = job.run(store).context("cannot load the snapshot, so this master stops")?;
             tracing::info!(took = ?began.elapsed(), "loaded a snapshot");

@@ -67,6 +67,7 @@ use crate::{
 
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
 const OWN_DESCRIPTORS: usize = 80;
+const MOST_LOADERS: usize = 16;
 const PEER_NICENESS: i32 = -15;
 const CLOSING_TIME: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,8 +82,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (runtime, io, peer) = (accept?, io?, peer?);
     // So that heartbeats go first on a crowded machine. Without the right to that, the thread runs like any other.
     peer.spawn(async { setpriority_process(Some(gettid()), PEER_NICENESS) });
-    // It fails only if the pool exists, as it may in a test.
-    let _ = rayon::ThreadPoolBuilder::new().num_threads(share(4)).thread_name(|_| "load".into()).build_global();
+    // A master that is loading has nothing else to do. This fails only if the pool exists, as it may in a test.
+    let _ = rayon::ThreadPoolBuilder::new()
+        .num_threads(cores.min(MOST_LOADERS))
+        .thread_name(|_| "load".into())
+        .build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
     let stop = watch_signals(&threads, events.clone())?;
     busy::start(&threads, events.clone(), cores)?;
