@@ -138,8 +138,10 @@ impl Driver {
 
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
     fn flush(&mut self, now: Time) -> anyhow::Result<()> {
-        let (peers, background, mut replies) = (&self.peers, &self.background, Vec::new());
-        for effect in self.master.flush(now).context("cannot apply the log, so this master stops")? {
+        let (peers, background) = (&self.peers, &self.background);
+        let effects = self.master.flush(now).context("cannot apply the log, so this master stops")?;
+        let mut replies = Vec::with_capacity(effects.len());
+        for effect in effects {
             match effect {
                 Effect::Send(..) | Effect::Dump { .. } => replies.push(effect),
                 Effect::SendToPeer { to, message } => peers.send(to, message),

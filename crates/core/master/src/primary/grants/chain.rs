@@ -43,6 +43,10 @@ impl Chain {
         copies: u64,
     ) -> Self {
         let head = &blocks[0];
+        // A lone key has no blocks before or after it.
+        if head.link.is_none() {
+            return Self { stripe: Stripe::new(placement.node_count(), std::iter::empty()), bytes: None };
+        }
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
