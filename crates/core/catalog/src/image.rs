@@ -15,11 +15,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     Extent, ExtentGeneration, MountGeneration, TenantId,
     admin::StoredExtent,
-    tasks::{join, map_all, shares},
+    tasks::{join, map_all},
 };
 
 use crate::{
-    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, NamespaceNumber, Record, RunAll, Slot,
+    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
     history::History,
     pages::FrozenPage,
     run_in_turn,
@@ -90,7 +90,7 @@ pub struct Image {
     doubts: Box<Doubts>,
     evicted: u64,
     wall_clock_lead_s: i64,
-    namespaces: Vec<Frozen>,
+    pub(crate) namespaces: Vec<Frozen>,
 }
 
 /// What a snapshot holds of a namespace, in order.
@@ -164,17 +164,19 @@ impl Image {
 }
 
 impl Catalog {
+    /// All at once. A master uses [`Self::begin_image`].
     pub fn image(&self) -> Image {
-        self.image_with(run_in_turn)
+        let mut image = self.image_without_records();
+        for (frozen, (_, namespace)) in image.namespaces.iter_mut().zip(self.namespaces()) {
+            frozen.pages = self.pages.freeze(&namespace.list);
+        }
+        image
     }
 
-    /// 60 million records take one thread 20 ms to freeze.
-    pub fn image_with(&self, run_all: RunAll) -> Image {
+    pub(crate) fn image_without_records(&self) -> Image {
         let tenants = self.frozen_tenants();
-        let numbers: Vec<_> = self.namespaces().map(|(number, _)| number).collect();
-        let freeze = |&number: &NamespaceNumber| self.freeze_with(number, tenants.clone());
-        let frozen = map_all(run_all, shares(&numbers), |share| Vec::from_iter(share.iter().map(freeze)));
-        let namespaces: Vec<_> = frozen.into_iter().flatten().collect();
+        let namespaces =
+            Vec::from_iter(self.namespaces().map(|(number, _)| self.frozen_without_records(number, tenants.clone())));
         let header = Header {
             position: self.position,
             history: self.history.clone(),

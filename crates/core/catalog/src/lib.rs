@@ -7,6 +7,7 @@ mod apply;
 mod command;
 mod compact;
 mod doubts;
+mod freezing;
 mod history;
 mod image;
 mod index;
@@ -35,6 +36,7 @@ pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
 pub use compact::Move;
 pub use doubts::{Doubts, Trust};
+pub use freezing::PartialImage;
 pub use image::{Frozen, Image};
 pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
 pub use load::Ranks;
@@ -354,20 +356,16 @@ impl Catalog {
 
     /// A namespace's records as they are now, to be read on another thread.
     pub fn freeze(&self, number: NamespaceNumber) -> Frozen {
-        self.freeze_with(number, self.frozen_tenants())
+        let pages = self.pages.freeze(&self.namespace(number).list);
+        Frozen { pages, ..self.frozen_without_records(number, self.frozen_tenants()) }
     }
 
     fn frozen_tenants(&self) -> FrozenTenants {
         self.tenants.iter().map(|tenant| (tenant.id, tenant.purged_below)).collect()
     }
 
-    fn freeze_with(&self, number: NamespaceNumber, tenants: FrozenTenants) -> Frozen {
-        let namespace = self.namespace(number);
-        Frozen {
-            mounted: namespace.mounted.clone(),
-            pages: self.pages.freeze(&namespace.list),
-            tenants,
-            clock_unix_s: self.clock_unix_s,
-        }
+    fn frozen_without_records(&self, number: NamespaceNumber, tenants: FrozenTenants) -> Frozen {
+        let mounted = self.namespace(number).mounted.clone();
+        Frozen { mounted, pages: Vec::new(), tenants, clock_unix_s: self.clock_unix_s }
     }
 }

@@ -11,6 +11,7 @@ use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 use crate::{
     NamespaceNumber, Paged, Record, Slot,
     command::total_length,
+    freezing::FrozenSoFar,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
 
@@ -161,9 +162,15 @@ pub(crate) struct Pages {
     live: Paged<RowSet>,
     spills: Vec<Spill>,
     unowned: Vec<usize>,
+    /// While an image is being taken.
+    pub for_image: Option<FrozenSoFar>,
 }
 
 impl Pages {
+    pub fn len(&self) -> usize {
+        self.pages.len()
+    }
+
     pub fn slot_limit(&self) -> u32 {
         (self.pages.len() * PAGE_SLOTS) as u32
     }
@@ -218,6 +225,7 @@ impl Pages {
         extents: &[Extent],
     ) -> Slot {
         let (page, row) = self.vacancy(list, namespace);
+        self.before_change(page);
         record.extent_count = extents.len() as u8;
         record.footprint = total_length(extents) as u32;
         record.at = if let [only] = extents { Blocks::of(only).0 } else { self.spill(page, extents) };
@@ -303,6 +311,7 @@ impl Pages {
     }
 
     pub fn remove(&mut self, list: &mut PageList, slot: Slot) {
+        self.before_change(slot.page());
         self.live[slot.page()].flip(slot.row());
         list.vacancies += 1;
     }
@@ -331,6 +340,7 @@ impl Pages {
     }
 
     fn disown(&mut self, page: usize) {
+        self.before_change(page);
         (self.pages[page].rows, self.live[page], self.spills[page]) = Default::default();
         self.unowned.push(page);
     }
@@ -341,10 +351,32 @@ impl Pages {
     }
 
     pub fn freeze(&self, list: &PageList) -> Vec<FrozenPage> {
-        // Raising a count holds up all that follows, so its cache miss would overlap with no other.
+        self.prefetch_freeze(list);
+        list.pages.iter().map(|&page| self.frozen(page)).collect()
+    }
+
+    /// Gives the image whichever of the list's pages it lacks, and returns how many the list has.
+    pub fn freeze_for_image(&mut self, list: &PageList) -> usize {
+        self.prefetch_freeze(list);
+        list.pages.iter().for_each(|&page| self.before_change(page));
+        list.pages.len()
+    }
+
+    /// Gives the page as it is to an image that still lacks it.
+    #[inline]
+    fn before_change(&mut self, page: usize) {
+        let is_owed = self.for_image.as_mut().is_some_and(|image| image.take_owed(page));
+        // An empty page adds nothing, and may have gone to another namespace since the image began.
+        if is_owed && self.live[page].count() > 0 {
+            let frozen = self.frozen(page);
+            self.for_image.as_mut().expect("it was just asked").add(self.pages[page].namespace, frozen);
+        }
+    }
+
+    /// Raising a count holds up all that follows, so its cache miss would overlap with no other.
+    fn prefetch_freeze(&self, list: &PageList) {
         list.pages.iter().for_each(|&page| prefetch_whole(&self.live[page]));
         list.pages.iter().for_each(|&page| self.pages[page].rows.prefetch());
-        list.pages.iter().map(|&page| self.frozen(page)).collect()
     }
 }
 

@@ -164,6 +164,73 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
 }
 
 #[test]
+fn an_image_taken_in_steps_shows_the_moment_that_it_began() {
+    const KEYS: u64 = 3000;
+    let open = |id: u64| {
+        let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
+        let (namespace, mount) = (u128::from(id).into(), MountGeneration(id));
+        [
+            Command::Mount { namespace, instance, replaces: None, disk, owner: None },
+            Command::Reported { namespace, mount },
+        ]
+    };
+    // Each disk has keys and ranges of its own.
+    let key = |disk: u64, nth: u64| disk * 2 * KEYS + nth;
+    let put = |disk: u64, nth: u64| {
+        let key = key(disk, nth);
+        let mut save = save(key.into(), &[key * 2, key * 2 + 1][..1 + nth as usize % 2]);
+        (save.places[0].namespace, save.places[0].mount) = (u128::from(disk).into(), MountGeneration(disk));
+        Command::Save(save)
+    };
+    let remove = |disk, nth| {
+        let key = u128::from(key(disk, nth));
+        Command::Remove { name: name(key), object: (key + 1000).into() }
+    };
+    let fill = |disk| (0..KEYS).map(move |nth| put(disk, nth));
+
+    // Disk 2 shrinks and gives pages back, disk 3 is forgotten, disk 5 takes its number and pages, and disk 4 churns.
+    let mut changes = Vec::from_iter((0..KEYS).filter(|nth| nth % 5 != 0).map(|nth| remove(2, nth)));
+    changes.push(Command::Forget { namespace: 3.into(), mount: MountGeneration(3) });
+    changes.extend((0..KEYS).map(|nth| remove(3, nth)));
+    changes.extend(open(5).into_iter().chain(fill(5)));
+    changes.extend((0..KEYS).flat_map(|nth| [remove(4, nth), put(4, KEYS + nth)]));
+
+    for steps_before in 0..4 {
+        let mut catalog = after((2..=4).flat_map(open).chain((1..=4).flat_map(fill)));
+        let before = dump(&catalog);
+        let mut partial = catalog.begin_image();
+        for _ in 0..steps_before {
+            partial = catalog.continue_image(partial, 1).expect_err("a step takes one of the four disks");
+        }
+        for command in &changes {
+            catalog.apply(99_999, command, &mut Vec::new());
+            while catalog.compact().is_some() {}
+        }
+        assert_eq!(catalog.objects(), 3 * KEYS + KEYS / 5);
+
+        let mut bytes = Vec::new();
+        catalog.continue_image(partial, usize::MAX).unwrap().write(&mut bytes, |_| 5).unwrap();
+        let loaded = Catalog::read(&mut &bytes[..], 2, run_in_turn).unwrap().0;
+        assert_eq!(dump(&loaded), before);
+        assert!(loaded.namespaces().all(|(_, disk)| disk.usage.records == KEYS));
+    }
+}
+
+#[test]
+fn a_free_map_is_the_same_from_the_merged_ranges_as_from_the_records() {
+    let mut catalog = after(churn());
+    let home = catalog.namespace_number(1.into()).unwrap();
+    let frozen = catalog.freeze(home);
+    let from_records = kvkeep_space::FreeMap::excluding(DATA, frozen.extents().map(|(slot, it)| (it, slot.0))).unwrap();
+    catalog.apply(9998, &Command::Promote { nonce: 8, at_least: Epoch(0) }, &mut Vec::new());
+    let taken = catalog.taken(home);
+    catalog.apply(9999, &Command::Remove { name: name(2), object: 1002.into() }, &mut Vec::new());
+
+    assert_eq!(taken.free_map().unwrap(), from_records);
+    assert_eq!(catalog.taken(home).free_map().unwrap().free_bytes(), from_records.free_bytes() + 3 * 4096);
+}
+
+#[test]
 fn format_version_1_still_opens() {
     let commands = Command::decode_entry(include_bytes!("fixtures/version-1.entry")).unwrap();
     let from_snapshot =

@@ -20,7 +20,9 @@ pub struct Config {
     pub least_policy_turn: usize,
     /// A primary with more connections than this sends its clients to the standbys. That costs each put two more hops.
     pub direct_connections: usize,
-    /// For freezing the records, and for writing and loading snapshots.
+    /// How many pages of records are frozen for a snapshot or a dump between two batches of requests.
+    pub pages_frozen_per_flush: usize,
+    /// For writing and loading snapshots.
     pub run_all: RunAll,
 }
 
@@ -35,6 +37,8 @@ impl Config {
             // Some 20 µs of work, which is what waking another thread and hearing back costs.
             least_policy_turn: 64,
             direct_connections: 128,
+            // A million records, or under half a millisecond.
+            pages_frozen_per_flush: 2048,
             run_all: run_in_turn,
         }
     }

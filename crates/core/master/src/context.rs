@@ -49,6 +49,8 @@ pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
     pub totals: Totals,
     pub rng: SmallRng,
+    /// Operators who are owed an image of the catalog, as it is now or later.
+    pub dumps_due: VecDeque<Caller>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -66,6 +68,7 @@ impl Outbox {
             effects: Vec::new(),
             totals: Totals::default(),
             rng,
+            dumps_due: VecDeque::new(),
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),

@@ -71,6 +71,7 @@ pub struct Master {
     /// On a primary, the latest purge that the connections have been told of.
     notified_purge: Option<ExtentGeneration>,
     group: requests::Group,
+    freezing: Option<snapshotting::Freezing>,
     /// Room for applying an entry.
     commands: Vec<Command>,
     prefetch: Prefetch,
@@ -114,6 +115,7 @@ impl Master {
             out: Outbox::new(derive(&seed, "choices")),
             connections: BTreeMap::new(),
             group: Default::default(),
+            freezing: None,
             commands: Vec::new(),
             prefetch: Prefetch::default(),
             changes: Vec::new(),
@@ -241,6 +243,7 @@ impl Master {
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
+        self.continue_freezing();
         self.brief_standbys(now, false);
         self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
         if mem::take(&mut self.news) {

@@ -1,10 +1,22 @@
-//! The master's own part in a snapshot: freezing its state for one, and swapping in one that was loaded.
+//! The master's own part in a snapshot or a dump: freezing its state for one, and swapping in a snapshot that was loaded.
 
 use std::mem;
 
+use kvkeep_catalog::PartialImage;
 use kvkeep_consensus::SnapshotMeta;
 
-use crate::{Effect, LoadJob, Master, SnapshotJob, SnapshotWritten, State};
+use crate::{Effect, LoadJob, Master, SnapshotJob, SnapshotWritten, State, context::Caller};
+
+/// An image of the catalog that is being taken, a little at each flush.
+pub(crate) struct Freezing {
+    partial: Box<PartialImage>,
+    purpose: Purpose,
+}
+
+enum Purpose {
+    Snapshot(SnapshotMeta),
+    Dump(Caller),
+}
 
 impl Master {
     /// Takes a snapshot soon, however little log there is.
@@ -24,16 +36,47 @@ impl Master {
 
     /// Returns the state that it replaces, which is slow to drop if it is large.
     pub fn snapshot_loaded(&mut self, state: State) -> State {
+        self.freeze_some(usize::MAX);
         self.consensus.snapshot_loaded();
         let catalog = mem::replace(&mut *self.lookups.write(), state.catalog);
         State { catalog, ranking: mem::replace(&mut self.ranking, state.ranking) }
     }
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
-        let image = self.lookups.read().image_with(self.config.run_all);
-        let ranks = self.ranking.view.clone();
-        let job = SnapshotJob { meta, image, ranks, run_all: self.config.run_all };
-        self.out.effects.push(Effect::WriteSnapshot(job.into()));
+        // A snapshot is of this very position, so it can't wait for a dump's image.
+        self.freeze_some(usize::MAX);
+        self.begin_freezing(Purpose::Snapshot(meta));
+    }
+
+    /// Call at each flush.
+    pub(crate) fn continue_freezing(&mut self) {
+        self.freeze_some(self.config.pages_frozen_per_flush);
+        if self.freezing.is_none()
+            && let Some(caller) = self.out.dumps_due.pop_front()
+        {
+            self.begin_freezing(Purpose::Dump(caller));
+            self.freeze_some(self.config.pages_frozen_per_flush);
+        }
+    }
+
+    fn begin_freezing(&mut self, purpose: Purpose) {
+        self.freezing = Some(Freezing { partial: self.lookups.write().begin_image(), purpose });
+    }
+
+    /// Hands the image on once it is complete.
+    fn freeze_some(&mut self, most_pages: usize) {
+        let Some(Freezing { partial, purpose }) = self.freezing.take() else { return };
+        let image = self.lookups.write().continue_image(partial, most_pages);
+        match (image, purpose) {
+            (Err(partial), purpose) => self.freezing = Some(Freezing { partial, purpose }),
+            (Ok(image), Purpose::Snapshot(meta)) => {
+                let job = SnapshotJob { meta, image, ranks: self.ranking.view.clone(), run_all: self.config.run_all };
+                self.out.effects.push(Effect::WriteSnapshot(job.into()));
+            }
+            (Ok(image), Purpose::Dump(Caller { connection, request })) => {
+                self.out.effects.push(Effect::Dump { connection, request, image: image.into() });
+            }
+        }
     }
 
     pub(crate) fn begin_loading(&mut self, meta: SnapshotMeta) {

@@ -40,7 +40,7 @@ pub struct Background {
     pub policy: Sender<PolicyTurn>,
 }
 
-/// For opening the folder, freezing the records, and writing and loading snapshots.
+/// For opening the folder, and for writing and loading snapshots.
 pub fn run_all(tasks: &mut [Task]) {
     tasks.par_iter_mut().with_max_len(1).for_each(|task| task());
 }

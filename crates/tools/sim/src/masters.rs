@@ -69,6 +69,8 @@ impl World {
         let config = Config {
             lease: self.plan.lease,
             least_policy_turn: self.plan.least_policy_turn,
+            // One disk at a time, so that commands are applied in the middle of most snapshots.
+            pages_frozen_per_flush: 1,
             direct_connections: if self.plan.crowded { 0 } else { usize::MAX },
             report_page: self.plan.report_page,
             ..Config::new(consensus)

@@ -64,7 +64,6 @@ use self::{
 use crate::{
     briefing::{Briefer, Briefing},
     context::{Caller, Context},
-    effect::Effect,
     job::{Finished, Outcome},
     lookups::{Hits, Source},
     ranking::Advice,
@@ -417,10 +416,7 @@ impl Primary {
                 None => self.witnesses.hold(cx, name.tenant, caller, Answer::Removed(Removed::Miss)),
             },
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
-            Read::Dump(Caller { connection, request }) => {
-                let image = Box::new(cx.catalog.image_with(cx.config.run_all));
-                cx.out.effects.push(Effect::Dump { connection, request, image });
-            }
+            Read::Dump(caller) => cx.out.dumps_due.push_back(caller),
         }
     }
 
