@@ -35,8 +35,9 @@ const PREFIXES_IN_FLIGHT: usize = 256;
 const MEAN_BYTES: u64 = 4 << 20;
 /// A host looks up this many of its latest keys, which is far more than a CPU's cache holds the records of.
 const RECENT_KEYS: usize = 1 << 17;
-/// A host offers no more lone puts while it has this many under way.
-const LONE_IN_FLIGHT: usize = 4096;
+/// A host offers no more lone puts while it has this many under way. All hosts then have about as many keys under way
+/// as they do in prefixes.
+const LONE_IN_FLIGHT: usize = 384;
 /// A host writes its lone requests this often, as a standby relays its clients'. With a system call for each request,
 /// the hosts would fill the machine before the masters did.
 const LONE_WRITE_PERIOD: Duration = Duration::from_millis(1);
