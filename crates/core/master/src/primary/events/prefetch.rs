@@ -10,8 +10,7 @@ use kvkeep_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::Primary;
-use crate::{context::Context, requests::Asked};
+use crate::{context::Context, primary::Primary, requests::Asked};
 
 impl Primary {
     pub(super) fn prefetch_requests(&self, cx: &Context, group: &[Asked]) {

@@ -1,0 +1,157 @@
+//! A client's requests. A put is reserved, and then committed, aborted or left to lapse.
+
+use std::mem;
+
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber};
+use kvkeep_protocol::{
+    KeyDigest, NamespaceId, ObjectId, TenantId,
+    mount::Health,
+    objects::{NoRoom, Reply, Request, Reserve, Reserved},
+    probe,
+};
+
+use crate::{
+    context::Context,
+    primary::{
+        Primary,
+        grants::{self, Granting, Reserving},
+        reads::Read,
+        reservations::Reservation,
+    },
+    ranking::Advice,
+    requests::Asked,
+};
+
+impl Primary {
+    /// Serves the requests in order, and leaves none.
+    pub fn serve_requests(&mut self, cx: &mut Context, requests: &mut Vec<Asked>) {
+        self.prefetch_requests(cx, requests);
+        requests.drain(..).for_each(|asked| self.request(cx, asked));
+        self.reservations.end_commits(cx);
+    }
+
+    fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
+        match request {
+            Request::Lookup(_) | Request::Report(_) => unreachable!("any master takes these"),
+            Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
+                Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
+                None => self.reserve(cx, Reserving { caller, tenant, request }, false),
+            },
+            Request::Commit(objects) => self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects),
+            Request::Abort(objects) => {
+                self.end_waits_for_policy(cx, |asked| asked.caller.connection == caller.connection);
+                self.abort(tenant, &objects);
+                self.reads.push(cx, Read::Abort(tenant, objects));
+            }
+            Request::Slow(_) => {}
+            Request::Unsaved(blocks) => {
+                self.admission.fell_short(tenant);
+                grants::unsaved(cx, tenant, &blocks);
+            }
+            Request::Unreachable(disks) => {
+                self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
+            }
+            Request::Remove { key, object: None } => self.reads.push(cx, Read::Holder(caller, Name { tenant, key })),
+            Request::Remove { .. } if cx.out.is_backed_up() => cx.out.reply(caller, Reply::Overloaded),
+            Request::Remove { key, object: Some(object) } => {
+                // A commit that came first must not be told that its object is gone.
+                self.reservations.end_commits(cx);
+                cx.out.propose(&Command::Remove { name: Name { tenant, key }, object });
+                self.removals.push(cx, (tenant, caller));
+            }
+        }
+    }
+
+    /// It is `confirmed` if this master is known to have led since the request came.
+    pub(super) fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
+        let Reserving { caller, tenant, ref request } = asked;
+        self.abort(tenant, &request.given_up);
+        let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
+        // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
+        if !held.all().is_empty() && !confirmed {
+            return self.reads.push(cx, Read::Reserve(asked));
+        }
+        if request.ttl_s > 0 {
+            self.sweeps.log_clock(cx);
+        }
+        let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
+            Err(Reserved::Refused(NoRoom::HistoryLost))
+        } else if cx.now < self.handover.no_grants_until || self.evictions.is_overdrawn(cx, self.reservations.len()) {
+            Err(Reserved::Later)
+        } else {
+            self.own_disk(cx.catalog, tenant, request)
+        };
+        let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
+        let writer = caller.connection;
+        let granting = Granting {
+            writer,
+            tenant,
+            request,
+            own_disk,
+            namespaces,
+            reservations,
+            evictions,
+            placement,
+            declined,
+            admission,
+        };
+        match granting.answer(cx, &held) {
+            Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
+                probe::reached("master: a put waited for the policy");
+                self.awaiting_policy.push((asked, confirmed));
+            }
+            reply => cx.out.reply(caller, reply),
+        }
+    }
+
+    /// A put waits for the disk that its client lends, unless that has failed.
+    fn own_disk(
+        &self,
+        catalog: &Catalog,
+        tenant: TenantId,
+        request: &Reserve,
+    ) -> Result<Option<NamespaceNumber>, Reserved> {
+        let usable = |id: &NamespaceId| !request.avoid.contains(id) && !self.mounts.is_ahead(*id);
+        let Some(id) = request.own_disk.filter(usable) else { return Ok(None) };
+        let number = catalog.namespace_number(id).ok_or(Reserved::Later)?;
+        // It evicts for its lender whatever room the others have, so it must hold only that tenant's objects.
+        if catalog.namespace(number).mounted.owner != Some(tenant) {
+            return Err(Reserved::Refused(NoRoom::AnothersDisk));
+        }
+        let namespace = &self.namespaces[number];
+        let is_mounting = (namespace.silent || namespace.serving().is_none()) && namespace.health == Health::Good;
+        if is_mounting { Err(Reserved::Later) } else { Ok(Some(number)) }
+    }
+
+    /// The policy has ended a turn on another thread.
+    pub fn advised(&mut self, cx: &mut Context, advice: Advice) {
+        self.evictions.take_advice(cx, advice, self.reservations.len());
+        for (asked, confirmed) in mem::take(&mut self.awaiting_policy) {
+            self.reserve(cx, asked, confirmed);
+        }
+    }
+
+    /// Tells the reserves that wait for the policy to ask again, if they are `over`.
+    pub(super) fn end_waits_for_policy(&mut self, cx: &mut Context, over: impl Fn(&Reserving) -> bool) {
+        for (asked, _) in self.awaiting_policy.extract_if(.., |(asked, _)| over(asked)) {
+            cx.out.reply(asked.caller, Reply::Reserved(vec![Reserved::Later; asked.request.objects.len()]));
+        }
+    }
+
+    pub(super) fn abort(&mut self, tenant: TenantId, objects: &[(KeyDigest, ObjectId)]) {
+        for &(key, object) in objects {
+            if let Some(reservation) = self.reservations.take_aborted(Name { tenant, key }, object) {
+                self.abandon(*reservation);
+            }
+        }
+    }
+
+    pub(super) fn cancel_reservations(&mut self, over: impl Fn(&Reservation) -> bool) {
+        self.reservations.take_lapsed(over).into_iter().for_each(|reservation| self.abandon(reservation));
+    }
+
+    fn abandon(&mut self, reservation: Reservation) {
+        self.declined.abandoned(&reservation);
+        reservation.cancel(&mut self.namespaces, &mut self.evictions);
+    }
+}

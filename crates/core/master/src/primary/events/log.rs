@@ -1,0 +1,120 @@
+//! What the log has changed, and the requests that waited until a majority confirmed that this master leads.
+
+use kvkeep_catalog::{Cause, Change, Move, Name, NamespaceNumber, Removal, Verdict};
+use kvkeep_consensus::ReadTicket;
+use kvkeep_protocol::{
+    objects::{Removed, Reply},
+    probe::{self, Guard},
+};
+
+use crate::context::Context;
+use crate::primary::{Primary, reads::Read, witnesses::Answer};
+
+impl Primary {
+    pub fn observe(&mut self, cx: &mut Context, change: &Change) {
+        match *change {
+            Change::Mounted(number) => {
+                self.openings.abandon(number);
+                self.placement.forget(number);
+                self.witnesses.forget(cx.catalog.namespace(number).mounted.id);
+                self.mounts.mounted(cx, &mut self.namespaces, number);
+            }
+            Change::Reported(ref confirmed) => {
+                let number = confirmed.namespace;
+                self.namespaces.confirmed(confirmed);
+                let key = self.mounts.grant_key(&cx.catalog.namespace(number).mounted);
+                self.openings.reported(cx, &mut self.namespaces, number, key);
+            }
+            Change::Hidden(number) => self.hidden(cx, number),
+            Change::Forgotten(number, id) => {
+                self.witnesses.forget(id);
+                self.openings.abandon(number);
+                self.placement.forget(number);
+                self.namespaces.forget(number);
+            }
+            Change::Removed(ref removal) => self.removed(cx, removal),
+            Change::Stored(ref verdict) => self.stored(cx, verdict),
+            Change::Barrier(token) => self.passed(cx, token),
+            Change::Promoted { .. } | Change::Inserted { .. } => {}
+        }
+    }
+
+    fn hidden(&mut self, cx: &mut Context, number: NamespaceNumber) {
+        let mounted = &cx.catalog.namespace(number).mounted;
+        tracing::warn!(namespace = %mounted.id, address = %mounted.disk.address, forgetting = mounted.forgetting, "dormant");
+        probe::reached("master: a namespace went dormant");
+        self.openings.abandon(number);
+        self.namespaces.reset(cx.now, number, mounted);
+        if mounted.forgetting {
+            self.sweeps.empty(mounted.id);
+        }
+    }
+
+    fn removed(&mut self, cx: &mut Context, removal: &Removal) {
+        let freed_early = self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit);
+        if !freed_early {
+            self.namespaces.free_record(removal);
+        }
+        if matches!(removal.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten)
+            && removal.record.terms().copies > 1
+        {
+            self.copies.check(Name { tenant: cx.catalog.tenant(removal.record.tenant).id, key: removal.record.key });
+        }
+    }
+
+    /// The log's verdict on a put or a further copy.
+    fn stored(&mut self, cx: &mut Context, verdict: &Verdict) {
+        let Some(reservation) = self.reservations.take_decided(verdict) else {
+            return self.copies.stored(cx, &mut self.namespaces, &mut self.evictions, verdict);
+        };
+        for home in reservation.homes(cx.catalog) {
+            self.placement.reachability.committed(cx.now, home);
+            // Its disk may have begun to drain, and been scanned, since the grant.
+            if verdict.accepted && cx.catalog.namespace(home).mounted.draining {
+                self.copies.check(verdict.name);
+            }
+        }
+        if verdict.accepted {
+            cx.out.totals.saved += 1;
+            self.evictions.growing.stored(cx, &reservation);
+        }
+        self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
+    }
+
+    fn passed(&mut self, cx: &mut Context, token: u64) {
+        self.reservations.passed(cx, &mut self.witnesses, token);
+        self.mounts.passed(cx, &mut self.namespaces, token);
+        self.sweeps.passed(token);
+        if let Some((tenant, caller)) = self.removals.passed(token) {
+            self.witnesses.hold(cx, tenant, caller, Answer::Removed(Removed::Done));
+        }
+        if self.admin.passed(cx, token) {
+            self.copies.audit_soon();
+            self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
+        }
+    }
+
+    pub fn moved(&mut self, moves: &[Move]) {
+        self.evictions.moved(moves);
+    }
+
+    pub fn confirmed(&mut self, cx: &mut Context, up_to: ReadTicket) {
+        while let Some(waiting) = self.reads.take_confirmed(up_to) {
+            waiting.reads.into_iter().for_each(|read| self.serve(cx, read));
+        }
+        self.witnesses.flush(cx, &self.namespaces);
+    }
+
+    fn serve(&mut self, cx: &mut Context, read: Read) {
+        match read {
+            Read::Reserve(asked) => self.reserve(cx, asked, true),
+            Read::Abort(tenant, objects) => self.abort(tenant, &objects),
+            Read::Holder(caller, name) => match cx.catalog.live_holder(name) {
+                Some(record) => cx.out.reply(caller, Reply::Removed(Removed::Holds(record.object))),
+                None => self.witnesses.hold(cx, name.tenant, caller, Answer::Removed(Removed::Miss)),
+            },
+            Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
+            Read::Dump(caller) => cx.out.dumps_due.push_back(caller),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A node's messages about one of its disks, and the jobs that they start.
+
+use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber};
+use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mount::NodeMessage, probe};
+
+use crate::{
+    context::Context,
+    job::{Finished, Outcome},
+    primary::{Primary, leases, mounts::MountRequest, reads::Read, relief},
+};
+
+impl Primary {
+    pub fn node_message(
+        &mut self,
+        cx: &mut Context,
+        link: ConnectionId,
+        owner: Option<TenantId>,
+        id: NamespaceId,
+        message: NodeMessage,
+    ) {
+        let (catalog, namespaces) = (cx.catalog, &mut self.namespaces);
+        let linked = catalog.namespace_number(id).filter(|&number| namespaces[number].link == Some(link));
+        let current = linked.map(|number| catalog.namespace(number).mounted.mount);
+        // A drive that has failed loses its lease and so its link, and its node goes on saying why.
+        if let NodeMessage::Heartbeat(health, load) = &message
+            && catalog.namespace_number(id).is_some_and(|number| catalog.namespace(number).mounted.owner == owner)
+        {
+            self.drives.heard(cx.now, id, *health, load);
+        }
+        match (message, linked) {
+            (NodeMessage::Mount(mount), _) => {
+                let request = MountRequest { connection: link, owner, namespace: id, mount };
+                self.roll_call.shown(cx, &request);
+                self.mounts.requested(&request);
+                self.reads.push(cx, Read::Mount(Box::new(request)));
+            }
+            (NodeMessage::Heartbeat(..), None) => {
+                self.roll_call.heard(owner, id);
+                self.mounts.stray_heartbeat(cx, link, id);
+            }
+            (NodeMessage::Heartbeat(health, load), Some(number)) => {
+                self.placement.loads.heard(number, &load);
+                leases::heartbeat(cx, namespaces, link, number, health);
+            }
+            (NodeMessage::Fenced { epoch, mount }, Some(number))
+                if (epoch, Some(mount)) == (catalog.epoch(), current) =>
+            {
+                self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
+            }
+            (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
+                self.openings.page(cx, link, number, (from, copies), next);
+            }
+            (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
+                drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });
+            }
+            (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
+                self.copies.copied(cx, (namespaces, &mut self.evictions), number, Name { tenant, key }, copy, durable);
+            }
+            // As with any copy, none begins while a purge is in the log.
+            (NodeMessage::MostRead(objects), Some(number)) if !self.admin.is_purge_in_log() => {
+                let Self { relief, evictions, placement, copies, .. } = self;
+                relief.shed(cx, (namespaces, evictions), placement, copies, number, &objects);
+            }
+            (NodeMessage::Unread(objects), Some(number)) => {
+                for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
+                    relief::drop_unread(cx, namespaces, &self.placement, number, Name { tenant, key });
+                }
+            }
+            (NodeMessage::Pong(ping), Some(number)) => {
+                namespaces.ponged(number, ping);
+                self.mounts.ponged(cx, link, ping);
+                self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
+            }
+            (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
+            (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
+            _ => probe::reached("master: ignored an earlier instance's message"),
+        }
+    }
+
+    pub fn finished(&mut self, cx: &mut Context, Finished { id, outcome }: Finished) {
+        let Self { namespaces, sweeps, openings, .. } = self;
+        match outcome {
+            Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, missing, unknown),
+            Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(cx, namespaces, sweeps, rebuilt),
+            Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
+        }
+    }
+}
+
+fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {
+    let catalog = cx.catalog;
+    // Most come from readers that held a location across an eviction, and name no record.
+    if catalog.copies(lost.name).any(|it| catalog.namespace_of(it) == home && catalog.record(it).copy_id() == lost.copy)
+    {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
+        probe::reached("master: a node declared a copy lost");
+        cx.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
+    }
+}

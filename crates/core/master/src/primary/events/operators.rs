@@ -1,0 +1,78 @@
+//! An operator's requests, and what only the primary can add to a status.
+
+use kvkeep_catalog::{Catalog, Command, NamespaceNumber};
+use kvkeep_protocol::{
+    Address, Epoch, NamespaceId, TenantId,
+    admin::{AdminRequest, NamespaceStatus, Problem},
+    mount::Load,
+};
+
+use crate::context::{Caller, Context};
+use crate::primary::{Primary, clashes, handover::Handover, reads::Read};
+
+impl Primary {
+    pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
+        match request {
+            AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
+            AdminRequest::Forget(namespace) => self.admin.forget(cx, &self.namespaces, caller, namespace),
+            AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
+            AdminRequest::SetQuota { tenant, bytes } => {
+                self.admin.apply(cx, caller, &Command::SetQuota { tenant, bytes })
+            }
+            AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
+            AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),
+            other => unreachable!("{other:?} is for the master, not the primary"),
+        }
+    }
+
+    pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Caller, Option<Address>)> {
+        self.handover.take_due(cx, self.reservations.len())
+    }
+
+    pub fn handover_refused(&mut self) {
+        self.handover = Handover::default();
+    }
+
+    /// If history is known to be lost, the latest epoch that any disk is known to have seen.
+    pub fn lost_epoch(&self, catalog: &Catalog) -> Option<Epoch> {
+        let logged = (!catalog.doubts().lost.is_empty()).then(|| catalog.epoch());
+        self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
+    }
+
+    /// Adds what only the primary knows.
+    pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
+        let namespace = &self.namespaces[number];
+        status.state = namespace.state();
+        status.version = namespace.link.and_then(|link| self.mounts.version(link));
+        status.silent = namespace.silent || namespace.health.is_down();
+        status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
+        status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };
+        status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
+        status.ahead |= self.mounts.is_ahead(namespace.id);
+    }
+
+    pub fn disks_ahead(&self) -> impl Iterator<Item = (NamespaceId, Option<TenantId>)> {
+        self.mounts.ahead().map(|ahead| (ahead.namespace, ahead.owner))
+    }
+
+    /// The disks that wait for `kvkeep recover` although the log has never heard of them.
+    pub fn unknown_and_ahead(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceStatus> {
+        let unknown = self.mounts.ahead().filter(|ahead| catalog.namespace_number(ahead.namespace).is_none());
+        unknown.map(|ahead| NamespaceStatus {
+            ahead: true,
+            ..NamespaceStatus::unmounted(ahead.namespace, &ahead.mount.disk)
+        })
+    }
+
+    /// What is wrong now, as far as only the primary can tell.
+    pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
+        self.mounts.problems(problems);
+        problems.extend(clashes::problems(catalog, &self.namespaces));
+        self.roll_call.problems(problems);
+        self.drives.problems(catalog, problems);
+        problems.extend(self.copies.problem());
+        problems.extend(self.placement.reachability.problems(catalog));
+        self.openings.problems(self.last_round, &self.namespaces, problems);
+        self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
+    }
+}

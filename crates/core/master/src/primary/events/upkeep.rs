@@ -1,0 +1,75 @@
+//! What is done each round, and after each batch of events.
+
+use std::mem;
+
+use crate::context::Context;
+use crate::primary::{Primary, ROUND};
+
+impl Primary {
+    pub fn tick(&mut self, cx: &mut Context) {
+        let gap = cx.now - self.last_round;
+        if gap >= ROUND {
+            self.last_round = cx.now;
+            self.drives.review(cx.now);
+            self.leases.review(cx, &mut self.namespaces, gap);
+            self.openings.review();
+            self.roll_call.review(cx, gap);
+            self.witnesses.review(cx, &self.namespaces);
+            self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
+            self.end_waits_for_policy(cx, |_| true);
+            self.declined.review(cx);
+            self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
+            self.placement.review(cx.now);
+            self.evictions.review(cx);
+            self.copies.review(cx, &mut self.namespaces, &mut self.evictions);
+            self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
+            self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
+            self.purges.review(cx, &self.namespaces, &mut self.sweeps);
+            self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
+        }
+    }
+
+    /// Does once for a whole batch of events what would be wasteful for each.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
+            self.copies.audit_soon();
+        }
+        if !self.closed.is_empty() {
+            let closed = mem::take(&mut self.closed);
+            self.namespaces.unlink(&closed);
+            self.mounts.closed(&closed);
+            self.reads.withdraw(&closed);
+            self.awaiting_policy.retain(|(asked, _)| !closed.contains(&asked.caller.connection));
+            self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
+        }
+        self.mounts.review_contenders(cx, &self.namespaces);
+        self.openings.admit_reports(cx, &self.namespaces);
+        self.witnesses.flush(cx, &self.namespaces);
+        if !self.admin.is_purge_in_log() && !cx.catalog.doubts().concern_all() {
+            self.copies.flush(cx, &mut self.namespaces, &mut self.evictions, &mut self.placement);
+        }
+        self.evict_ahead(cx);
+        self.evictions.propose(cx, &mut self.namespaces);
+        self.sweeps.review_expiry(cx);
+        self.sweeps.advance(cx, self.copies.is_idle());
+        for used in cx.ranking.take_news() {
+            if !cx.out.is_backed_up() {
+                cx.out.propose(&used);
+            }
+        }
+        self.namespaces
+            .send_releases(cx.config.release_page(), |link, namespace, order| cx.out.order(link, namespace, order));
+    }
+
+    /// Orders the evictions that are due, and starts the policy's next turn. What falls due during a turn waits.
+    fn evict_ahead(&mut self, cx: &mut Context) {
+        if cx.ranking.is_away() {
+            return;
+        }
+        self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
+        self.evictions.keep_to_limits(cx, self.reservations.len());
+        if let Some(advice) = cx.ranking.begin_turn(cx.now, cx.config.least_policy_turn, &mut cx.out.effects) {
+            self.advised(cx, advice);
+        }
+    }
+}
