@@ -2,30 +2,60 @@
 
 use std::{mem, time::Duration};
 
-use kvkeep_protocol::{Time, mount::Gauge};
+use kvkeep_protocol::{Time, limits::HEARTBEAT, mount::Gauge};
 
-/// A node can't see its link's queue. But while transfers keep waiting and no drive is full, the link is what they wait
-/// for, and what it moves is all that it can.
+/// A link that has been full for this many periods in a row can do no more than in the best of them.
+const LONG_SPELL: u32 = 10;
+/// So many are enough if it moved under half of its rate in each.
+const SHORT_SPELL: u32 = 3;
+
+/// A link's rate is the most that it has moved in a period.
+///
+/// A node can't see its link's queue, only that transfers keep waiting while no drive is full. They may be waiting for
+/// their workers' own links instead, so one such period proves nothing, and only a spell of them lowers the rate.
 #[derive(Default)]
 pub struct LinkMeter {
-    meter: Meter,
+    since: Time,
+    rate: u64,
     had_backlog: bool,
+    /// Until then its rate may be far higher than anything that it has moved, and is reported as unknown.
     has_been_full: bool,
+    /// The latest periods in a row in which it was full, and the rate of the best.
+    spell: u32,
+    best_of_spell: u64,
 }
 
 impl LinkMeter {
     /// Ends a period in which `bytes` moved, with `backlog` bytes waiting.
     pub fn read(&mut self, now: Time, bytes: u64, backlog: u64) -> Gauge {
-        let was_full = mem::replace(&mut self.had_backlog, backlog > 0) && backlog > 0;
-        self.has_been_full |= was_full;
-        // A full link that moves under half of its rate has changed. Averaging would hide its saturation for a second.
-        if was_full && bytes > 0 && (bytes as f64) < self.meter.rate * (now - self.meter.since).as_secs_f64() / 2.0 {
-            self.meter.rate = 0.0;
+        // In a much shorter period, what fills the sockets' buffers would pass for the link's speed.
+        let period = (now - mem::replace(&mut self.since, now)).max(HEARTBEAT);
+        let moved = (bytes as f64 / period.as_secs_f64()) as u64;
+        self.rate = self.rate.max(moved);
+
+        let had_backlog = mem::replace(&mut self.had_backlog, backlog > 0);
+        if had_backlog && backlog > 0 && moved > 0 {
+            self.was_full(moved);
+        } else {
+            self.end_spell();
         }
-        self.meter.moved(bytes);
-        self.meter.worked(now - self.meter.since, was_full);
-        let gauge = self.meter.read(now, backlog);
-        Gauge { rate: if self.has_been_full { gauge.rate } else { 0 }, ..gauge }
+        Gauge { rate: if self.has_been_full { self.rate } else { 0 }, moved, queued: backlog }
+    }
+
+    fn was_full(&mut self, moved: u64) {
+        self.has_been_full = true;
+        self.spell += 1;
+        self.best_of_spell = self.best_of_spell.max(moved);
+        let is_far_slower = self.best_of_spell < self.rate / 2;
+        if self.spell >= if is_far_slower { SHORT_SPELL } else { LONG_SPELL } {
+            self.rate = self.best_of_spell;
+            self.end_spell();
+        }
+    }
+
+    fn end_spell(&mut self) {
+        self.spell = 0;
+        self.best_of_spell = 0;
     }
 }
 

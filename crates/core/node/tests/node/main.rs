@@ -4,6 +4,7 @@ mod compressed;
 mod durability;
 mod fences;
 mod format;
+mod meter;
 mod popularity;
 mod rig;
 mod schedule;
