@@ -3,7 +3,8 @@
 A node must feed 10 GB/s or more, with puts durable and every chunk verified in private memory before it is sent. That
 rules out `sendfile` and `splice`, so the choice was how chunks get into that memory.
 
-[Drive queues](drive-queues.md) has the later trials of io_uring, large I/Os and tmpfs.
+[Drive queues](drive-queues.md) has the later trials of io_uring, large I/Os and tmpfs. The separate path for tmpfs that is measured
+here is gone.
 
 All figures are from `kvkeep bench io --sizes 8MiB` on 32 AMD EPYC cores with ext4 on one virtio disk, which changes speed
 from minute to minute. The variants are at 5ecb28b, behind `TRIAL_IO=threads|ring|cached`, `TRIAL_SMALL` and `TRIAL_PARK`.

@@ -1,5 +1,7 @@
 # Many machines
 
+These runs are of version 0.2.0. Its `--spread` and its rule for hot copies have since been [replaced](using-every-link.md).
+
 Everything had been tuned on loopback, where no packet is lost and a connection costs microseconds. We ran it on up to 145
 virtual machines to see what that had hidden. Their network is a tunnel in user space, with a round trip of 2 to 3 ms, and
 their processors differ by up to a factor of two. [Figures](../docs/figures.md) has the current results.

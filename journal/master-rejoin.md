@@ -83,6 +83,8 @@ under load. They now end idle first.
 
 ## A demoted master that returns
 
+The rule in this section, the seventh of version 0.2.0, is gone. Why we withdrew it is below.
+
 A is demoted, B dies, and A returns. The group waited for an operator, though C had never restarted and, as one of two
 voters, held every commit. Plain Raft would have gone on. The tests missed it because they bring every master back before
 they look for progress.

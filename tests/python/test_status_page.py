@@ -13,6 +13,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 from rig import KIB, PATIENCE, dead_address, value, wait_for
 
+from kvkeep import Status
 from kvkeep._local_cluster import KVKEEP
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
@@ -87,7 +88,10 @@ def test_the_page_outlives_the_master_that_served_it(start, stack, page):
     expect_live_figures(page)
     expect(page.locator("#namespaces path").first).to_have_attribute("d", re.compile(r"v-[1-9]"))
     picture = os.environ.get("SCREENSHOT")
-    page.wait_for_timeout(8000 if picture else 0)
+    if picture:
+        replay = ["bench", "replay", "--masters", ",".join(cluster.addresses), "--tenant", "chat", "--duration", "1m"]
+        stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *replay, "--block-size", "64KiB"])).kill)
+        page.wait_for_timeout(8000)
 
     fail_over(cluster, page)
     expect(page.locator("#namespaces .open")).to_have_count(4)
@@ -284,6 +288,46 @@ def test_a_load_that_fails_is_no_hit(start, folder, page):
     wait_for(lambda: expected.items() <= cluster.status()["outcomes"].items(), "the clients' reports")
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#tenants td").nth(4)).to_have_text("33.3%")
+
+
+def test_the_page_and_status_say_why_blocks_miss(start, page):
+    cluster = start(nodes=1, disk_size="8MiB")
+    client, keys = cluster.client(), [f"{number}" for number in range(40)]
+    # The disk holds about three quarters of them.
+    for key in keys:
+        wait_for(lambda key=key: client.put(key, value(key, 256 * KIB)) in (Status.SAVED, Status.EXISTS))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#masters .busy")).to_have_text(re.compile(r"(thread|CPUs) \d+% busy"))
+    expect(page.locator("#misses .label")).to_have_text(["All tenants", "acme"])
+    for key in [*keys, "new"]:
+        wait_for(lambda key=key: client.get_into(key, bytearray(256 * KIB)).status != Status.UNAVAILABLE)
+
+    def agree():
+        printed = subprocess.run([KVKEEP, "status", "--masters", cluster.addresses[0]], capture_output=True, text=True)
+        row = printed.stdout.rstrip().rpartition("\n")[2]
+        shares = [re.findall(r"[\d.]+(?=%)", text) for text in (row, page.locator("#misses tr").last.inner_text())]
+        shown, drawn = ([float(share) for share in found] for found in shares)
+        return len(shown) == 7 and shown == pytest.approx(drawn, abs=0.11) and shown[0] > 0 and shown[5] > 0 and shown
+
+    never_saved, evicted, *_, hit_rate, at_twice = wait_for(agree, "the page to agree with status")
+    assert evicted > never_saved and at_twice > hit_rate
+
+
+def test_the_headline_names_a_saturated_master(start, page):
+    """No load saturates a master on every machine, so the answer is edited on its way. Rust tests cover its making."""
+    master = start(nodes=1).addresses[0]
+
+    def saturate(route):
+        answer = route.fetch().json()
+        answer["status"]["problems"] = [{"kind": "master_saturated", "subject": master, "message": "No slack."}]
+        answer["status"]["saturated"] = [{"what": "masters", "full": 1, "of": 1}]
+        route.fulfill(json=answer)
+
+    page.route("**/status.json", saturate)
+    page.goto(f"http://{master}/")
+    expect(page.locator("#headline")).to_contain_text(f"Degraded: master {master} is saturated")
+    expect(page.locator("#saturated")).to_have_text("1 of 1 masters")
+    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_an_unreachable_disk_gets_a_badge(start, stack, page):

@@ -34,3 +34,18 @@ fn count(what: &str, are_full: impl ExactSizeIterator<Item = bool>) -> Option<Sa
     let full = are_full.filter(|&is_full| is_full).count() as u64;
     (full > 0).then(|| Saturation { what: what.into(), full, of })
 }
+
+#[test]
+fn a_master_is_full_from_nine_tenths() {
+    use kvkeep_protocol::admin::{MasterStatus, Role};
+
+    let master = |percent: Option<u8>| MasterStatus {
+        address: "master:1".into(),
+        role: Role::Standby,
+        voter: true,
+        version: None,
+        busy: percent.map(|percent| Busy { part: "io thread".into(), percent }),
+    };
+    let status = ClusterStatus { masters: [Some(89), Some(90), None].map(master).into(), ..Default::default() };
+    assert_eq!(find(&status), [Saturation { what: "masters".into(), full: 1, of: 3 }]);
+}
