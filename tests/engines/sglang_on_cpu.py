@@ -70,6 +70,9 @@ sglang.__version__ = os.environ.get("PRETEND_VERSION", sglang.__version__)
 
 if __name__ == "__main__":
     from sglang.launch_server import run_server
+    from sglang.srt.entrypoints import http_server
     from sglang.srt.server_args import prepare_server_args
 
+    # Without a warm-up, this calls the server's own port, and logs a traceback if that is not open yet.
+    http_server._freeze_gc_after_server_warmup = lambda server_args: None
     run_server(prepare_server_args(sys.argv[1:]))

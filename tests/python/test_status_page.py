@@ -89,6 +89,7 @@ def test_the_page_outlives_the_master_that_served_it(start, stack, page):
     expect(page.locator("#namespaces path").first).to_have_attribute("d", re.compile(r"v-[1-9]"))
     picture = os.environ.get("SCREENSHOT")
     if picture:
+        page.set_viewport_size({"width": 1366, "height": 600})
         replay = ["bench", "replay", "--masters", ",".join(cluster.addresses), "--tenant", "chat", "--duration", "1m"]
         stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *replay, "--block-size", "64KiB"])).kill)
         page.wait_for_timeout(8000)

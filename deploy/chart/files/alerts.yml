@@ -90,7 +90,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "One lookup in a hundred waits over 20 ms at the primary."
+          summary: "One lookup in a hundred waits over 20 ms at its master."
       - alert: KvkeepCredentialExpiring
         expr: kvkeep_net_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

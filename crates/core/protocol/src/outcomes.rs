@@ -84,7 +84,7 @@ pub struct Misses {
     pub evicted: u64,
     /// Offered, and then declined or given up.
     pub declined: u64,
-    /// Stored on a disk that does not serve, or behind a block that is.
+    /// Stored on a silent or dormant disk, or behind a block that is.
     pub hidden: u64,
     /// Removed, purged, past its time to live, or lost by its disk.
     pub removed: u64,

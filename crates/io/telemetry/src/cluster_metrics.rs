@@ -132,7 +132,7 @@ fn disk_loads(out: &mut Exposition, status: &ClusterStatus) {
 fn lookup_latency(out: &mut Exposition, totals: &Totals) {
     const NAME: &str = "kvkeep_cluster_lookup_seconds";
     let _ =
-        writeln!(out.0, "# HELP {NAME} How long lookups waited at the primary for its state.\n# TYPE {NAME} histogram");
+        writeln!(out.0, "# HELP {NAME} How long lookups waited at the master that answered.\n# TYPE {NAME} histogram");
     let mut count = 0;
     for (index, bucket) in totals.lookup_micros.iter().enumerate() {
         count += bucket;

@@ -51,7 +51,7 @@ pub(super) enum State {
     Absent,
     /// It is stored, and a block before it is absent.
     CutOff,
-    /// It is stored, and it or a block before it is on a disk that does not serve.
+    /// It is stored, and it or a block before it is on a silent or dormant disk.
     Hidden,
 }
 
@@ -68,7 +68,9 @@ impl Missed {
                 Found::Hit(_) => continue,
                 _ if catalog.live_holder(Name { tenant, key }).is_none() => State::Absent,
                 Found::Miss => State::CutOff,
-                _ => State::Hidden,
+                // The client asks again, and nearly always gets it.
+                Found::Later => continue,
+                Found::Hidden | Found::Unmounted(_) => State::Hidden,
             };
             missed.push(Self { name: (tenant, key), state });
         }
