@@ -49,7 +49,8 @@ def unpinned(make):
 
 for name in "_run_sdpa_forward_extend", "_run_sdpa_forward_decode":
     backend = attention.TorchNativeAttnBackend
-    setattr(backend, name, reading_window_slots(getattr(backend, name)))
+    if not os.environ.get("UNMENDED_WINDOWS"):
+        setattr(backend, name, reading_window_slots(getattr(backend, name)))
 torch.tensor, torch.zeros, torch.Tensor.pin_memory = unpinned(torch.tensor), unpinned(torch.zeros), lambda self: self
 common._cuda_host_register = lambda *_: None
 # Picks the Triton kernels, which `TRITON_INTERPRET` runs on the CPU.

@@ -4,6 +4,7 @@ import base64
 import io
 import re
 
+import pytest
 import torch
 import transformers
 import vllm_models
@@ -31,12 +32,23 @@ def capacity(server):
     return pools
 
 
-def test_a_sliding_window_hybrid(options, tmp_path):
+def sliding_window_model(tmp_path):
     kinds = ["sliding_attention", "full_attention"] * 2
     config = transformers.Gemma3TextConfig(
         **SHAPE, num_key_value_heads=2, head_dim=64, sliding_window=64, layer_types=kinds
     )
-    model, prompt = save_model(tmp_path / "model", config), tokens(0, LENGTH + 1)
+    return save_model(tmp_path / "model", config)
+
+
+def test_a_backend_that_computes_wrong_windows_is_refused(options, tmp_path):
+    server = Sglang(tmp_path / "log", sliding_window_model(tmp_path), options, UNMENDED_WINDOWS="1")
+    with pytest.raises(AssertionError), running(server):
+        pass
+    assert "computes wrong state for sliding-window models" in server.log()
+
+
+def test_a_sliding_window_hybrid(options, tmp_path):
+    model, prompt = sliding_window_model(tmp_path), tokens(0, LENGTH + 1)
     with two_and_a_plain_one(tmp_path, model, options) as (a, b, plain):
         assert "hybrid_swa=True" in a.log()
         assert capacity(a) == capacity(plain)

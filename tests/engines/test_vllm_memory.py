@@ -133,6 +133,38 @@ def test_sleep(engine, backlog, monkeypatch):
     engine.llm.wake_up()
 
 
+def test_a_program_puts_the_worker_to_sleep_itself(engine, backlog):
+    engine.worker.sleep()
+    engine.zero_cache()
+    engine.worker.wake_up()
+
+
+def test_a_program_has_the_worker_discard_its_cache(engine, backlog):
+    with pytest.raises(RuntimeError, match="not supported on CPU"):
+        engine.worker.discard(("kv_cache",))
+    engine.zero_cache()
+
+
+def test_nothing_is_saved_on_top_of_blocks_that_a_direct_sleep_emptied(engine):
+    """Nobody has told vLLM's own prefix cache, which goes on serving them."""
+    (head,) = engine.new_prompts(1)
+    longer = head + tokens(next(SEEDS), engine.block)
+    assert engine.llm.reset_prefix_cache()
+    engine.ask([head], max_tokens=1)
+    engine.settle()
+    engine.worker.sleep()
+    engine.zero_cache()
+    engine.worker.wake_up()
+    assert engine.ask([longer], max_tokens=1)[0][1] == engine.block
+    engine.settle()
+
+    # Only the head was saved. After the reset, the rest is saved too.
+    for cached in engine.block, 2 * engine.block:
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask([longer], max_tokens=1)[0][1] == cached
+        engine.settle()
+
+
 def test_a_call_that_nobody_has_heard_of(engine, backlog):
     engine.llm.collective_rpc(engine.zero_cache)
 

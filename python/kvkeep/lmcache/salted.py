@@ -18,7 +18,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
-from ..vllm.barrier import Barrier
+from ..vllm.barrier import Barrier, before_cache_loss
 from ..vllm.identity import model_keyspace, require_causal, shard_keyspace
 from ..vllm.lora import ServerAdapters
 from ..vllm.names import describe_medium
@@ -74,6 +74,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         worker = find_caller("WorkerBase")
         worker.kvkeep_shard = shard
         setattr(worker, _FINISH_METHOD, self._finish_copies)
+        before_cache_loss(worker, self._finish_copies)
         super().register_kv_caches(kv_caches)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
@@ -89,7 +90,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._clock.stop(request)
         return super().request_finished(request, block_ids)
 
-    def _finish_copies(self, last_step: int) -> None:
+    def _finish_copies(self, last_step: int | None = None) -> None:
         """Returns once LMCache has copied what earlier steps gave it out of the KV cache."""
         self.worker_adapter.handle_preemptions(need_flush_before_forward=True)
 

@@ -27,6 +27,18 @@ def require_causal(model: torch.nn.Module) -> None:
             raise Unsupported(f"{name} is not causal, so its state depends on later tokens")
 
 
+def require_sound_attention(backend: Any) -> None:
+    """SGLang's torch backend writes a sliding-window layer at the window pool's slots, and reads at the full pool's."""
+    for part in backend, getattr(backend, "prefill_backend", None), getattr(backend, "decode_backend", None):
+        read = getattr(part, "_run_sdpa_forward_extend", None)
+        is_sglangs_own = getattr(read, "__module__", "").endswith(".torch_native_backend")
+        if is_sglangs_own and getattr(part, "use_sliding_window_kv_pool", False):
+            raise Unsupported(
+                "the torch_native attention backend computes wrong state for sliding-window models. "
+                "Use another backend, or --disable-hybrid-swa-memory"
+            )
+
+
 def describe_arguments(arguments: dict[str, Any], *, has_draft: bool) -> Facts:
     facts = Facts(HARMLESS, _ENGINE)
     # Guesses that come from no model leave no state of their own.

@@ -23,7 +23,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import intercept
 from ..adapter.tensors import digest_tensors
-from .identity import describe_rank, require_causal
+from .identity import describe_rank, require_causal, require_sound_attention
 
 #: The messages that are known to leave the weights alone. After any other, the weights are hashed again.
 _HARMLESS = {
@@ -73,6 +73,7 @@ class Server:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
         require_causal(scheduler.tp_worker.model_runner.model)
+        require_sound_attention(scheduler.tp_worker.model_runner.attn_backend)
         self._scheduler = scheduler
         self._on_reset = on_reset
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)

@@ -3,6 +3,8 @@
 Within steps, a transfer's blocks are safe because it holds a reference to them. Everything else that the engine does to
 a worker's memory, such as sleeping or lending it to a weight update, is a call to that worker. So every call waits for
 the transfers first, unless it is known to leave the KV cache alone. A call that a new release adds is safe by default.
+
+A program that holds a worker can also call it directly. `before_cache_loss` covers the calls that unmap memory.
 """
 
 from __future__ import annotations
@@ -21,6 +23,17 @@ _CALLS_THAT_LEAVE_BLOCKS_ALONE = {*HARMLESS_CALLS, "add_lora", "remove_lora", "p
 def finish_method(settings: Settings) -> str:
     """The name under which vLLM's worker has `Worker.finish`. It differs for each child of a `MultiConnector`."""
     return f"kvkeep_finish_{Keyspace().narrow(masters=settings.masters, tenant=settings.tenant)}"
+
+
+def before_cache_loss(worker: Any, prepare: Callable[[], None]) -> None:
+    """The worker's side. Calls `prepare` before the worker gives up its KV cache's contents, whoever asks it to."""
+
+    def prepared(call: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        prepare()
+        return call(*args, **kwargs)
+
+    for method in "sleep", "discard":
+        intercept(worker, method, prepared)
 
 
 class Barrier:

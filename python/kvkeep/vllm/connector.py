@@ -115,7 +115,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self._worker.register(kv_caches)
 
     def unregister_kv_caches(self) -> None:
-        """A program that holds the worker can put it to sleep without the engine."""
+        """vLLM 0.36 calls this before it takes the KV cache away."""
         self._worker.finish()
 
     def bind_connector_metadata(self, connector_metadata: Plan) -> None:

@@ -77,6 +77,8 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     #: By rank, if they have changed: the digest of each LoRA adapter in memory, or None where it is unknown.
     adapters: dict[int, dict[int, str | None]] = field(default_factory=dict)
     loads: list[Measurement] = field(default_factory=list)
+    #: With an inspection: the KV cache has lost its contents since the last one, as in a sleep.
+    has_lost_cache: bool = False
 
     def aggregate(self, other: Report) -> Report:
         return Report(
@@ -84,6 +86,7 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
             self.inspections + other.inspections,
             self.adapters | other.adapters,
             self.loads + other.loads,
+            self.has_lost_cache or other.has_lost_cache,
         )
 
 

@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace
@@ -93,6 +93,13 @@ class Provenance:
         tracked.may_save &= not any(self._media.is_ambiguous(medium.identifier) for medium in tracked.names.media)
         return tracked.may_save
 
+    def cache_lost(self, requests: Iterable[Tracked]) -> None:
+        """Unless vLLM has emptied its cache since it was last used, it goes on serving blocks whose state is gone."""
+        if self._prefix_cache:
+            self._prefix_cache.spoil("model")
+            for tracked in requests:
+                tracked.may_save &= not tracked.is_admitted
+
     def prefix_cache_cleared(self) -> None:
         self._prefix_cache.clear()
         self._has_warned = False
@@ -105,7 +112,8 @@ class Provenance:
         if not self._has_warned:
             self._has_warned = True
             log.warning(
-                "kvkeep: vLLM's own prefix cache may hold the state of earlier weights or an earlier adapter. "
+                "kvkeep: vLLM's own prefix cache may hold the state of earlier weights or an earlier adapter, "
+                "or blocks that a sleep has emptied. "
                 "Requests that hit it are not saved until it is reset"
             )
 

@@ -165,6 +165,8 @@ class Scheduler:
             for tracked in self._tracked.values():
                 if (lora := tracked.request.lora_request) and tracked.is_admitted and self._adapters.is_held(lora):
                     self._provenance.runs_with(tracked, tracked.keyspace, self._adapters.held_digest(lora))
+        if report.has_lost_cache:
+            self._provenance.cache_lost(self._tracked.values())
         if report.inspections:
             self._note_inspections(report)
 

@@ -21,7 +21,7 @@ from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
-from .barrier import finish_method
+from .barrier import before_cache_loss, finish_method
 from .engine import layer_specs
 from .groups import CHUNK_TOKENS
 from .identity import shard_keyspace
@@ -55,8 +55,11 @@ class Worker:
         self._failed_blocks: set[int] = set()
         self._report = Report()
         self._finished_to_step = 0
+        #: The KV cache has lost its contents, and the scheduler, which may still trust them, has yet to be told.
+        self._has_lost_cache = False
         if self._worker is not None:
             setattr(self._worker, finish_method(settings), self.finish)
+            before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
         self._shard = shard_keyspace(self._config, self._cache, tensors, self._rank)
@@ -86,11 +89,13 @@ class Worker:
         if plan.inspect:
             block_bytes = {number: pages.page_bytes for number, pages in self._pages.items()}
             self._report.inspections.append(Inspection(self._rank, self._shard, block_bytes, *self._weights.inspect()))
+            self._report.has_lost_cache |= self._has_lost_cache
+            self._has_lost_cache = False
         for request_id, load in plan.loads.items():
             self._loads[request_id] = load, self._start(load.keyspace, load.transfers or [], load.timeout, saving=False)
         self._planned_saves = plan.saves
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
-        if plan.number <= self._finished_to_step:
+        if plan.number <= self._finished_to_step or self._has_lost_cache:
             self._drop_planned_saves()
         plan.loads, plan.saves, plan.inspect = {}, {}, False
 
@@ -145,6 +150,10 @@ class Worker:
         self._save_threads.shutdown()
         self._mover.close()
         self._store.close()
+
+    def _lose_cache(self) -> None:
+        self.finish()
+        self._has_lost_cache = True
 
     def _drop_planned_saves(self) -> None:
         saves, self._planned_saves = self._planned_saves, {}
