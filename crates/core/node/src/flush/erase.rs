@@ -1,11 +1,11 @@
 //! Erasing purged tenants' bytes.
 //!
 //! The index does not say whose bytes lie in free space, so all of it is zeroed: a cursor walks the disk, drops each
-//! purged copy that it meets, and hands the gaps between the others to the flushes. It waits for a write in its way,
-//! which may be given up half done. Purged tenants' earlier grants are refused from the start, since a write under one
-//! would put purged bytes back behind the cursor.
+//! purged copy that it meets, and hands the gaps between the others to the flushes. A write in its way may be given up
+//! half done, so it comes back to that range later. Purged tenants' earlier grants are refused from the start, since a
+//! write under one would put purged bytes back behind the cursor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::NodeMessage, probe};
 
@@ -25,8 +25,8 @@ pub(crate) struct Eraser {
 struct Walk {
     below: ExtentGeneration,
     purges: BTreeMap<TenantId, ExtentGeneration>,
-    /// All before this is erased, durably.
-    cursor: u64,
+    /// What is still to do, apart from the gaps of the step under way.
+    left: VecDeque<Extent>,
 }
 
 /// The gaps that one flush zeroes. Until it ends they are pinned, so no new write lands under it.
@@ -34,7 +34,6 @@ struct Walk {
 pub(crate) struct Step {
     pub gaps: Vec<Extent>,
     below: ExtentGeneration,
-    end: u64,
     pin: u64,
 }
 
@@ -55,62 +54,74 @@ impl Node {
         if below == self.eraser.done_below {
             self.send(NodeMessage::Erased(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
-            let cursor = self.geometry().data.offset;
-            self.eraser.walk = Some(Walk { below, purges, cursor });
+            self.eraser.walk = Some(Walk { below, purges, left: [self.geometry().data].into() });
         }
     }
 
-    /// Whether a write under way, or disk I/O for a copy that has been dropped, touches this range.
-    fn is_busy(&self, range: Extent) -> bool {
-        let is_writing = |generation| self.copies.get(generation).is_some_and(|held| held.stage != Stage::Durable);
-        let mut stale_io = self.pins.values().filter(|access| self.held(access).is_none());
-        self.copies.overlapping(&[range]).into_iter().any(is_writing)
-            || stale_io.any(|access| access.extents.iter().any(|extent| extent.overlaps(range)))
+    /// Where it ends, if a write under way, or disk I/O for a copy that has been dropped, covers this offset.
+    fn busy_until(&self, offset: u64) -> Option<u64> {
+        let is_writing = |entry: &Entry| self.copies.get(entry.generation).is_some_and(|it| it.stage != Stage::Durable);
+        let write = self.copies.next_from(offset).filter(|(_, entry)| is_writing(entry)).map(|(extent, _)| extent);
+        let stale_io = self.pins.values().filter(|access| self.held(access).is_none());
+        let mut busy = write.into_iter().chain(stale_io.flat_map(|access| access.extents.iter().copied()));
+        busy.find(|extent| (extent.offset..extent.end()).contains(&offset)).map(|extent| extent.end())
+    }
+
+    /// Where the free space that begins at this offset meets a copy or some I/O.
+    fn free_until(&self, offset: u64) -> u64 {
+        let pinned = self.pins.values().flat_map(|access| access.extents.iter().copied());
+        let next_copy = self.copies.next_from(offset).map(|(extent, _)| extent);
+        pinned.chain(next_copy).map(|extent| extent.offset).filter(|&start| start > offset).fold(u64::MAX, u64::min)
     }
 
     pub(crate) fn can_erase(&self) -> bool {
-        self.eraser.walk.as_ref().is_some_and(|walk| !self.is_busy(Extent { offset: walk.cursor, length: 1 }))
+        let Some(Walk { left, .. }) = &self.eraser.walk else { return false };
+        // With nothing left, one flush has yet to succeed.
+        left.is_empty() || left.iter().any(|range| self.busy_until(range.offset).is_none_or(|end| end < range.end()))
     }
 
     pub(crate) fn begin_erasing(&mut self) -> Option<Step> {
-        let walk = self.eraser.walk.take()?;
-        let limit = self.geometry().data.end();
-        let (mut at, mut gaps, mut bytes) = (walk.cursor, Vec::new(), 0);
+        let mut walk = self.eraser.walk.take()?;
+        let (mut gaps, mut passed_over) = (Vec::new(), Vec::new());
+        let mut bytes_allowed = BYTES_PER_STEP;
         for _ in 0..COPIES_PER_STEP {
-            if at == limit || bytes == BYTES_PER_STEP || self.is_busy(Extent { offset: at, length: 1 }) {
-                break;
-            }
-            match self.copies.next_from(at) {
-                Some((extent, entry)) if extent.offset <= at => {
-                    if is_purged(&walk.purges, entry) {
-                        self.release(entry.generation);
-                    } else {
-                        at = extent.end();
-                    }
+            let Some(range) = walk.left.pop_front_if(|_| bytes_allowed > 0) else { break };
+            let at = range.offset;
+            let up_to = |end: u64| Extent { offset: at, length: end.min(range.end()) - at };
+            let done = if let Some(end) = self.busy_until(at) {
+                passed_over.push(up_to(end));
+                up_to(end)
+            } else if let Some((extent, entry)) = self.copies.next_from(at).filter(|(extent, _)| extent.offset <= at) {
+                if is_purged(&walk.purges, entry) {
+                    self.release(entry.generation);
+                    up_to(at)
+                } else {
+                    up_to(extent.end())
                 }
-                next => {
-                    let pinned = self.pins.values().flat_map(|access| access.extents.iter());
-                    let starts = pinned.map(|extent| extent.offset).filter(|&start| start > at);
-                    let end = starts.chain(next.map(|(extent, _)| extent.offset)).fold(limit, u64::min);
-                    let length = (end - at).min(BYTES_PER_STEP - bytes);
-                    gaps.push(Extent { offset: at, length });
-                    (at, bytes) = (at + length, bytes + length);
-                }
+            } else {
+                let gap = up_to(self.free_until(at).min(at + bytes_allowed));
+                bytes_allowed -= gap.length;
+                gaps.push(gap);
+                gap
+            };
+            if done.end() < range.end() {
+                walk.left.push_front(Extent { offset: done.end(), length: range.end() - done.end() });
             }
         }
+        walk.left.extend(passed_over);
         let (pin, below) = (self.next_serial(), walk.below);
         let extents = gaps.as_slice().into();
         self.pins.insert(pin, Access { generation: ExtentGeneration(0), serial: pin, extents, writes: false });
         self.eraser.walk = Some(walk);
-        Some(Step { gaps, below, end: at, pin })
+        Some(Step { gaps, below, pin })
     }
 
     pub(crate) fn finish_erasing(&mut self, step: Step, succeeded: bool) {
         self.pins.remove(&step.pin);
-        let limit = self.geometry().data.end();
-        let Some(walk) = self.eraser.walk.as_mut().filter(|walk| succeeded && walk.below == step.below) else { return };
-        walk.cursor = step.end;
-        if step.end == limit {
+        let Some(walk) = self.eraser.walk.as_mut().filter(|walk| walk.below == step.below) else { return };
+        if !succeeded {
+            walk.left.extend(step.gaps);
+        } else if walk.left.is_empty() {
             probe::reached("node: erased its free space");
             self.eraser = Eraser { walk: None, done_below: step.below };
             self.send(NodeMessage::Erased(step.below));

@@ -191,3 +191,30 @@ fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
     assert_eq!(rig.write(&late), Err(Refusal::Fenced));
     assert_eq!(rig.write(&bystanders), Ok(()));
 }
+
+#[test]
+fn an_erasure_passes_over_writes_under_way_and_comes_back_for_those_that_are_given_up() {
+    let mut rig = Rig::open(1 << 20);
+    let is_zero = |rig: &Rig, write: &Write| {
+        let extent = write.grant.extents[0];
+        rig.disk.image()[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0)
+    };
+    let removed = [0, 1, 2].map(|block| rig.put(block, 100));
+    rig.order(NodeOrder::Release(Generations(removed.iter().map(|write| write.grant.generation).collect())));
+    let (given_up, finished) = (rig.grant(0, 100), rig.grant(1, 100));
+    let (stalled_writer, mut writer) = (rig.begin(&given_up).unwrap(), rig.begin(&finished).unwrap());
+
+    let below = given_up.grant.generation;
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)] });
+    rig.flush();
+    assert_eq!(removed.each_ref().map(|write| is_zero(&rig, write)), [false, false, true]);
+    rig.write_chunk(&mut writer, &finished, 0).unwrap();
+    rig.node.finish_write(writer).unwrap();
+    rig.flush();
+    assert_eq!(rig.sent(), []);
+
+    rig.node.abort_write(stalled_writer);
+    rig.flush();
+    assert_eq!((rig.sent(), rig.get(&finished)), (vec![NodeMessage::Erased(below)], Ok(())));
+    assert!(is_zero(&rig, &given_up));
+}
