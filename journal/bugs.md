@@ -1,4 +1,64 @@
 
+## A disk called itself erased and held purged bytes
+
+- **Symptom:** a purge finished, and the tenant's bytes were still in a disk file.
+- **Found by** the simulator, in one seed of 100,000.
+- **Cause:** index slots are cleared lazily, so after a kill an old entry can cover a later write, and the eraser passes over every
+  entry. The report named it, but its release was best effort and died with the primary, whose successor found the report logged.
+- **Fix:** a report is logged only after the node has answered a ping behind its last release. That costs a round trip for each 2,048
+  unknown copies. Verifying every body in the eraser was not built: it would read the whole disk for each purge.
+- **Guarded by** `a_disk_opens_only_once_its_node_has_dropped_the_copies_that_have_no_record`.
+
+## Other tenants' writes held up a purge
+
+- **Symptom:** a disk was still not erased 6 s after the faults had stopped.
+- **Found by** the simulator, twice. The first fix was taken for the whole kind, and the second seed came 7,000 seeds later.
+- **Cause:** the primary waited until every earlier grant of any tenant had ended, which is up to a minute. Then the eraser waited
+  for each write in its way, in turn.
+- **Fix:** the node refuses the purged tenant's earlier grants itself. The eraser passes over writes and comes back. One frozen writer
+  still holds up the end of a purge until its deadline, since its range may hold purged bytes.
+- **Guarded by** `a_purge_waits_for_no_grant_and_costs_other_tenants_none`, and the node's two tests named `an_erasure_…`.
+
+## A clone neither served nor stopped
+
+- **Symptom:** after a `recover`, one of two copies of a disk asked to mount for ever.
+- **Found by** the simulator.
+- **Cause:** its mount generation came from the history that was given up, and was above the holder's. So it took each refusal for a stale one.
+- **Fix:** a refusal from a later epoch than the node's fence is never stale. The node contends as a new instance does.
+- **Guarded by** `an_instance_whose_mount_a_recovery_gave_up_contends_with_the_holder`.
+
+## A put was busy with itself
+
+- **Symptom:** `BUSY`, with no other put of the key.
+- **Found by** the simulator, as seed 60136 at 7aad444. The next commit reshuffled the seeds and hid it.
+- **Cause:** a put that starts over aborts its last try and reserves again. Through a standby the abort may be lost, or dropped as overtaken.
+- **Fix:** the reserve names the tries that it replaces.
+- **Guarded by** `a_put_whose_abort_was_lost_is_not_busy_with_its_own_earlier_try`.
+
+## Puts that gave up emptied the disks
+
+- **Symptom:** after a failover on an overloaded machine, 6,262 of 20,000 objects were left.
+- **Wrong guess:** the record limit and the policy's thread. Then that waiting puts alone did it: bounding their claims left the story at 0 objects.
+- **Cause:** while few disks are writable, all puts go to those. Each waiting put and each grant evicted, and then timed out. In a story
+  with one writable disk at a time, 0 of 3,000 objects stayed. The original run was not repeated, so this is the likely cause and not a proven one.
+- **Fix:** waiting puts and writes under way get half of a disk between them. A quarter would let one frozen writer stop a small cluster's puts.
+- **Guarded by** `puts_that_wait_for_room_and_give_up_do_not_empty_the_few_disks_that_are_open`.
+
+## One tenant's word evicted another's objects
+
+- **Symptom:** a client that said it could not reach the empty disks made the full ones evict, for its own puts and for everybody's.
+- **Fix:** the room counts until a second tenant agrees, or no other has objects. Meanwhile that tenant's puts evict only its own.
+  Declining them all was not built: one wrong `--advertise` would then stop a cluster's saves while its second tenant was idle.
+- **Guarded by** `a_tenant_that_says_it_cannot_reach_the_empty_disk_evicts_only_its_own_objects`.
+
+## A drive that read only its superblocks never failed
+
+- **Symptom:** its keys stayed `UNAVAILABLE` and could not be saved again. So did one bad copy on a disk that nobody else read.
+- **Cause:** the trial read tried only the superblocks, and a strike needed a client's good read of another copy.
+- **Fix:** the trial also reads stored bodies, and its success counts as that good read. If none of those it samples can be read, the drive
+  has failed, also when they are one small object on one bad sector.
+- **Guarded by** `a_drive_that_reads_its_superblocks_and_no_body_has_failed_and_loses_nothing` and `a_bad_sector_loses_its_copy_though_nothing_else_is_read`.
+
 ## A promotion forgot which blocks were hot
 
 - **Symptom:** 100 blocks read eight times each were all evicted by a scan just after the primary was killed.

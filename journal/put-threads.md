@@ -115,9 +115,6 @@ and on each disk's state, which lies in five tables.
 3. Find what holds lone puts to 69,000 while the core thread is a third idle. The benchmark's 20 connections share their threads and a
    lock with the lookups, and the machine was full, so it may be the benchmark.
 4. Freeze pages for a snapshot a few disks at a time. No turn of the core thread reached 50 ms in this run, and shorter ones are not logged.
-5. Explain why `descriptors_and_threads_stay_bounded` once fell to 6,262 of its 20,000 objects after a failover, on an overloaded machine.
-   Orders for victims can't pile up, and a story tests that. Puts that wait for room are not counted against the limit on reservations, so they
-   may have emptied the few disks that were open. It was not reproduced.
 
 ## Wrong guesses
 

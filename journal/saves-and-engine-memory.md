@@ -39,8 +39,10 @@ before they free host pages, or fail. transformers' `save` blocks, and keeps ref
 
 ## What is left
 
-A program that holds vLLM's worker or allocator can unmap memory without a call through the engine. With 0.36 a direct
-`worker.sleep()` is still covered, by `unregister_kv_caches`. With 0.32 it is not.
+A program that holds vLLM's worker can call `sleep` or `discard` without the engine, so both are wrapped on the worker too. Waiting for
+the saves is only half of that: vLLM's prefix cache goes on serving the emptied blocks, and what is computed on them would be saved.
+So the worker drops its saves until it has told the scheduler, which then distrusts the prefix cache until it is reset. Our LMCache
+connector has only the wait. A program that unmaps memory through the allocator itself is not seen.
 
 `tests/engines/test_vllm_memory.py` holds saves back until the engine waits for them, so no timing decides it. A CPU worker
 ignores `sleep`, and the test zeroes the cache in its place.

@@ -27,3 +27,7 @@ landing on a live record, long before anyone reads it.
 - The broken mount fence was at first caught by a lost object, and we took that as proof of a sharp test. It was caught only
   through a real bug, extent generations that started again at each remount. The simulator passed thousands of seeds with
   that bug, since puts that are refused break no promise. A process test found it. The oracle now checks that grants rise.
+- When a restarted node's copies waited a minute behind its earlier process's, we made a death end its transfers at their nodes
+  within 1.5 s, even after a power cut. That hid no fault, but it mended the wrong thing. The simulated scheduler knew a peer by its host,
+  where a real one knows it by its session, and each copy has its own. Now it does too. After a power cut nothing is closed, and the
+  peer's writes hang until their deadlines.
