@@ -2,7 +2,7 @@
 # One node on drives of known speeds, beside saves, a slow drive and slow workers. Takes root, fio, and 8 GB of memory.
 # The drives are loop devices over files in memory, which a control group slows down.
 #
-#   benchmarks/drives.sh [roofline] [saves] [slow-drive] [slow-workers] [crowd] [speed] [wide]
+#   benchmarks/drives.sh [roofline] [saves] [slow-drive] [stalled-drive] [slow-workers] [crowd] [speed] [wide]
 #
 # FILE_SYSTEMS lists any of ext4, xfs and raw. KVKEEP names the program. CONGESTION_CONTROL replaces the host's.
 set -euo pipefail
@@ -94,6 +94,15 @@ slow-drive() {
     stress slow-drive --disk-size 1GiB --prefixes 256 --blocks 1 --block-size 4MiB --rate 100
 }
 
+# The first drive reads nothing for one second in every three.
+stalled-drive() {
+    make_drives "$1" 4 1024
+    (while sleep 2 && [[ ! -e $work/ended ]]; do limit read 4096 && sleep 1 && limit read 100000000000; done) &
+    stress slow-drive --disk-size 1GiB --prefixes 256 --blocks 1 --block-size 4MiB --rate 100 || local failed=1
+    touch "$work/ended" && wait && rm "$work/ended"
+    return "${failed:-0}"
+}
+
 slow-workers() {
     for count in ${SLOW_CLIENTS:-16 1000}; do
         make_drives "$1" 1 2048
@@ -124,7 +133,7 @@ wide() {
     print_raw_rates
 }
 
-(($#)) || set -- saves slow-drive slow-workers crowd speed wide
+(($#)) || set -- roofline saves slow-drive stalled-drive slow-workers crowd speed wide
 for scenario; do
     for file_system in ${FILE_SYSTEMS:-ext4}; do
         echo "== $scenario, $file_system"

@@ -1,6 +1,6 @@
 //! What the client knows of each node: how fast it has been, and whether it is there at all.
 //!
-//! A node with transfers says something at every tick, however busy it is, so silence means that it or the way to it is
+//! A node with transfers says something at least every other tick, however busy it is, so silence means that it or the way to it is
 //! dead. Silence is counted in ticks, not read off a clock, so a client that was itself paused blames no one.
 //!
 //! Those messages are short, and a path with a wrong MTU drops only large packets. So a node whose transfers wait is also

@@ -53,10 +53,10 @@ fn fits(expected: Duration, time_left: Duration) -> bool {
 }
 
 /// In chunks. Slow peers only sit on what is read for them, so among many each gets the least: a thousand hold 600 MB.
-fn read_ahead(pace: Pace, turns_taken: usize) -> u32 {
+fn read_ahead(pace: Pace, moving_flows: usize) -> u32 {
     match pace {
         Pace::Fast => 16,
-        _ if turns_taken <= FIRST_TURNS => 8,
+        _ if moving_flows < FIRST_TURNS => 8,
         _ => 2,
     }
 }
@@ -264,6 +264,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         tenant.queues[flow.queue as usize].withdraw(drive, peer, flow);
         tenant.transfers -= flow.transfers();
         self.drives[drive].transfers -= flow.transfers();
+        self.drives[drive].moving_flows -= usize::from(flow.running_bytes > 0);
 
         let result = change(flow);
         if flow.transfers() == 0 {
@@ -273,6 +274,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         tenant.queues[flow.queue as usize].enter(drive, peer, flow);
         tenant.transfers += flow.transfers();
         self.drives[drive].transfers += flow.transfers();
+        self.drives[drive].moving_flows += usize::from(flow.running_bytes > 0);
         match (had_turn, flow.has_turn()) {
             (false, true) => _ = self.with_turn.insert(name.clone()),
             (true, false) => _ = self.with_turn.remove(name),
@@ -320,7 +322,7 @@ impl<P: Ord + Clone> Scheduler<P> {
             company.on_drive += 1;
             company.on_link += 1;
         }
-        let read_ahead = read_ahead(flow.pace, company.on_drive);
+        let read_ahead = read_ahead(flow.pace, self.drives[drive].moving_flows);
         self.change(&name, |flow| flow.start(now, id, company));
         self.decisions.push(Decision::Start(name.0, id, due, read_ahead));
     }

@@ -80,7 +80,7 @@ pub enum FromNode {
     /// A write is durable, or any transfer is refused.
     Ended(TransferId, WriteReply),
     /// Sent at each [`TRANSFER_TICK`](crate::limits::TRANSFER_TICK) while the session has transfers, so that its client
-    /// can tell a busy node from a dead one.
+    /// can tell a busy node from a dead one. While all of them wait for their turns, it is sent at every other tick.
     Alive {
         /// Whether any bytes have come from the client since the last tick.
         has_heard: bool,

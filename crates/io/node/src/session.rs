@@ -64,6 +64,9 @@ struct State {
     /// The lanes below this one may carry chunks.
     width: u8,
     last_busy: Instant,
+    /// How many transfers have started and not ended.
+    running: usize,
+    said_alive_last_tick: bool,
 }
 
 impl State {
@@ -113,6 +116,8 @@ impl Session {
             lanes: BTreeMap::new(),
             width: 1,
             last_busy: Instant::now(),
+            running: 0,
+            said_alive_last_tick: false,
         };
         Self {
             shared,
@@ -240,6 +245,7 @@ impl Session {
         };
         match mem::replace(stage, started) {
             Stage::WaitingRead(source) => {
+                state.running += 1;
                 let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
                 state
                     .sending
@@ -249,6 +255,7 @@ impl Session {
                 state.wake(lanes);
             }
             Stage::WaitingWrite(write) => {
+                state.running += 1;
                 drop(state);
                 self.give_credit(id, &write, span_for(read_ahead));
             }
@@ -290,6 +297,7 @@ impl Session {
     pub fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<(Line, bool)> {
         let mut state = self.state();
         let Transfer { line: line @ (drive, direction), began, stage } = state.transfers.remove(&id)?;
+        state.running -= usize::from(matches!(stage, Stage::Read { .. } | Stage::Write(_)));
         let mut is_whole = false;
         if let Stage::Read { due, unsent } = stage {
             state.sending.get_mut(&drive).and_then(|reads| reads.remove(&(due, id)));
@@ -369,7 +377,10 @@ impl Session {
             return now - state.last_busy;
         }
         state.last_busy = now;
-        if state.unsent.is_empty() {
+        // Thousands may only be waiting for their turns, and a packet to each at every tick would take a fifth of the node's CPU.
+        let may_skip = state.running == 0 && state.said_alive_last_tick;
+        state.said_alive_last_tick = state.unsent.is_empty() && !may_skip;
+        if state.said_alive_last_tick {
             self.say(state, FromNode::Alive { has_heard: self.heard.swap(false, Relaxed) });
         }
         Duration::ZERO

@@ -20,6 +20,8 @@ pub(super) struct Drive {
     last_behind: Option<Time>,
     /// Those that are running or waiting.
     pub transfers: usize,
+    /// The flows that have a transfer running, whether or not they have kept their turns.
+    pub moving_flows: usize,
     /// When a fast peer last showed that the drive and the link had room, unless one has been late since.
     last_quick: Option<Time>,
     /// The highest rate of any peer that was not quick, in bytes a second, since there were last no transfers.

@@ -33,6 +33,8 @@ struct Link {
     drives: u64,
     /// It reads nothing, and the scheduler hears so at the next tick.
     stalled_drive: Option<usize>,
+    /// The chunks that each peer was last told to read ahead.
+    read_ahead: BTreeMap<Peer, u32>,
 }
 
 struct Call {
@@ -73,6 +75,7 @@ impl Link {
             shared_link: None,
             drives,
             stalled_drive: None,
+            read_ahead: BTreeMap::new(),
         }
     }
 
@@ -100,7 +103,8 @@ impl Link {
     fn step(&mut self) {
         for decision in self.scheduler.take_decisions() {
             match decision {
-                Decision::Start(peer, id, due, _) => {
+                Decision::Start(peer, id, due, read_ahead) => {
+                    self.read_ahead.insert(peer, read_ahead);
                     self.running.entry(peer).or_default().insert((due, id), self.calls[(id.0 / BLOCKS) as usize].block);
                 }
                 Decision::Refuse(peer, id) => {
@@ -349,6 +353,18 @@ fn frozen_peers_hold_up_their_own_tenant_only_briefly() {
     assert_eq!(link.calls[8].arrived, BLOCKS);
     link.run(60_000);
     assert_eq!(link.scheduler.transfers(), 0);
+}
+
+#[test]
+fn little_is_read_ahead_for_slow_peers_that_start_as_others_lose_their_turns() {
+    let mut link = Link::new(1000 * MB);
+    for peer in (0..200).map(|peer| (1, peer)) {
+        link.peer_rates.insert(peer, 0);
+        link.load(peer, 2 * MB, 60_000);
+    }
+    link.run(20_000);
+    assert_eq!(link.read_ahead.len(), 200);
+    assert!(link.read_ahead.values().sum::<u32>() <= 3 * 200);
 }
 
 #[test]
