@@ -185,10 +185,13 @@ impl Nodes {
         self.nodes.get(address).map_or(Duration::ZERO, |node| node.quiet_for)
     }
 
+    pub fn has_transfers(&self, address: &Address) -> bool {
+        self.nodes.get(address).is_some_and(|node| node.transfers > 0)
+    }
+
     /// Whether it did. A peer may also lend a disk, and so be in use as a node.
     pub fn forget_if_idle(&mut self, address: &Address) -> bool {
-        let has_transfers = self.nodes.get(address).is_some_and(|node| node.transfers > 0);
-        let is_idle = !has_transfers && !self.unreachable.contains_key(address);
+        let is_idle = !self.has_transfers(address) && !self.unreachable.contains_key(address);
         if is_idle {
             self.nodes.remove(address);
         }

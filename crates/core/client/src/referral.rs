@@ -49,10 +49,22 @@ impl Referral {
 
     /// The untried peer that should be quickest, with how long a read should wait there.
     fn best_peer(&self, cx: &Context) -> Option<(usize, Duration)> {
-        let usable = self.untried.iter().enumerate().filter(|(_, peer)| cx.peers.is_usable(peer));
+        let usable = self
+            .untried
+            .iter()
+            .enumerate()
+            .filter(|(_, peer)| cx.peers.is_usable(peer) && !self.has_its_share(cx, peer));
         let waits = usable.map(|(place, peer)| (place, peer, cx.transfers.nodes.backlog(cx.now, peer)));
         let best = waits.min_by_key(|(_, peer, wait)| (wait.as_millis() / TIE_MILLIS, !cx.peers.has_session(peer)));
         best.map(|(place, _, wait)| (place, wait))
+    }
+
+    /// Whether a peer would take twice as long as the node, for what this client has asked of it already. One peer may hold
+    /// a whole prefix, which must not come through its one link while the nodes of the stripe have room.
+    fn has_its_share(&self, cx: &Context, peer: &Address) -> bool {
+        let nodes = &cx.transfers.nodes;
+        let at_node = nodes.expected(&self.node, self.identity.size).max(nodes.backlog(cx.now, &self.node));
+        nodes.has_transfers(peer) && nodes.expected(peer, self.identity.size) > 2 * at_node
     }
 
     /// Starts a read from the next peer. If there is none, the caller goes back to the node.

@@ -142,6 +142,20 @@ fn a_read_leaves_a_peer_whose_queue_is_longer_than_the_nodes() {
 }
 
 #[test]
+fn one_peer_that_holds_a_whole_prefix_gets_only_a_share_of_it() {
+    let mut stage = Stage::new();
+    stage.get(&[MIB; 64], true);
+    stage.answer(Reply::Found((0..64).map(|block| hit(block, MIB, &[block % 4])).collect()));
+    for job in std::mem::take(&mut stage.running) {
+        stage.machine.referred(stage.now, job.begin.id, Backlog { micros: 0, own_micros: 0 }, vec![peer(1)]);
+        stage.collect();
+    }
+    let at_peer = stage.running.iter().filter(|job| job.node == Some(peer(1))).count();
+    assert_eq!(stage.running.len(), 64);
+    assert!((13..=24).contains(&at_peer), "{at_peer}");
+}
+
+#[test]
 fn a_held_location_and_a_call_with_little_time_are_not_referred() {
     let mut stage = Stage::new();
     let call = stage.start(Call::Locate { key: keys(1)[0] });
