@@ -23,6 +23,7 @@ pub struct Caller<'a> {
     pub client: Client,
     tenant: &'a str,
     run: &'a str,
+    large_one_in: u8,
     recorder: &'a Recorder,
     /// Full of the marker between calls.
     buffers: Vec<Vec<u8>>,
@@ -35,15 +36,17 @@ pub struct Located {
     end: Micros,
 }
 
-/// Mostly a few pages, and one in 24 up to several chunks: 27 KB on average. Every version of a key has this size.
-fn size(key: usize) -> usize {
+/// A few pages, or for one key in so many, up to several chunks. Every version of a key has this size.
+fn size(key: usize, large_one_in: u8) -> usize {
     let draw = u128::from_be_bytes(KeyDigest::of(TenantId::default(), &key.to_le_bytes()).0);
-    body::legal_size((draw >> 64) as usize % if draw.is_multiple_of(24) { LARGEST - SLACK } else { 16 << 10 })
+    body::legal_size(
+        (draw >> 64) as usize % if draw.is_multiple_of(large_one_in.into()) { LARGEST - SLACK } else { 16 << 10 },
+    )
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(client: Client, tenant: &'a str, run: &'a str, recorder: &'a Recorder) -> Self {
-        Self { client, tenant, run, recorder, buffers: vec![vec![MARKER; LARGEST + SLACK]; CHAIN] }
+    pub fn new(client: Client, tenant: &'a str, run: &'a str, large_one_in: u8, recorder: &'a Recorder) -> Self {
+        Self { client, tenant, run, large_one_in, recorder, buffers: vec![vec![MARKER; LARGEST + SLACK]; CHAIN] }
     }
 
     pub fn set_timeout(&mut self, timeout: Duration) {
@@ -63,7 +66,8 @@ impl<'a> Caller<'a> {
         let id = self.recorder.ids(keys.len());
         let labels: Vec<_> = keys.clone().map(|key| self.label(key)).collect();
         let bodies = keys.clone().zip(&labels).zip(id..);
-        let bodies: Vec<_> = bodies.map(|((key, label), version)| body::make(label, version, size(key))).collect();
+        let bodies: Vec<_> =
+            bodies.map(|((key, label), version)| body::make(label, version, size(key, self.large_one_in))).collect();
         let ttl = (ttl_s > 0).then(|| Duration::from_secs(ttl_s.into()));
         let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() });
         self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s })?;
@@ -112,7 +116,8 @@ impl<'a> Caller<'a> {
         self.check_buffers(keys.clone())?;
         let sinks = keys.clone().zip(&mut self.buffers).map(|(key, buffer)| {
             // In two slices, as engines keep a block.
-            let (head, tail) = buffer[..size(key) + slack].split_at_mut(size(key) / 3);
+            let (head, tail) =
+                buffer[..size(key, self.large_one_in) + slack].split_at_mut(size(key, self.large_one_in) / 3);
             Sink::scatter([head, tail])
         });
         let operation = match call {
@@ -153,14 +158,14 @@ impl<'a> Caller<'a> {
 
     pub fn read_into(&mut self, &Located { key, ref location, begin, end }: &Located) -> Result<()> {
         self.check_buffers(key..key + 1)?;
-        let answer = self.client.read_into(location, &mut self.buffers[0][..size(key) + SLACK])?;
+        let answer = self.client.read_into(location, &mut self.buffers[0][..size(key, self.large_one_in) + SLACK])?;
         let homes = location.copies.iter().map(|copy| copy.namespace).collect();
         let found = vec![Found { homes, ..self.inspect(0, key, answer.status.into()) }];
         self.recorder.record(&Event::Read { begin, end, call: Call::ReadInto, found })
     }
 
     fn inspect(&mut self, slot: usize, key: usize, status: Status) -> Found {
-        let (label, size) = (self.label(key), size(key));
+        let (label, size) = (self.label(key), size(key, self.large_one_in));
         let buffer = &mut self.buffers[slot][..size + SLACK];
         let contents = body::inspect(&label, size, buffer);
         buffer.fill(MARKER);
@@ -169,7 +174,7 @@ impl<'a> Caller<'a> {
 
     fn check_buffers(&mut self, keys: Range<usize>) -> Result<()> {
         for (key, buffer) in keys.zip(&mut self.buffers) {
-            if !is_blank(&buffer[..size(key) + SLACK]) {
+            if !is_blank(&buffer[..size(key, self.large_one_in) + SLACK]) {
                 self.recorder.record(&Event::Touched { at: now() })?;
                 buffer.fill(MARKER);
             }

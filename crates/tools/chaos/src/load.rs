@@ -36,9 +36,12 @@ pub struct Args {
     pub name: String,
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "acme,globex")]
     pub tenants: Vec<String>,
-    /// For each tenant. They average 27 KB.
+    /// For each tenant. By default they average 27 KB.
     #[arg(long, value_name = "COUNT", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(4..))]
     pub keys: u32,
+    /// One key in so many has up to 900 KiB, and the others up to 16.
+    #[arg(long, value_name = "COUNT", default_value_t = 24, value_parser = clap::value_parser!(u8).range(1..))]
+    pub large_one_in: u8,
     /// For each tenant.
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     pub threads: u8,
@@ -82,7 +85,9 @@ pub fn run(args: &Args) -> Result<()> {
     let clients: Vec<_> = (0..args.tenants.len()).map(|tenant| connect(args, tenant)).collect::<Result<_>>()?;
     let admin = args.dumps.then(|| args.connect.admin()).transpose()?;
     let recorder = Recorder::create(&args.out, args.evicting)?;
-    let caller = |tenant: usize| Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, &recorder);
+    let caller = |tenant: usize| {
+        Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, args.large_one_in, &recorder)
+    };
     let mut seeds = SmallRng::seed_from_u64(args.seed.unwrap_or_else(now));
     let chains = args.keys as usize / CHAIN;
     let tenants = (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads));

@@ -85,8 +85,9 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
     let mut spec = Spec { masters: args.masters.into(), disk_size, scratch: args.dir.clone(), ..Spec::default() };
     if args.peers {
-        spec.node_args.push("--bandwidth=1MB".into());
-        load_args.extend(["--usual-timeout=1s", "--local-cache-size=6MiB"].map(Into::into));
+        spec.node_args.push("--bandwidth=4MB".into());
+        load_args
+            .extend(["--usual-timeout=1s", "--local-cache-size=6MiB", "--large-one-in=1", "--keys=48"].map(Into::into));
     }
     let mut stage = Stage::start(spec, seed, args.faketime.as_deref(), &load_args)?;
     let admin = stage.cluster.admin()?;
