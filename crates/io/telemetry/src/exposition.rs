@@ -41,6 +41,7 @@ const HELP: &[(&str, &str)] = &[
     ("node_objects", "Copies on the disk."),
     ("node_read_bytes_total", "Bytes of bodies sent."),
     ("node_read_seconds", "From a read's request to its last byte."),
+    ("node_referrals_total", "Reads that were answered with the addresses of peers."),
     ("node_refusals_total", "Reads and writes refused, by reason."),
     ("node_transfers", "Reads and writes under way."),
     ("node_write_seconds", "From a write's request until it is durable."),
