@@ -58,9 +58,10 @@ pub struct CrowdArgs {
     json: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Step {
-    load: f64,
+    /// As a worker's --steps takes it.
+    load: String,
     fault: Option<Fault>,
 }
 
@@ -77,7 +78,8 @@ fn step(text: &str) -> Result<Step, &'static str> {
         Some((load, "freeze")) => (load, Some(Fault::Freeze)),
         Some(_) => return Err("a step's fault is kill or freeze"),
     };
-    Ok(Step { load: remote::load_factor(load)?, fault })
+    load.parse::<crate::Step>()?;
+    Ok(Step { load: load.into(), fault })
 }
 
 pub fn run(args: CrowdArgs) -> Result<()> {
@@ -144,7 +146,7 @@ fn start(args: &CrowdArgs) -> Result<Fleet> {
 }
 
 fn traffic_flags(args: &CrowdArgs, workers: usize, start_at: u64) -> String {
-    let steps = Vec::from_iter(args.steps.iter().map(|step| step.load.to_string())).join(",");
+    let steps = Vec::from_iter(args.steps.iter().map(|step| step.load.as_str())).join(",");
     let clients = args.clients / workers;
     let gets = PEAK_GETS / workers as f64;
     let puts = PEAK_PUTS / workers as f64;

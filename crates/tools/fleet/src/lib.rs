@@ -9,6 +9,7 @@ mod ledger;
 mod phases;
 mod remote;
 mod report;
+mod steps;
 mod tally;
 mod traffic;
 mod worker;
@@ -21,8 +22,9 @@ use clap::{
 };
 pub use fleet::{Findings, Fleet, Shape, disk_bytes};
 use kvkeep_units::{parse_duration, parse_size};
+pub use steps::{Step, Steps};
 pub use tally::{Kind, Tally};
-pub use traffic::{Steps, Stream, Traffic};
+pub use traffic::{Stream, Traffic};
 pub use worker::Worker;
 
 use crate::{

@@ -14,7 +14,7 @@ use kvkeep_protocol::Address;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
 
-use crate::{Kind, Steps, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
+use crate::{Kind, Step, Steps, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
 
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]
@@ -50,8 +50,9 @@ pub struct LoadArgs {
     #[arg(long, value_parser = parse_duration)]
     duration: Option<Duration>,
     /// Offer each of these multiples of the rates in turn, for --duration each, and give figures for each.
-    #[arg(long, value_name = "FACTOR,...", value_delimiter = ',', value_parser = load_factor, requires = "duration")]
-    steps: Vec<f64>,
+    /// FACTOR/SHARE gives one step its own --lone.
+    #[arg(long, value_name = "FACTOR,...", value_delimiter = ',', requires = "duration")]
+    steps: Vec<Step>,
     /// Begin the traffic at this Unix time, so that the workers' seconds line up.
     #[arg(long, value_name = "SECONDS", requires = "duration")]
     start_at: Option<u32>,
@@ -104,10 +105,6 @@ pub struct MergeArgs {
 const SUMS: [&str; 4] = ["filled_keys", "fill_keys_per_s", "verified_keys", "lost"];
 const LATEST_START_S: u64 = 86_400;
 
-pub fn load_factor(text: &str) -> Result<f64, &'static str> {
-    text.parse().ok().filter(|factor| (1e-4..=100.0).contains(factor)).ok_or("a step is from 0.0001 to 100")
-}
-
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
     ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
@@ -139,14 +136,13 @@ pub fn load(args: LoadArgs) -> Result<()> {
         let has_keys = worker.ledger.lock().pick(u64::MAX, 0.0).is_some();
         ensure!(has_keys || args.gets + args.lookups == 0.0, "there is nothing to read yet: pass --fill");
         let rates = [(Kind::Get, args.gets), (Kind::Put, args.puts), (Kind::Lookup, args.lookups)];
-        let split =
-            |(kind, rate)| [Stream::lone(kind, rate * args.lone), Stream::prefixes(kind, rate * (1.0 - args.lone))];
+        let split = |(kind, rate)| [Stream::lone(kind, rate), Stream::prefixes(kind, rate)];
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
         streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
         let step_s = duration.as_secs();
         ensure!(args.steps.is_empty() || duration == Duration::from_secs(step_s.max(1)), "steps last whole seconds");
-        let mut offer = |duration, steps: &[f64]| {
-            worker.steps = Steps { factors: steps.to_vec(), each: duration };
+        let mut offer = |duration, steps: &[Step]| {
+            worker.steps = Steps { steps: steps.to_vec(), each: duration, lone: Some(args.lone) };
             let duration = duration * steps.len().max(1) as u32;
             let offered = worker.offer_for(&streams, duration);
             worker.ledger.lock().write(&args.ledger).and(offered)
@@ -158,7 +154,6 @@ pub fn load(args: LoadArgs) -> Result<()> {
             sleep(at.duration_since(SystemTime::now()).context("the clients were not ready by --start-at")?);
         }
         tally = offer(duration, &args.steps)?;
-        tally.step_s = if args.steps.is_empty() { 0 } else { step_s as usize };
         tally.wrong_bytes += warmup.map_or(0, |warmup| warmup.wrong_bytes);
     }
     if args.verify {

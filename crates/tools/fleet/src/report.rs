@@ -6,6 +6,8 @@ use serde_json::{Map, Value};
 
 use crate::{Kind, Tally, tally::Keys};
 
+const KINDS: [(Kind, &str); 3] = [(Kind::Lookup, "lookup"), (Kind::Get, "get"), (Kind::Put, "put")];
+
 /// Prints each figure as it comes: on standard output, or on standard error when that is kept for the JSON line.
 pub struct Report {
     json: bool,
@@ -39,7 +41,7 @@ impl Report {
 
     /// The figures of each kind of request in the tally, under names that begin with `name`.
     pub fn traffic(&mut self, name: &str, tally: &Tally) -> io::Result<()> {
-        for (kind, label) in [(Kind::Lookup, "lookup"), (Kind::Get, "get"), (Kind::Put, "put")] {
+        for (kind, label) in KINDS {
             let (outcomes, key) = (tally.of(kind), |figure: &str| format!("{name}{label}_{figure}"));
             if outcomes.seconds.is_empty() {
                 continue;
@@ -74,6 +76,11 @@ impl Report {
             self.measured(&key("puts_per_s"), puts.done() as f64 / tally.step_s as f64)?;
             self.measured(&key("on_time_share"), gets.on_time_share())?;
             self.measured(&key("worst_second"), seconds(Kind::Get).map(Keys::on_time_share).fold(1.0, f64::min))?;
+            for (kind, label) in KINDS {
+                let Some(latencies) = tally.of(kind).micros_by_step.get(&step) else { continue };
+                self.measured(&key(&format!("{label}_p50_ms")), latencies.quantile_ms(0.5))?;
+                self.measured(&key(&format!("{label}_p99_ms")), latencies.quantile_ms(0.99))?;
+            }
         }
         Ok(())
     }

@@ -32,8 +32,33 @@ pub struct Outcomes {
     /// Keys that were hit, missed or saved only after the traffic had stopped. In an overload that is seconds of work.
     #[serde(default)]
     after_stop: u64,
-    /// How many requests took each number of microseconds, to two digits, whatever their answer.
-    micros: BTreeMap<u64, u64>,
+    micros: Latencies,
+    #[serde(default)]
+    pub micros_by_step: BTreeMap<usize, Latencies>,
+}
+
+/// How many requests took each number of microseconds, to two digits, whatever their answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Latencies(BTreeMap<u64, u64>);
+
+impl Latencies {
+    pub fn quantile_ms(&self, quantile: f64) -> f64 {
+        let (rank, mut seen) = (quantile * self.0.values().sum::<u64>() as f64, 0);
+        let reaches = |(_, count): &(_, &u64)| {
+            seen += *count;
+            seen as f64 >= rank
+        };
+        self.0.iter().find(reaches).map_or(0.0, |(&micros, _)| micros as f64 / 1e3)
+    }
+
+    fn record(&mut self, took: Duration) {
+        let micros = took.as_micros().max(10) as u64;
+        *self.0.entry(micros.next_multiple_of(10u64.pow(micros.ilog10() - 1))).or_default() += 1;
+    }
+
+    fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&micros, count)| *self.0.entry(micros).or_default() += count);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,12 +104,7 @@ impl Outcomes {
     }
 
     pub fn took_ms(&self, quantile: f64) -> f64 {
-        let (rank, mut seen) = (quantile * self.micros.values().sum::<u64>() as f64, 0);
-        let reaches = |(_, count): &(_, &u64)| {
-            seen += *count;
-            seen as f64 >= rank
-        };
-        self.micros.iter().find(reaches).map_or(0.0, |(&micros, _)| micros as f64 / 1e3)
+        self.micros.quantile_ms(quantile)
     }
 
     fn count(&mut self, second: usize, keys: Keys) {
@@ -96,8 +116,17 @@ impl Outcomes {
 }
 
 impl Tally {
+    pub fn of_steps(step_s: usize) -> Self {
+        Self { step_s, ..Self::default() }
+    }
+
     pub fn of(&self, kind: Kind) -> &Outcomes {
-        static NONE: Outcomes = Outcomes { seconds: Vec::new(), after_stop: 0, micros: BTreeMap::new() };
+        static NONE: Outcomes = Outcomes {
+            seconds: Vec::new(),
+            after_stop: 0,
+            micros: Latencies(BTreeMap::new()),
+            micros_by_step: BTreeMap::new(),
+        };
         self.kinds.get(&kind).unwrap_or(&NONE)
     }
 
@@ -113,8 +142,11 @@ impl Tally {
     }
 
     pub fn record(&mut self, kind: Kind, second: usize, took: Duration, keys: Keys) {
-        let (outcomes, micros) = (self.kinds.entry(kind).or_default(), took.as_micros().max(10) as u64);
-        *outcomes.micros.entry(micros.next_multiple_of(10u64.pow(micros.ilog10() - 1))).or_default() += 1;
+        let outcomes = self.kinds.entry(kind).or_default();
+        outcomes.micros.record(took);
+        if let Some(step) = second.checked_div(self.step_s) {
+            outcomes.micros_by_step.entry(step).or_default().record(took);
+        }
         outcomes.count(second, keys);
     }
 
@@ -136,7 +168,10 @@ impl Tally {
             let ours = self.kinds.entry(kind).or_default();
             ours.after_stop += theirs.after_stop;
             theirs.seconds.iter().enumerate().for_each(|(second, &keys)| ours.count(second, keys));
-            theirs.micros.iter().for_each(|(&micros, count)| *ours.micros.entry(micros).or_default() += count);
+            ours.micros.add(&theirs.micros);
+            for (&step, latencies) in &theirs.micros_by_step {
+                ours.micros_by_step.entry(step).or_default().add(latencies);
+            }
         }
     }
 }

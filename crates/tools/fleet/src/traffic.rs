@@ -15,13 +15,15 @@ use kvkeep_cluster::MARKER;
 use parking_lot::Mutex;
 
 use crate::{
-    Worker,
+    Steps, Worker,
     ledger::{self, BODY_BYTES, Key, Ledger, PREFIX},
     tally::{Keys, Kind, ON_TIME, Tally},
 };
 
-/// How long a thread with nothing due sleeps. It counts in every latency.
+/// How long a thread sleeps while it waits for requests to end.
 const NAP: Duration = Duration::from_micros(100);
+/// A thread notices a stop this soon.
+const LONGEST_SLEEP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Stream {
@@ -54,20 +56,6 @@ impl Stream {
 
     fn blocks(self) -> usize {
         if self.lone { 1 } else { PREFIX }
-    }
-}
-
-/// Factors on every open-loop rate, each for the same length of time. With none, the rates hold as they are.
-#[derive(Clone, Debug, Default)]
-pub struct Steps {
-    pub factors: Vec<f64>,
-    pub each: Duration,
-}
-
-impl Steps {
-    fn factor(&self, since_start: Duration) -> f64 {
-        let step = since_start.div_duration_f64(self.each) as usize;
-        self.factors.get(step).or(self.factors.last()).copied().unwrap_or(1.0)
     }
 }
 
@@ -107,7 +95,7 @@ impl Traffic {
             puts_left: AtomicI64::new(puts.try_into().unwrap_or(i64::MAX)),
             began: Instant::now(),
             stop: AtomicBool::new(false),
-            tallies: (0..count).map(|_| Mutex::default()).collect(),
+            tallies: (0..count).map(|_| Mutex::new(Tally::of_steps(worker.steps.seconds_each()))).collect(),
             error: Mutex::new(None),
         });
         let spawn = |thread| {
@@ -168,17 +156,18 @@ struct Call {
 impl Shared {
     /// One thread's share of every stream. What was due before the stop is still sent, or counted as failed.
     fn offer(self: Arc<Self>, thread: usize) {
-        let gap = |stream: Stream, keys_per_s: f64| {
-            let mean_s = (stream.blocks() * self.tallies.len()) as f64 / keys_per_s;
-            Duration::from_secs_f64((-mean_s * (1.0 - rand::random::<f64>()).ln()).min(1e6))
+        let after = |due: Instant, stream: Stream, keys_per_s: f64| {
+            let requests_per_s = keys_per_s / (stream.blocks() * self.tallies.len()) as f64;
+            self.began + self.steps.next_request(due - self.began, requests_per_s, stream.lone)
         };
-        let first = |(stream, _): &(Stream, _)| match stream.pace {
-            Pace::KeysPerSecond(rate) if thread > 0 || rate == 0.0 => {
-                self.began + gap(*stream, rate * self.steps.factor(Duration::ZERO))
+        let first = |&(stream, _): &(Stream, _)| match stream.pace {
+            Pace::KeysPerSecond(rate) if thread > 0 || rate * self.steps.factor(0, stream.lone) == 0.0 => {
+                after(self.began, stream, rate)
             }
             // Each stream begins with a request, so that however short a phase is, it has figures.
             _ => self.began,
         };
+        let is_open_loop = self.streams.iter().all(|(stream, _)| matches!(stream.pace, Pace::KeysPerSecond(_)));
         let (mut next, mut stopped): (Vec<_>, _) = (self.streams.iter().map(first).collect(), None);
         loop {
             let now = stopped.unwrap_or_else(Instant::now);
@@ -188,7 +177,7 @@ impl Shared {
                 let (due, skew) = match stream.pace {
                     Pace::KeysPerSecond(rate) if next[at] <= now => {
                         let due = next[at];
-                        next[at] += gap(*stream, rate * self.steps.factor(due - self.began));
+                        next[at] = after(due, *stream, rate);
                         (due, 2)
                     }
                     Pace::InFlight(most) if stopped.is_none() && in_flight.load(Relaxed) < most => (now, 1),
@@ -199,6 +188,10 @@ impl Shared {
             }
             match (is_idle, stopped) {
                 (true, Some(_)) => return,
+                (true, None) if is_open_loop => {
+                    let wake_at = next.iter().copied().fold(now + LONGEST_SLEEP, Instant::min);
+                    thread::sleep(wake_at.saturating_duration_since(Instant::now()));
+                }
                 (true, None) => thread::sleep(NAP),
                 _ => {}
             }
