@@ -39,6 +39,11 @@ impl Prefix {
     pub fn is_empty(&self) -> bool {
         self.locations.is_empty()
     }
+
+    /// Where each of those blocks is, head first.
+    pub fn locations(&self) -> &[Location] {
+        &self.locations
+    }
 }
 
 /// What the caller wants to know of the objects that a call identifies.

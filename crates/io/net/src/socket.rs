@@ -80,10 +80,16 @@ async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
     if let Ok(numeric) = address.as_str().parse() {
         return Ok(vec![numeric]);
     }
+    let (name_sender, name) = oneshot::channel::<Address>();
     let (sender, resolved) = oneshot::channel();
-    let name = address.clone();
-    let look_up = move || drop(sender.send(name.as_str().to_socket_addrs().map(Vec::from_iter)));
-    thread::Builder::new().name("kvkeep-resolve".into()).spawn(look_up)?;
+    let look_up = move || {
+        if let Ok(name) = name.blocking_recv() {
+            drop(sender.send(name.as_str().to_socket_addrs().map(Vec::from_iter)));
+        }
+    };
+    // Dropping the handle detaches the thread, and glibc can crash if the thread ends at that moment. So it gets its work after.
+    drop(thread::Builder::new().name("kvkeep-resolve".into()).spawn(look_up)?);
+    drop(name_sender.send(address.clone()));
     resolved.await.map_err(io::Error::other)?
 }
 

@@ -19,7 +19,7 @@ pub struct Ledger {
     /// For each save, a bit for each block that was acknowledged and has not been found missing since.
     pub stored: Vec<u32>,
     /// The saves of whole prefixes, in the order that they were acknowledged.
-    prefixes: Vec<u32>,
+    pub prefixes: Vec<u32>,
 }
 
 pub fn key(worker: u32, save: u32, depth: usize) -> Key {

@@ -56,7 +56,7 @@ pub struct LoadArgs {
     /// Begin the traffic at this Unix time, so that the workers' seconds line up.
     #[arg(long, value_name = "SECONDS", requires = "duration")]
     start_at: Option<u32>,
-    /// First offer the same traffic for this long, uncounted, so that the clients have connected to the nodes.
+    /// First connect every client to the nodes, and offer the same traffic for this long, uncounted.
     #[arg(long, value_parser = parse_duration, requires = "duration")]
     warmup: Option<Duration>,
     /// Keys a second to read.
@@ -139,6 +139,9 @@ pub fn load(args: LoadArgs) -> Result<()> {
         let split = |(kind, rate)| [Stream::lone(kind, rate), Stream::prefixes(kind, rate)];
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
         streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
+        if args.warmup.is_some() {
+            worker.connect_to_nodes()?;
+        }
         let step_s = duration.as_secs();
         ensure!(args.steps.is_empty() || duration == Duration::from_secs(step_s.max(1)), "steps last whole seconds");
         let mut offer = |duration, steps: &[Step]| {

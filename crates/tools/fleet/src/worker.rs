@@ -1,6 +1,7 @@
 //! Some real clients in one process, and the ledger of what they have saved.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     thread::sleep,
     time::{Duration, Instant},
@@ -11,6 +12,7 @@ use kvkeep::{Client, Config, Operation, Status};
 use kvkeep_cluster::{MARKER, PATIENCE, interrupted};
 use kvkeep_host::open_file_limit;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
 use crate::{
@@ -21,6 +23,9 @@ use crate::{
 
 /// Saves that one call checks.
 const CHECKED_SAVES: usize = 32;
+/// Enough to find nearly all of 400 nodes.
+const SAMPLED_PREFIXES: usize = 256;
+const DIALS_AT_ONCE: usize = 16;
 /// A client's own descriptors, beside one for each master and node.
 const DESCRIPTORS: usize = 9;
 
@@ -85,6 +90,28 @@ impl Worker {
             ensure!(answers[0].status == Status::Miss, "no primary answered within {PATIENCE:?}");
             Ok(())
         })
+    }
+
+    /// Has every client read one block from each node that holds this worker's newest prefixes. A fleet's clients have long
+    /// been connected, and hundreds on one machine can't all dial every node in their first seconds of traffic.
+    pub fn connect_to_nodes(&self) -> Result<()> {
+        let Ledger { worker, prefixes, .. } = &*self.ledger.lock();
+        let mut key_on_node = BTreeMap::new();
+        for &save in prefixes.iter().rev().take(SAMPLED_PREFIXES) {
+            let keys = Vec::from_iter((0..PREFIX).map(|depth| ledger::key(*worker, save, depth)));
+            let found = self.clients[0].run(Operation::locate_prefix(&keys))?.prefix;
+            for (location, key) in found.locations().iter().zip(keys) {
+                key_on_node.entry(location.copies[0].address.clone()).or_insert(key);
+            }
+        }
+        let mut keys = Vec::from_iter(key_on_node.into_values());
+        for client in &self.clients {
+            keys.shuffle(&mut rand::rng());
+            for keys in keys.chunks(DIALS_AT_ONCE) {
+                client.run(Operation::get_many_into(keys, vec![vec![MARKER; BODY_BYTES]; keys.len()]))?.answers?;
+            }
+        }
+        Ok(())
     }
 
     pub fn offer(&self, streams: &[Stream]) -> Traffic {
