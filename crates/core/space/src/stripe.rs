@@ -9,9 +9,13 @@ use kvkeep_protocol::probe;
 /// About the length at which a prefix reaches its full width. Most prompts are shorter, and need less.
 const WIDENING_BLOCKS: usize = 16;
 
-/// How many nodes a long prefix lies on.
-pub fn stripe_width(node_count: usize) -> usize {
-    node_count.isqrt().max(2)
+/// Asking one more node costs a load about what moving this much does. Tiny blocks would only multiply its packets.
+const LEAST_RUN_BYTES: u64 = 64 << 10;
+
+/// How many nodes a long prefix lies on, if its blocks take so much of a disk.
+pub fn stripe_width(node_count: usize, footprint: u64) -> usize {
+    let runs = footprint.saturating_mul(WIDENING_BLOCKS as u64) / LEAST_RUN_BYTES;
+    (node_count.isqrt() as u64).min(runs).max(2) as usize
 }
 
 /// A prefix, as far as it has been placed.
@@ -34,8 +38,8 @@ pub enum Next<'a, Node> {
 
 impl<Node: Copy + PartialEq> Stripe<Node> {
     /// `earlier` gives the nodes of the prefix's blocks so far, from its last backwards. Only a few are looked at.
-    pub fn new(node_count: usize, earlier: impl Iterator<Item = Node>) -> Self {
-        let mut stripe = Self { nodes: Vec::new(), width: stripe_width(node_count), blocks: 0 };
+    pub fn new(width: usize, earlier: impl Iterator<Item = Node>) -> Self {
+        let mut stripe = Self { nodes: Vec::new(), width, blocks: 0 };
         for node in earlier.take(stripe.width * stripe.first_run()) {
             stripe.blocks += 1;
             if stripe.nodes.len() < stripe.width && !stripe.nodes.contains(&node) {

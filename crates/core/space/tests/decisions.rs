@@ -1,6 +1,6 @@
 //! When to evict, and where to write.
 
-use kvkeep_space::{Headroom, Next, Stripe, Turns, is_full, outgrows, weight};
+use kvkeep_space::{Headroom, Next, Stripe, Turns, is_full, outgrows, stripe_width, weight};
 use rand::{SeedableRng, rngs::SmallRng};
 
 #[test]
@@ -47,7 +47,7 @@ fn a_disk_that_was_passed_over_earns_no_burst() {
 fn stripe(node_count: usize, blocks: usize, turn: usize) -> String {
     let mut nodes = Vec::new();
     while nodes.len() < blocks {
-        let mut stripe = Stripe::new(node_count, nodes.iter().rev().copied());
+        let mut stripe = Stripe::new(stripe_width(node_count, 2 << 20), nodes.iter().rev().copied());
         for _ in 0..turn {
             let node = match stripe.next() {
                 Next::On(node) => node,
@@ -67,4 +67,9 @@ fn a_prefix_widens_to_the_root_of_the_nodes_however_it_is_saved() {
         assert_eq!(stripe(16, 24, turn), "AAAABBBBCCCCDDDDABCDABCD");
         assert_eq!(stripe(400, 24, turn), "ABCDEFGHIJKLMNOPQRSTABCD");
     }
+}
+
+#[test]
+fn a_prefix_of_tiny_blocks_keeps_to_few_nodes() {
+    assert_eq!([4, 16, 80, 2048].map(|kib| stripe_width(400, kib << 10)), [2, 4, 20, 20]);
 }

@@ -150,7 +150,7 @@ impl Cache {
         let parent = hits.last().map(|hit| hit.slot).filter(|&parent| !self.policy.is_shared(parent));
         let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
         let earlier = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk));
-        let mut stripe = Stripe::new(self.disks.len(), earlier);
+        let mut stripe = Stripe::new(kvkeep_space::stripe_width(self.disks.len(), u64::MAX), earlier);
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {

@@ -44,10 +44,11 @@ impl Primary {
     /// A guess at the disk of each block, with its footprint.
     fn likely_grants(&self, cx: &Context, group: &[Asked]) -> Vec<(NamespaceNumber, u64)> {
         let mut in_turn = self.placement.next_in_turn(group[0].tenant);
-        let width = kvkeep_space::stripe_width(self.placement.node_count());
         let mut grants = Vec::new();
         for asked in group {
             let Request::Reserve(Reserve { objects, own_disk, .. }) = &asked.request else { continue };
+            let footprint = objects.first().map_or(0, |head| head.footprint);
+            let width = kvkeep_space::stripe_width(self.placement.node_count(), footprint);
             // Each block of a new prefix goes to the next disk of its stripe.
             let homes: SmallVec<[_; 32]> = match own_disk {
                 Some(id) => cx.catalog.namespace_number(*id).into_iter().collect(),

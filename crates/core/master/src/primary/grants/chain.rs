@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{KeyDigest, TenantId, objects::Wanted};
-use kvkeep_space::{Stripe, outgrows};
+use kvkeep_space::{Stripe, outgrows, stripe_width};
 
 use crate::{
     context::Context,
@@ -45,7 +45,7 @@ impl Chain {
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
         if head.link.is_none() {
-            return Self { stripe: Stripe::new(placement.node_count(), std::iter::empty()), bytes: None };
+            return Self { stripe: Stripe::new(1, std::iter::empty()), bytes: None };
         }
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
 
@@ -56,9 +56,10 @@ impl Chain {
                 || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
         });
         let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, _)| placement.node_of(disk));
-        let mut chain = Self { stripe: Stripe::new(placement.node_count(), earlier), bytes: None };
-
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
+        let width = stripe_width(placement.node_count(), largest.unwrap_or(0));
+        let mut chain = Self { stripe: Stripe::new(width, earlier), bytes: None };
+
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         if outgrows_cache(cx.catalog, tenant, at_most * copies) {
             // The ancestors that can be found stand for the rest.
