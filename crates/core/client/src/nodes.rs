@@ -24,6 +24,11 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
 /// [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// Of the nodes that can't be reached, this many are tried at a time. A client that is short of CPU finds hundreds silent,
+/// and a dial and a large ping for each, every second, would keep it so.
+const MAX_PROBES: usize = 8;
+/// The least time between two reports of those nodes to the primary.
+const REPORT_GAP: Duration = Duration::from_millis(100);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// What one lane is expected to carry, in bytes a second, which is under half of what a core can. More lanes than a
 /// node's rate needs would only overflow the queues on its link, and a lane that carries more earns another.
@@ -64,6 +69,8 @@ pub(crate) struct Nodes {
     /// The disks of nodes that can't be reached, and when each was last wanted.
     unreachable: BTreeMap<Address, (BTreeSet<NamespaceId>, Time)>,
     probe_at: Time,
+    /// The soonest that a change may bring the next probe.
+    next_report: Time,
     /// The masters were last told of some.
     has_reported: bool,
 }
@@ -233,7 +240,7 @@ impl Nodes {
                 node.ping_ignored_for = None;
                 node.is_silent = false;
                 if self.unreachable.remove(address).is_some() {
-                    self.probe_at = Time::default();
+                    self.probe_at = self.next_report;
                 }
             }
             _ => {}
@@ -259,7 +266,7 @@ impl Nodes {
         let (disks, wanted_at) = self.unreachable.entry(address.clone()).or_default();
         *wanted_at = now;
         if disks.insert(disk) {
-            self.probe_at = Time::default();
+            self.probe_at = self.next_report;
         }
     }
 
@@ -281,15 +288,16 @@ impl Nodes {
     pub fn probe(&mut self, now: Time) -> Vec<(Address, Action)> {
         self.unreachable.retain(|_, (_, wanted_at)| now - *wanted_at < FORGET_AFTER);
         self.probe_at = now + PROBE_PERIOD;
+        self.next_report = now + REPORT_GAP;
         self.has_reported = !self.unreachable.is_empty();
         let mut actions = Vec::new();
-        for address in self.unreachable.keys() {
+        let mut turns = Vec::from_iter(self.unreachable.keys().map(|address| (self.nodes[address].next_ping, address)));
+        let under_way = turns.extract_if(.., |(next_ping, _)| *next_ping > now).count();
+        turns.sort_unstable();
+        for (_, address) in turns.into_iter().take(MAX_PROBES.saturating_sub(under_way)) {
             let node = self.nodes.get_mut(address).expect("a transfer to it began");
-            if now >= node.next_ping {
-                let is_stuck = node.has_session && node.ping_ignored_for.is_some();
-                actions
-                    .push((address.clone(), if is_stuck { node.redial(now, Failure::Silent) } else { node.ping(now) }));
-            }
+            let is_stuck = node.has_session && node.ping_ignored_for.is_some();
+            actions.push((address.clone(), if is_stuck { node.redial(now, Failure::Silent) } else { node.ping(now) }));
         }
         actions
     }

@@ -249,6 +249,10 @@ impl Transfers {
         if self.tick_at.is_none_or(|at| at > now) {
             return;
         }
+        if self.all.is_empty() {
+            self.tick_at = None;
+            return;
+        }
         for transfer in self.all.values() {
             if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
                 self.nodes.has_waited(node, now - running.since);

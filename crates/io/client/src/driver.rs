@@ -256,8 +256,8 @@ impl Driver {
                 Some(at) if at > now => self.alarm_moved.wait_timeout(state, at - now).unwrap().0,
                 Some(_) => {
                     state.check_own_disk();
-                    let State { machine, sessions, .. } = &mut *state;
-                    for session in sessions.all() {
+                    let State { machine, transfers, .. } = &mut *state;
+                    for session in transfers.values().filter_map(|(_, session)| session.as_ref()) {
                         if let Some(sign) = session.take_sign() {
                             machine.heard(&session.node, sign);
                         }

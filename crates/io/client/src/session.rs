@@ -117,6 +117,10 @@ impl Session {
     /// Nothing is sent until [`Self::flush`].
     pub fn begin(&self, transfer: Arc<Transfer>, begin: Begin) {
         let mut state = self.state();
+        if state.transfers.is_empty() {
+            // Nobody takes an idle session's signs, and they say nothing of this transfer.
+            self.take_sign();
+        }
         state.transfers.insert(transfer.id, transfer);
         state.unsent.push(ToNode::Begin(begin));
     }

@@ -24,10 +24,6 @@ impl Sessions {
         Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, last_number: random, to_dial: Vec::new() }
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Arc<Session>> {
-        self.open.values().map(|(session, _)| session)
-    }
-
     pub fn get(&self, node: &Address) -> Option<&Arc<Session>> {
         self.open.get(node).map(|(session, _)| session)
     }

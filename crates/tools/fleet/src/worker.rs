@@ -24,7 +24,7 @@ use crate::{
 /// Saves that one call checks.
 const CHECKED_SAVES: usize = 32;
 /// Enough to find nearly all of 400 nodes.
-const SAMPLED_PREFIXES: usize = 256;
+const SAMPLED_BLOCKS: usize = 4096;
 const DIALS_AT_ONCE: usize = 16;
 /// A client's own descriptors, beside one for each master and node.
 const DESCRIPTORS: usize = 9;
@@ -97,11 +97,12 @@ impl Worker {
     pub fn connect_to_nodes(&self) -> Result<()> {
         let Ledger { worker, prefixes, .. } = &*self.ledger.lock();
         let mut key_on_node = BTreeMap::new();
-        for &save in prefixes.iter().rev().take(SAMPLED_PREFIXES) {
-            let keys = Vec::from_iter((0..PREFIX).map(|depth| ledger::key(*worker, save, depth)));
-            let found = self.clients[0].run(Operation::locate_prefix(&keys))?.prefix;
+        let any_block = |&save: &u32| ledger::key(*worker, save, rand::random_range(0..PREFIX));
+        let sample = Vec::from_iter(prefixes.iter().rev().cycle().take(SAMPLED_BLOCKS).map(any_block));
+        for keys in sample.chunks(256) {
+            let found = self.clients[0].run(Operation::locate_prefix(keys))?.prefix;
             for (location, key) in found.locations().iter().zip(keys) {
-                key_on_node.entry(location.copies[0].address.clone()).or_insert(key);
+                key_on_node.entry(location.copies[0].address.clone()).or_insert(*key);
             }
         }
         let mut keys = Vec::from_iter(key_on_node.into_values());

@@ -94,6 +94,21 @@ fn a_node_that_is_alive_but_answers_no_ping_is_reported_however_many_sessions_op
 }
 
 #[test]
+fn a_client_that_can_reach_no_node_tries_a_few_at_a_time_and_all_in_turn() {
+    let mut stage = Stage::new();
+    for number in 0..40 {
+        load(&mut stage, &[number]);
+        stage.machine.disconnected(stage.now, &node(number), false);
+        stage.machine.cancel_all(stage.now);
+        stage.collect();
+    }
+    stage.wait_ms(500);
+    assert_eq!(stage.pinged.len(), 8);
+    stage.wait_ms(4000);
+    assert_eq!((stage.pinged.len(), std::collections::BTreeSet::from_iter(&stage.pinged).len()), (40, 40));
+}
+
+#[test]
 fn a_client_that_was_itself_paused_blames_nobody() {
     let mut stage = Stage::new();
     let call = load(&mut stage, &[1]);
