@@ -59,14 +59,14 @@ impl Machine {
     /// Object ids come from `seed`, so no two clients may share one.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
         let mut random = blake3::Hasher::new_keyed(&seed).finalize_xof();
-        let mut salt = [0; 8];
+        let mut salt = [0; 32];
         random.fill(&mut salt);
         let cx = Context {
             peers: Default::default(),
             matches: Default::default(),
             tally: Default::default(),
             now: Time::default(),
-            masters: Masters::new(u64::from_le_bytes(salt)),
+            masters: Masters::new(salt),
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,

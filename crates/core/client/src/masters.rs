@@ -15,7 +15,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    ConnectionId, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
+    Address, ConnectionId, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     control::{Announce, PrimaryFinder},
     limits::{MAX_BATCH, REQUEST_WINDOW},
     objects::{Reply, Request, Reserved},
@@ -24,7 +24,7 @@ use kvkeep_protocol::{
 
 use self::{
     lookups::Lookups,
-    pace::{Conditions, Pace},
+    pace::{Pace, Urgency},
     route::{DIRECT_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
 };
 use crate::{
@@ -34,8 +34,6 @@ use crate::{
 
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
-/// Longer than for lookups, which so get more of a full link. Each client still saves something this often.
-const LONGEST_REST: Duration = Duration::from_secs(2);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
 /// The two queues.
 const OTHERS: usize = 0;
@@ -43,18 +41,17 @@ const NEW_PUTS: usize = 1;
 
 #[derive(Default)]
 pub(crate) struct Masters {
-    /// Random, so that clients spread evenly over the standbys.
-    salt: u64,
+    /// Random, so that clients spread evenly over the masters.
+    salt: [u8; 32],
     finder: PrimaryFinder,
     route: Option<Route>,
     /// No standby is used for a while, since one has been slow to relay.
     direct_until: Option<Time>,
     /// When each relayed sending should have been answered.
     relayed: BTreeSet<(Time, RequestId)>,
-    conditions: Conditions,
-    lookups: Lookups,
-    /// Of reserves.
     pace: Pace,
+    lookups: Lookups,
+    puts_rest_until: Time,
     /// By the id that the call knows, which is never sent.
     asks: BTreeMap<RequestId, Ask>,
     /// From the id of each sending that may still be answered to its ask.
@@ -111,7 +108,7 @@ pub(crate) struct Answered {
 }
 
 impl Masters {
-    pub fn new(salt: u64) -> Self {
+    pub fn new(salt: [u8; 32]) -> Self {
         Self { salt, ..Self::default() }
     }
 
@@ -134,21 +131,19 @@ impl Masters {
         self.follow_primary(now, connection, out);
     }
 
-    /// The masters in the order that this client prefers them. A primary that is not crowded comes first, and otherwise last.
+    /// The masters in the order that this client prefers them. That is its own random order, which no failover changes,
+    /// except that a primary that is not crowded comes first.
     fn preference(&self) -> Vec<ConnectionId> {
-        let primary = self.finder.primary().map(|(primary, _)| primary);
-        let (primary, mut standbys): (Vec<_>, Vec<_>) =
-            self.finder.masters().partition(|&(link, _)| Some(link) == primary);
-        standbys.sort_by_key(|(_, announce)| &announce.sender);
-        let first = (self.salt as usize).checked_rem(standbys.len()).unwrap_or(0);
-        standbys.rotate_left(first);
-        let order = if self.conditions.is_crowded { [standbys, primary] } else { [primary, standbys] };
-        order.into_iter().flatten().map(|(link, _)| link).collect()
+        let first = self.finder.primary().map(|(primary, _)| primary).filter(|_| !self.pace.is_crowded);
+        let rank = |master: &Address| *blake3::keyed_hash(&self.salt, master.as_str().as_bytes()).as_bytes();
+        let mut masters = Vec::from_iter(self.finder.masters());
+        masters.sort_by_key(|&(link, announce)| (Some(link) != first, rank(&announce.sender)));
+        masters.into_iter().map(|(link, _)| link).collect()
     }
 
     fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
         if self.finder.primary().is_some() {
-            self.conditions.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
+            self.pace.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
         self.lookups.follow(&self.preference(), changed);
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
@@ -202,7 +197,7 @@ impl Masters {
 
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
-        self.lookups.flush(now, self.conditions, out);
+        self.lookups.flush(now, self.pace, out);
         self.review_route(now);
         self.send_due(now, out);
     }
@@ -224,7 +219,7 @@ impl Masters {
 
     /// Tells the primary of a read that was too slow. An overload makes every block late, so a crowded primary hears only a sample.
     pub fn tell_slow(&mut self, now: Time, copy: (KeyDigest, NamespaceId), out: &mut Vec<Effect>) {
-        if now >= self.next_slow_hint || !self.conditions.is_crowded {
+        if now >= self.next_slow_hint || !self.pace.is_crowded {
             self.next_slow_hint = now + SLOW_HINT_PERIOD;
             self.tell(Request::Slow(vec![copy]), out);
         }
@@ -254,7 +249,7 @@ impl Masters {
             return None;
         }
         let Some(id) = self.sendings.remove(&sending) else {
-            return self.lookups.replied(now, from, sending, reply, &mut self.conditions);
+            return self.lookups.replied(now, from, sending, reply, &mut self.pace);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
         self.relayed.remove(&(ask.due, sending));
@@ -262,15 +257,19 @@ impl Masters {
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             // Each put would ask again every 32 ms until its deadline, so here they wait and ask one at a time.
-            if self.conditions.is_crowded && is_all_later(&reply) {
+            if self.pace.is_crowded && is_all_later(&reply) {
                 queue.shut = REQUEST_WINDOW;
                 queue.backoff.wait_up_to(now, LONGEST_BACKOFF);
             } else {
                 queue.shut = queue.shut.saturating_sub(keys);
                 queue.backoff = Backoff::default();
             }
-            if ask.queue() == NEW_PUTS && self.pace.answered(now, ask.sent, LONGEST_REST, &mut self.conditions) {
-                queue.shut = REQUEST_WINDOW;
+            if ask.queue() == NEW_PUTS {
+                self.pace.answered(now - ask.sent);
+                self.puts_rest_until = now + self.pace.rest_after(now - ask.sent, Urgency::Yielding);
+                if self.puts_rest_until > now {
+                    queue.shut = REQUEST_WINDOW;
+                }
             }
             return Some(Answered { call: ask.call, id, reply, resent: ask.resent });
         }
@@ -291,11 +290,8 @@ impl Masters {
     fn send_due(&mut self, now: Time, out: &mut Vec<Effect>) {
         let Some(route) = &self.route else { return };
         for (number, queue) in self.queues.iter_mut().enumerate() {
-            queue.retry_at = queue.backoff.pending(now).max(self.pace.resting(now).filter(|_| number == NEW_PUTS));
-            // Lookups come first. Their being very slow shows a full link as well as a put's would.
-            if number == NEW_PUTS && self.conditions.is_overloaded(now) {
-                queue.shut = REQUEST_WINDOW;
-            }
+            let rest = Some(self.puts_rest_until).filter(|&until| number == NEW_PUTS && until > now);
+            queue.retry_at = queue.backoff.pending(now).max(rest);
             while queue.retry_at.is_none()
                 && queue.sent_keys + queue.shut <= REQUEST_WINDOW
                 && let Some((_, id)) = queue.unsent.pop_first()

@@ -32,7 +32,7 @@ pub struct Args {
     /// Further clients and nodes are turned away. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
-    /// A primary with more connections than this sends its clients to the standbys. [default: 128]
+    /// A primary with more connections than this spreads its clients over all masters. [default: 128]
     #[arg(long, value_name = "COUNT")]
     pub direct_connections: Option<usize>,
     /// Take a snapshot after this much log, or after a sixth of the last snapshot's size if that is more. [default: 64MiB]

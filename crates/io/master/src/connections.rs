@@ -93,13 +93,28 @@ impl Connections {
     async fn read(&self, connection: &Connection, reader: &mut FrameReader) -> io::Result<Infallible> {
         let sender = &connection.sender;
         let lookup_window = Arc::new(Semaphore::new(LOOKUP_WINDOW + MAX_BATCH));
+        // Lookups that came together are queued together, so that their replies leave in one packet too.
+        let mut lookups = Vec::new();
         loop {
-            match (reader.next().await?, &connection.peer) {
+            let message = match reader.buffered()? {
+                Some(message) => message,
+                None => {
+                    self.lookups.ask(&mut lookups);
+                    if sender.queued_bytes() > MAX_UNREAD_BYTES {
+                        timeout(UNREAD_LIMIT, sender.flushed()).await?;
+                    }
+                    reader.next().await?
+                }
+            };
+            match (message, &connection.peer) {
                 (ToMaster::Request(request, Request::Lookup(lookup)), &Principal::Tenant(tenant))
                     if lookup.keys.len() <= MAX_BATCH =>
                 {
+                    if lookup_window.available_permits() < lookup.weight() {
+                        self.lookups.ask(&mut lookups);
+                    }
                     let _room = take_room(&lookup_window, lookup.weight() as u32).await;
-                    self.lookups.ask(Caller { sender: sender.clone(), request, _room }, tenant, lookup);
+                    lookups.push((Caller { sender: sender.clone(), request, _room }, tenant, lookup));
                 }
                 (ToMaster::Relay(relay), &Principal::Tenant(tenant)) => {
                     if let Some((primary, request)) = relay.pass_on(connection.id, tenant) {
@@ -107,6 +122,7 @@ impl Connections {
                     }
                 }
                 (message, _) => {
+                    self.lookups.ask(&mut lookups);
                     let room = take_room(&connection.window, work(&message)).await;
                     let mut route = connection.route.lock();
                     if let ToMaster::Request(id, _) = message {
@@ -118,9 +134,6 @@ impl Connections {
                         sender.send(&FromMaster::Reply(id, reply));
                     }
                 }
-            }
-            if sender.queued_bytes() > MAX_UNREAD_BYTES {
-                timeout(UNREAD_LIMIT, sender.flushed()).await?;
             }
         }
     }
@@ -168,8 +181,9 @@ impl Connections {
                     self.events.behind_puts(work, Event::Message(received));
                 }
             },
-            // Only a hint, of which an overload brings a flood.
+            // Only hints, of which an overload brings a flood.
             ToMaster::Request(_, Request::Slow(_)) if backlog() != Backlog::Short => {}
+            ToMaster::Request(_, Request::Unreachable(disks)) if !disks.is_empty() && backlog() != Backlog::Short => {}
             ToMaster::Relay(_) => {}
             ToMaster::Request(..) => self.events.behind_puts(work, Event::Message(received)),
         }

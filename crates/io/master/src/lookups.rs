@@ -58,8 +58,15 @@ impl LookupService {
         Time(self.started.elapsed())
     }
 
-    pub fn ask(&self, caller: Caller, tenant: TenantId, lookup: Lookup) {
-        self.queue.lock().push(self.now(), caller, tenant, lookup);
+    /// Takes all of these.
+    pub fn ask(&self, lookups: &mut Vec<(Caller, TenantId, Lookup)>) {
+        if lookups.is_empty() {
+            return;
+        }
+        let mut queue = self.queue.lock();
+        let now = self.now();
+        lookups.drain(..).for_each(|(caller, tenant, lookup)| queue.push(now, caller, tenant, lookup));
+        drop(queue);
         self.has_work.notify_one();
     }
 

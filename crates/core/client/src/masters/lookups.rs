@@ -19,39 +19,36 @@ use kvkeep_protocol::{
 
 use super::{
     Answered,
-    pace::{Conditions, Pace},
+    pace::{Pace, Urgency},
 };
 use crate::{CallId, Effect, timing::millis_after};
 
 /// A lookup that has waited here for half of a load's 100 ms yields to those that can still be on time.
 const STALE_AFTER: Duration = Duration::from_millis(50);
 /// With this many batches under way, new lookups gather for the next. So the slower the master, the larger the batches.
+/// A crowded cluster allows one.
 const MAX_BATCHES: usize = 4;
-const BATCH_WEIGHT: usize = LOOKUP_WINDOW / MAX_BATCHES;
+const MAX_BATCH_WEIGHT: usize = LOOKUP_WINDOW / MAX_BATCHES;
 /// One prefix, or four lone keys, which cost a master little more than one does.
-const LEAST_WINDOW: usize = 32;
-/// The batches that must be sent to earn the right to send one again.
-const RESEND_COST: u32 = 8;
-/// Enough to move every batch under way, twice.
-const MAX_BUDGET: u32 = 2 * (MAX_BATCHES as u32 + 1) * RESEND_COST;
+const LEAST_BATCH_WEIGHT: usize = 32;
+/// The batches that must be sent to earn the right to move a late master's lookups to another.
+const MOVE_COST: u32 = 32;
+/// Two moves in a row. Every client spends them as an overload begins.
+const MAX_BUDGET: u32 = 2 * MOVE_COST;
 /// A master that has dropped a lookup is the last choice for this long. It may be starting, or cut off from the others.
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
-/// A client's loads are back this soon after an overload.
-const LONGEST_REST: Duration = Duration::from_millis(800);
-/// In an overload, lookups that yield leave in one small batch this often.
-const TRICKLE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Lookups {
     pending: BTreeMap<RequestId, Pending>,
-    /// Those that no master has. The newest go first.
-    timely: BTreeSet<RequestId>,
-    yielding: BTreeSet<RequestId>,
+    /// Those that no master has, by [`Urgency`]. The newest go first.
+    unsent: [BTreeSet<RequestId>; 2],
     /// In order of preference.
     masters: Vec<Master>,
     /// How much of [`MAX_BUDGET`] is used up.
     spent: u32,
-    next_trickle: Time,
+    /// A slow answer from any master holds back the lookups that yield.
+    yielding_rest_until: Time,
     wake_at: Option<Time>,
 }
 
@@ -65,105 +62,125 @@ struct Master {
     connection: ConnectionId,
     /// Oldest first. A master replies to every lookup, so each stays until it has, even if its call has ended.
     batches: Vec<Batch>,
-    pace: Pace,
+    rests_until: Time,
     shunned_until: Time,
-    /// The weight that may be under way in timely lookups, and in those that yield. Each grows with every quick answer,
-    /// and falls to the least at a late one. So what the master has no time for stays here.
-    windows: [usize; 2],
+    /// The weight that the next batch may reach, by [`Urgency`]. It is twice that of a batch that was answered quickly, and
+    /// falls to the least at a late answer. So what the master has no time for stays here.
+    allowed: [usize; 2],
 }
 
 /// Lookups that left together.
 struct Batch {
-    /// Those without a reply, and their weights.
-    owed: BTreeMap<RequestId, usize>,
+    /// Those without a reply.
+    owed: BTreeSet<RequestId>,
     weight: usize,
     sent: Time,
-    yields: bool,
-    is_resent: bool,
+    urgency: Urgency,
+    is_moved: bool,
 }
 
 impl Batch {
-    fn new(sent: Time, yields: bool) -> Self {
-        Self { owed: BTreeMap::new(), weight: 0, sent, yields, is_resent: false }
+    fn new(sent: Time, urgency: Urgency) -> Self {
+        Self { owed: BTreeSet::new(), weight: 0, sent, urgency, is_moved: false }
     }
 
-    /// One that yields is expected to wait.
-    fn late_at(&self, patience: Duration) -> Time {
-        self.sent + if self.yields { 8 * patience } else { patience }
+    /// When to ask another master. One that yields is expected to wait.
+    fn late_at(&self, pace: Pace) -> Time {
+        self.sent + if self.urgency == Urgency::Yielding { 8 * pace.patience() } else { pace.patience() }
     }
 
     /// A master that is alive has replied by now.
-    fn lost_at(&self, patience: Duration) -> Time {
-        self.late_at(patience) + MAX_LOOKUP_WAIT
+    fn lost_at(&self, pace: Pace) -> Time {
+        self.late_at(pace) + MAX_LOOKUP_WAIT
     }
 
     fn add(&mut self, id: RequestId, lookup: Lookup, to: ConnectionId, out: &mut Vec<Effect>) {
         self.weight += lookup.weight();
-        self.owed.insert(id, lookup.weight());
+        self.owed.insert(id);
         out.push(Effect::Send(to, ToMaster::Request(id, Request::Lookup(lookup))));
     }
 }
 
 impl Master {
     fn new(connection: ConnectionId) -> Self {
+        let never = Time::default();
         Self {
             connection,
             batches: Vec::new(),
-            pace: Pace::default(),
-            shunned_until: Time::default(),
-            windows: [LOOKUP_WINDOW, LEAST_WINDOW],
+            rests_until: never,
+            shunned_until: never,
+            allowed: [LEAST_BATCH_WEIGHT; 2],
         }
     }
 
-    fn is_late(&self, now: Time) -> bool {
-        let patience = self.pace.patience();
-        let is_late =
-            |batch: &Batch| if batch.yields { batch.lost_at(patience) } else { batch.late_at(patience) } <= now;
-        self.batches.iter().any(is_late) || self.pace.resting(now).is_some()
+    /// Whether it may be sent anything.
+    fn is_fit(&self, now: Time, pace: Pace) -> bool {
+        let blocks_at = |batch: &Batch| match batch.urgency {
+            Urgency::Timely => batch.late_at(pace),
+            Urgency::Yielding => batch.lost_at(pace),
+        };
+        self.rests_until <= now && self.batches.iter().all(|batch| blocks_at(batch) > now)
     }
 
     /// The times at which it may become late, or be fit again.
-    fn alarms(&self, now: Time) -> impl Iterator<Item = Time> {
-        let patience = self.pace.patience();
-        let times = self.batches.iter().flat_map(move |batch| [batch.late_at(patience), batch.lost_at(patience)]);
-        times.filter(move |&time| time > now).chain(self.pace.resting(now))
+    fn alarms(&self, pace: Pace) -> impl Iterator<Item = Time> {
+        self.batches.iter().flat_map(move |batch| [batch.late_at(pace), batch.lost_at(pace)]).chain([self.rests_until])
     }
 
     fn owes(&self, id: RequestId) -> bool {
-        self.batches.iter().any(|batch| batch.owed.contains_key(&id))
+        self.batches.iter().any(|batch| batch.owed.contains(&id))
     }
 
     fn free_window(&self) -> usize {
         LOOKUP_WINDOW.saturating_sub(self.batches.iter().map(|batch| batch.weight).sum())
     }
 
-    /// The weight that a new batch may reach. Those that yield go one at a time.
-    fn room(&self, yields: bool) -> usize {
-        let under_way = || self.batches.iter().filter(|batch| batch.yields == yields);
-        if under_way().count() >= if yields { 1 } else { MAX_BATCHES } {
-            return 0;
+    /// The weight that a new batch may reach.
+    fn room(&self, urgency: Urgency, pace: Pace) -> usize {
+        let under_way = self.batches.iter().filter(|batch| batch.urgency == urgency).count();
+        let is_limited = pace.is_crowded || urgency == Urgency::Yielding;
+        let room = match under_way {
+            0 if is_limited => self.allowed[urgency as usize],
+            0..MAX_BATCHES if !is_limited => MAX_BATCH_WEIGHT,
+            _ => 0,
+        };
+        room.min(self.free_window())
+    }
+
+    fn answered(&mut self, now: Time, batch: &Batch, pace: Pace) {
+        let took = now - batch.sent;
+        let allowed = &mut self.allowed[batch.urgency as usize];
+        let is_quick = took < pace.patience();
+        *allowed = if is_quick { (2 * batch.weight).clamp(*allowed, MAX_BATCH_WEIGHT) } else { LEAST_BATCH_WEIGHT };
+        if batch.urgency == Urgency::Timely {
+            self.rests_until = now + pace.rest_after(took, Urgency::Timely);
         }
-        let open = self.windows[usize::from(yields)].saturating_sub(under_way().map(|batch| batch.weight).sum());
-        open.min(self.free_window()).min(BATCH_WEIGHT)
     }
 }
 
 impl Pending {
-    fn to_send(&self, now: Time, yields: bool) -> Lookup {
-        Lookup { wait_ms: millis_after(self.lookup.wait_ms, now - self.began), yields, ..self.lookup.clone() }
+    fn urgency(&self) -> Urgency {
+        if self.lookup.yields { Urgency::Yielding } else { Urgency::Timely }
+    }
+
+    fn to_send(&self, now: Time, urgency: Urgency) -> Lookup {
+        let wait_ms = millis_after(self.lookup.wait_ms, now - self.began);
+        Lookup { wait_ms, yields: urgency == Urgency::Yielding, ..self.lookup.clone() }
     }
 }
 
 impl Lookups {
     /// `id` must be above all earlier ones.
     pub fn begin(&mut self, now: Time, id: RequestId, call: CallId, lookup: Lookup) {
-        if lookup.yields { &mut self.yielding } else { &mut self.timely }.insert(id);
-        self.pending.insert(id, Pending { call, lookup, began: now });
+        let pending = Pending { call, lookup, began: now };
+        self.unsent[pending.urgency() as usize].insert(id);
+        self.pending.insert(id, pending);
     }
 
     pub fn forget(&mut self, id: RequestId) -> Option<CallId> {
-        self.timely.remove(&id);
-        self.yielding.remove(&id);
+        for unsent in &mut self.unsent {
+            unsent.remove(&id);
+        }
         self.pending.remove(&id).map(|pending| pending.call)
     }
 
@@ -181,11 +198,11 @@ impl Lookups {
                 master.shunned_until = Time::default();
             }
             // Whoever has a lookup now may be no better placed than its first master, so it may move once more.
-            master.batches.iter_mut().for_each(|batch| batch.is_resent = false);
+            master.batches.iter_mut().for_each(|batch| batch.is_moved = false);
             self.masters.push(master);
         }
         for batch in earlier.into_iter().flat_map(|gone| gone.batches) {
-            batch.owed.into_keys().for_each(|id| self.take_back(id));
+            batch.owed.into_iter().for_each(|id| self.take_back(id));
         }
         self.spent = 0;
     }
@@ -193,52 +210,44 @@ impl Lookups {
     /// Queues a lookup again, unless it has ended or another master has it.
     fn take_back(&mut self, id: RequestId) {
         if let Some(pending) = self.pending.get(&id).filter(|_| !self.masters.iter().any(|master| master.owes(id))) {
-            if pending.lookup.yields { &mut self.yielding } else { &mut self.timely }.insert(id);
+            self.unsent[pending.urgency() as usize].insert(id);
         }
     }
 
-    /// The best master that is not late, and is not the one at `except`.
-    fn choose(&self, now: Time, except: Option<usize>) -> Option<usize> {
-        let is_fit = |&at: &usize| Some(at) != except && !self.masters[at].is_late(now);
+    /// The best master that is fit, and is not the one at `except`.
+    fn choose(&self, now: Time, pace: Pace, except: Option<usize>) -> Option<usize> {
+        let is_fit = |&at: &usize| Some(at) != except && self.masters[at].is_fit(now, pace);
         (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
     }
 
-    pub fn flush(&mut self, now: Time, conditions: Conditions, out: &mut Vec<Effect>) {
-        self.resend_late_batches(now, out);
-        while let Some(&oldest) = self.timely.first().filter(|id| now - self.pending[id].began >= STALE_AFTER) {
-            self.timely.remove(&oldest);
-            self.yielding.insert(oldest);
+    pub fn flush(&mut self, now: Time, pace: Pace, out: &mut Vec<Effect>) {
+        for from in 0..self.masters.len() {
+            self.move_if_late(now, pace, from, out);
         }
-        if let Some(at) = self.choose(now, None) {
-            while self.send_batch(now, at, false, out) {}
-            self.send_yielding(now, at, conditions, out);
+        let [timely, yielding] = &mut self.unsent;
+        while let Some(&oldest) = timely.first().filter(|id| now - self.pending[id].began >= STALE_AFTER) {
+            timely.remove(&oldest);
+            yielding.insert(oldest);
         }
-        let trickle = Some(self.next_trickle).filter(|&next| next > now && !self.yielding.is_empty());
-        let alarms = self.masters.iter().flat_map(|master| master.alarms(now));
-        self.wake_at = alarms.chain(trickle).min().filter(|_| !self.pending.is_empty());
-    }
-
-    fn send_yielding(&mut self, now: Time, to: usize, conditions: Conditions, out: &mut Vec<Effect>) {
-        if !conditions.is_overloaded(now) {
-            self.send_batch(now, to, true, out);
-        } else if now >= self.next_trickle {
-            self.masters[to].windows[usize::from(true)] = LEAST_WINDOW;
-            if self.send_batch(now, to, true, out) {
-                self.next_trickle = now + TRICKLE;
+        if let Some(to) = self.choose(now, pace, None) {
+            while self.send_batch(now, pace, to, Urgency::Timely, out) {}
+            if now >= self.yielding_rest_until {
+                self.send_batch(now, pace, to, Urgency::Yielding, out);
             }
         }
+        let alarms = self.masters.iter().flat_map(|master| master.alarms(pace)).chain([self.yielding_rest_until]);
+        self.wake_at = alarms.filter(|&time| time > now).min().filter(|_| !self.pending.is_empty());
     }
 
     /// Returns whether there was anything to send, and room for it.
-    fn send_batch(&mut self, now: Time, to: usize, yields: bool, out: &mut Vec<Effect>) -> bool {
-        let unsent = if yields { &mut self.yielding } else { &mut self.timely };
+    fn send_batch(&mut self, now: Time, pace: Pace, to: usize, urgency: Urgency, out: &mut Vec<Effect>) -> bool {
         let master = &mut self.masters[to];
-        let room = master.room(yields);
-        let mut batch = Batch::new(now, yields);
+        let room = master.room(urgency, pace);
+        let mut batch = Batch::new(now, urgency);
         while batch.weight < room
-            && let Some(id) = unsent.pop_last()
+            && let Some(id) = self.unsent[urgency as usize].pop_last()
         {
-            batch.add(id, self.pending[&id].to_send(now, yields), master.connection, out);
+            batch.add(id, self.pending[&id].to_send(now, urgency), master.connection, out);
         }
         if batch.owed.is_empty() {
             return false;
@@ -248,39 +257,37 @@ impl Lookups {
         true
     }
 
-    fn resend_late_batches(&mut self, now: Time, out: &mut Vec<Effect>) {
-        for from in 0..self.masters.len() {
-            let patience = self.masters[from].pace.patience();
-            for at in 0..self.masters[from].batches.len() {
-                let batch = &self.masters[from].batches[at];
-                let is_affordable = self.spent + RESEND_COST <= MAX_BUDGET || batch.lost_at(patience) <= now;
-                if !batch.is_resent && batch.late_at(patience) <= now && is_affordable {
-                    self.resend(now, from, at, out);
-                }
-            }
-        }
-    }
-
-    fn resend(&mut self, now: Time, from: usize, at: usize, out: &mut Vec<Effect>) {
-        let Some(to) = self.choose(now, Some(from)) else { return };
-        let (late, other) = (&self.masters[from].batches[at], &self.masters[to]);
-        if late.weight > other.free_window() {
+    /// Asks another master for all that this one owes, if it is late and the budget allows, or if it seems dead.
+    fn move_if_late(&mut self, now: Time, pace: Pace, from: usize, out: &mut Vec<Effect>) {
+        let is_affordable = self.spent + MOVE_COST <= MAX_BUDGET;
+        let due_at = |batch: &Batch| if is_affordable { batch.late_at(pace) } else { batch.lost_at(pace) };
+        if !self.masters[from].batches.iter().any(|batch| !batch.is_moved && due_at(batch) <= now) {
             return;
         }
-        let mut batch = Batch::new(now, late.yields);
-        for (&id, pending) in late.owed.keys().filter_map(|id| self.pending.get_key_value(id)) {
-            if !other.owes(id) {
+        let Some(to) = self.choose(now, pace, Some(from)) else { return };
+        let [late, other] = self.masters.get_disjoint_mut([from, to]).expect("they differ");
+        let mut moved = 0;
+        for owed in late.batches.iter_mut().filter(|batch| !batch.is_moved) {
+            if owed.weight > other.free_window() {
+                break;
+            }
+            owed.is_moved = true;
+            let mut batch = Batch::new(now, owed.urgency);
+            for &id in owed.owed.iter().filter(|&&id| !other.owes(id)) {
+                let Some(pending) = self.pending.get(&id) else { continue };
                 // The first master may yet answer, so this one counts toward no total and is no use of the keys.
-                let again = Lookup { probe: true, asked: 0, ..pending.to_send(now, late.yields) };
+                let again = Lookup { probe: true, asked: 0, ..pending.to_send(now, owed.urgency) };
                 batch.add(id, again, other.connection, out);
             }
+            moved += batch.owed.len();
+            if !batch.owed.is_empty() {
+                other.batches.push(batch);
+            }
         }
-        self.masters[from].batches[at].is_resent = true;
-        if !batch.owed.is_empty() {
+        if moved > 0 {
             probe::reached("client: asked a second master");
-            metrics::counter!("kvkeep_client_resent_lookups_total").increment(batch.owed.len() as u64);
-            self.masters[to].batches.push(batch);
-            self.spent = MAX_BUDGET.min(self.spent + RESEND_COST);
+            metrics::counter!("kvkeep_client_resent_lookups_total").increment(moved as u64);
+            self.spent = MAX_BUDGET.min(self.spent + MOVE_COST);
         }
     }
 
@@ -290,21 +297,16 @@ impl Lookups {
         from: ConnectionId,
         id: RequestId,
         reply: Reply,
-        conditions: &mut Conditions,
+        pace: &mut Pace,
     ) -> Option<Answered> {
         let master = self.masters.iter_mut().find(|master| master.connection == from)?;
-        let at = master.batches.iter().position(|batch| batch.owed.contains_key(&id))?;
-        let batch = &mut master.batches[at];
-        let weight = batch.owed.remove(&id)?;
-        batch.weight -= weight;
-        let took = now - batch.sent;
-        let window = &mut master.windows[usize::from(batch.yields)];
-        *window = if took < master.pace.patience() { LOOKUP_WINDOW.min(*window + weight) } else { LEAST_WINDOW };
-        if batch.owed.is_empty() {
+        let at = master.batches.iter().position(|batch| batch.owed.contains(&id))?;
+        master.batches[at].owed.remove(&id);
+        if master.batches[at].owed.is_empty() {
             let batch = master.batches.remove(at);
-            if !batch.yields {
-                master.pace.answered(now, batch.sent, LONGEST_REST, conditions);
-            }
+            pace.answered(now - batch.sent);
+            master.answered(now, &batch, *pace);
+            self.yielding_rest_until = now + pace.rest_after(now - batch.sent, Urgency::Yielding);
         }
         if reply == Reply::Overloaded {
             master.shunned_until = now + SHUNNED_FOR;

@@ -18,7 +18,11 @@ fn exists(stage: &mut Stage) -> CallId {
 
 /// Three masters that know of each other. Master 0 leads.
 fn group(crowded: bool) -> Stage {
-    let mut stage = Stage::new();
+    group_with_seed(crowded, 7)
+}
+
+fn group_with_seed(crowded: bool, seed: u8) -> Stage {
+    let mut stage = Stage::with_seed(seed);
     let masters: Vec<Address> = (0..3).map(|master| format!("master{master}:1").as_str().into()).collect();
     for (master, sender) in (0..).zip(masters.clone()) {
         let leads = (master == 0).then_some(Epoch(1));
@@ -44,18 +48,49 @@ fn lookup(sent: &Sent) -> &Lookup {
 }
 
 #[test]
-fn one_master_answers_and_it_is_a_standby_once_the_primary_is_crowded() {
+fn a_client_keeps_to_the_primary_or_once_that_is_crowded_to_a_master_of_its_own() {
     for crowded in [false, true] {
-        let mut stage = group(crowded);
-        let mut masters = Vec::new();
-        for _ in 0..10 {
-            let call = exists(&mut stage);
-            masters.extend(asked(&stage));
-            stage.answer(miss());
-            assert_eq!(stage.statuses(call), [Miss]);
+        let mut clients_at = [0; 3];
+        for seed in 0..90 {
+            let mut stage = group_with_seed(crowded, seed);
+            let mut masters = Vec::new();
+            for _ in 0..10 {
+                let call = exists(&mut stage);
+                masters.extend(asked(&stage));
+                stage.answer(miss());
+                assert_eq!(stage.statuses(call), [Miss]);
+            }
+            assert_eq!(masters, [masters[0]; 10]);
+            clients_at[masters[0] as usize] += 1;
         }
-        assert_eq!(masters, [masters[0]; 10]);
-        assert_eq!(masters[0] != 0, crowded);
+        assert!(
+            if crowded { clients_at.iter().all(|&count| count > 20) } else { clients_at[0] == 90 },
+            "{clients_at:?}"
+        );
+    }
+}
+
+#[test]
+fn a_crowded_cluster_gets_one_batch_at_a_time_and_a_slow_answer_brings_a_rest_in_proportion() {
+    let mut stage = group(true);
+    let home = {
+        exists(&mut stage);
+        asked(&stage)
+    };
+    (0..3).for_each(|_| _ = exists(&mut stage));
+    assert_eq!(stage.sent.len(), 1);
+    stage.answer(miss());
+    assert_eq!(asked(&stage), [home[0]; 3]);
+
+    stage.wait_ms(50);
+    while !stage.sent.is_empty() {
+        stage.answer(miss());
+    }
+    for (wait_ms, is_home) in [(79, false), (1, true)] {
+        stage.wait_ms(wait_ms);
+        exists(&mut stage);
+        assert_eq!(asked(&stage) == home, is_home);
+        stage.answer(miss());
     }
 }
 
@@ -99,7 +134,7 @@ fn slow_masters_are_asked_once_each_and_then_lookups_wait_in_the_client() {
 }
 
 #[test]
-fn asking_a_second_master_adds_at_most_a_fifth() {
+fn asking_a_second_master_adds_at_most_a_twentieth() {
     let mut stage = group(false);
     let mut sent = 0;
     for _ in 0..200 {
@@ -113,7 +148,7 @@ fn asking_a_second_master_adds_at_most_a_fifth() {
             }
         }
     }
-    assert!((850..=960).contains(&sent), "{sent}");
+    assert!((820..=840).contains(&sent), "{sent}");
 }
 
 #[test]
@@ -138,9 +173,9 @@ fn a_lookup_moves_on_at_once_from_a_master_that_drops_it_or_closes() {
     let first = stage.sent[0].master;
     stage.answer(Reply::Overloaded);
     let second = stage.next().master;
-    assert_eq!(first + second, 3);
+    assert_ne!(first, second);
     stage.disconnect(second);
-    assert_eq!(asked(&stage), [0]);
+    assert_eq!(asked(&stage), [3 - first - second]);
     stage.answer(miss());
     assert_eq!(stage.statuses(call), [Miss]);
 }

@@ -70,7 +70,11 @@ pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
 impl Stage {
     /// Master 0 leads epoch 1.
     pub fn new() -> Self {
-        let machine = Machine::new(Settings::default(), [7; 32]);
+        Self::with_seed(7)
+    }
+
+    pub fn with_seed(seed: u8) -> Self {
+        let machine = Machine::new(Settings::default(), [seed; 32]);
         let (now, sent, running, pinged, disconnected, told, sizes, done) = Default::default();
         let mut stage = Self { machine, now, sent, running, width: 0, pinged, disconnected, told, sizes, done };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
