@@ -159,7 +159,7 @@ impl Load {
         let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
         let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].location.is_some());
         let wait_ms = self.terms.millis_left(cx.now);
-        let yields = first == self.slots.len();
+        let yields = first == self.slots.len() && cx.now - self.terms.began >= ON_TIME / 2;
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32, wait_ms, yields };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }

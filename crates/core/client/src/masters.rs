@@ -24,8 +24,8 @@ use kvkeep_protocol::{
 
 use self::{
     lookups::Lookups,
-    pace::{Pace, Urgency},
-    route::{DIRECT_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
+    pace::{LastAnswer, Pace},
+    route::{DETOUR_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
 };
 use crate::{
     CallId, Effect,
@@ -45,12 +45,14 @@ pub(crate) struct Masters {
     salt: [u8; 32],
     finder: PrimaryFinder,
     route: Option<Route>,
-    /// No standby is used for a while, since one has been slow to relay.
-    direct_until: Option<Time>,
+    /// How many standbys have been slow to relay, and until when they are passed over.
+    slow_relays: usize,
+    detour_until: Time,
     /// When each relayed sending should have been answered.
     relayed: BTreeSet<(Time, RequestId)>,
     pace: Pace,
     lookups: Lookups,
+    last_reserve: LastAnswer,
     puts_rest_until: Time,
     /// By the id that the call knows, which is never sent.
     asks: BTreeMap<RequestId, Ask>,
@@ -131,14 +133,29 @@ impl Masters {
         self.follow_primary(now, connection, out);
     }
 
-    /// The masters in the order that this client prefers them. That is its own random order, which no failover changes,
-    /// except that a primary that is not crowded comes first.
-    fn preference(&self) -> Vec<ConnectionId> {
-        let first = self.finder.primary().map(|(primary, _)| primary).filter(|_| !self.pace.is_crowded);
+    /// The masters in this client's own random order, which no failover changes. Those that are starting come last.
+    fn ranked(&self) -> Vec<ConnectionId> {
         let rank = |master: &Address| *blake3::keyed_hash(&self.salt, master.as_str().as_bytes()).as_bytes();
         let mut masters = Vec::from_iter(self.finder.masters());
-        masters.sort_by_key(|&(link, announce)| (Some(link) != first, rank(&announce.sender)));
+        masters.sort_by_key(|(_, announce)| (announce.is_starting, rank(&announce.sender)));
         masters.into_iter().map(|(link, _)| link).collect()
+    }
+
+    fn is_primary(&self, link: ConnectionId) -> bool {
+        self.finder.primary().is_some_and(|(primary, _)| primary == link)
+    }
+
+    /// The order in which masters are asked for lookups. A crowded primary takes its share of the clients, but is the last
+    /// resort of the others: if its link filled, the log would slow, and with it every standby.
+    fn preference(&self) -> Vec<ConnectionId> {
+        let mut masters = self.ranked();
+        if !self.pace.is_crowded {
+            masters.sort_by_key(|&link| !self.is_primary(link));
+        } else if let [_, others @ ..] = &mut masters[..] {
+            let is_starting = |link| self.finder.masters().any(|(it, announce)| it == link && announce.is_starting);
+            others.sort_by_key(|&link| (is_starting(link), self.is_primary(link)));
+        }
+        masters
     }
 
     fn follow_primary(&mut self, now: Time, changed: ConnectionId, out: &mut Vec<Effect>) {
@@ -147,15 +164,15 @@ impl Masters {
         }
         self.lookups.follow(&self.preference(), changed);
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
-            self.direct_until = None;
+            self.slow_relays = 0;
         }
         self.choose_route();
         self.send_due(now, out);
     }
 
     fn choose_route(&mut self) {
-        let favourite = self.preference().first().copied().filter(|_| self.direct_until.is_none());
-        let route = Route::choose(&self.finder, favourite);
+        let standby = self.ranked().into_iter().filter(|&link| !self.is_primary(link)).nth(self.slow_relays);
+        let route = Route::choose(&self.finder, standby);
         if self.route == route {
             return;
         }
@@ -172,13 +189,18 @@ impl Masters {
         }
     }
 
-    /// Leaves a standby that is slow to relay. It goes back only when that makes it send nothing again.
+    /// Leaves a standby that is slow to relay for the next, and the last for the primary itself.
+    /// It goes back only when that makes it send nothing again.
     fn review_route(&mut self, now: Time) {
         if self.relayed.first().is_some_and(|&(due, _)| due <= now) {
             probe::reached("client: left a slow relay");
-            self.direct_until = Some(now + DIRECT_FOR);
+            self.slow_relays += 1;
+            self.detour_until = now + DETOUR_FOR;
             self.choose_route();
-        } else if self.sendings.is_empty() && self.direct_until.take_if(|until| *until <= now).is_some() {
+            // It may be the primary that is slow.
+            self.queues.iter_mut().for_each(|queue| queue.shut = REQUEST_WINDOW);
+        } else if self.slow_relays > 0 && self.sendings.is_empty() && self.detour_until <= now {
+            self.slow_relays = 0;
             self.choose_route();
         }
     }
@@ -265,8 +287,8 @@ impl Masters {
                 queue.backoff = Backoff::default();
             }
             if ask.queue() == NEW_PUTS {
-                self.pace.answered(now - ask.sent);
-                self.puts_rest_until = now + self.pace.rest_after(now - ask.sent, Urgency::Yielding);
+                let queueing = self.pace.answered(now - ask.sent, &mut self.last_reserve);
+                self.puts_rest_until = now + pace::NEW_PUTS.after(queueing);
                 if self.puts_rest_until > now {
                     queue.shut = REQUEST_WINDOW;
                 }

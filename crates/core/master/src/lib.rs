@@ -100,7 +100,14 @@ impl Master {
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
-            announced: Announce { cluster: consensus.cluster(), leads: None, sender, masters, ticket: None },
+            announced: Announce {
+                cluster: consensus.cluster(),
+                leads: None,
+                sender,
+                masters,
+                ticket: None,
+                is_starting: true,
+            },
             forced_at_start: consensus.forced_recoveries(),
             unannounced: Vec::new(),
             is_crowded: false,

@@ -72,6 +72,7 @@ impl Master {
             sender: self.config.consensus.me.clone(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
             ticket: None,
+            is_starting: self.announced.is_starting && !self.lookups.can_answer(),
         };
         // It stays so, since each change is a message to every client.
         let is_crowded = is_primary && (self.is_crowded || self.connections.len() > self.config.direct_connections);

@@ -44,6 +44,8 @@ pub struct Announce {
     pub masters: Vec<Address>,
     /// Given by a primary with so many clients that they should use the standbys. It is this connection's id there.
     pub ticket: Option<ConnectionId>,
+    /// The sender has yet to catch up since it started, and would only hold lookups.
+    pub is_starting: bool,
 }
 
 /// Follows announcements to tell which connection leads to the primary.

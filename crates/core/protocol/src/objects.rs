@@ -78,7 +78,7 @@ pub struct Lookup {
     pub asked: u32,
     /// What is left of the caller's deadline. The master spends nothing on it after that.
     pub wait_ms: u32,
-    /// It is late already, or asks again. It is answered only when no other lookup waits.
+    /// Its load is late already. It is answered only when no other lookup waits.
     pub yields: bool,
 }
 

@@ -44,7 +44,7 @@ fn goodput_holds_in_a_burst_and_comes_back_after_it() {
         let useful = share(figures[1]) * burst / best;
         println!("at {burst} times: {useful:.3} of the best, {figures:?}");
         assert!(share(figures[0]) > 0.99 && share(figures[3]) > 0.99, "{figures:?}");
-        assert!(useful > 0.85, "at {burst} times, {useful} of the best: {figures:?}");
+        assert!(useful > 0.9, "at {burst} times, {useful} of the best: {figures:?}");
     });
 }
 
@@ -59,8 +59,8 @@ fn goodput_holds_when_it_is_the_masters_links_that_are_full() {
         let figures = run_spells(plan, &spells).unwrap();
         let useful = share(figures[2]) * burst;
         println!("at {burst} times a link: {useful:.3} of the best, {figures:?}");
-        assert!(share(figures[0]) > 0.99 && share(figures[4]) > 0.9, "{figures:?}");
-        assert!(useful > 0.65, "at {burst} times, {useful} of the best: {figures:?}");
+        assert!(share(figures[0]) > 0.99 && share(figures[4]) > 0.99, "{figures:?}");
+        assert!(useful > 0.7, "at {burst} times, {useful} of the best: {figures:?}");
     });
 }
 

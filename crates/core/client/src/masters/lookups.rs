@@ -19,12 +19,14 @@ use kvkeep_protocol::{
 
 use super::{
     Answered,
-    pace::{Pace, Urgency},
+    pace::{LATE_LOOKUPS, LastAnswer, Pace, TIMELY_LOOKUPS},
 };
 use crate::{CallId, Effect, timing::millis_after};
 
-/// A lookup that has waited here for half of a load's 100 ms yields to those that can still be on time.
-const STALE_AFTER: Duration = Duration::from_millis(50);
+/// A lookup yields once its wait here and the queue at the masters leave too little of a load's 100 ms for the reads.
+const STALE_AFTER: Duration = Duration::from_millis(75);
+/// However long that queue is, the newest lookups are tried as timely.
+const FRESH_FOR: Duration = Duration::from_millis(20);
 /// With this many batches under way, new lookups gather for the next. So the slower the master, the larger the batches.
 /// A crowded cluster allows one.
 const MAX_BATCHES: usize = 4;
@@ -38,6 +40,13 @@ const MAX_BUDGET: u32 = 2 * MOVE_COST;
 /// A master that has dropped a lookup is the last choice for this long. It may be starting, or cut off from the others.
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Urgency {
+    Timely,
+    /// Its load is late already.
+    Yielding,
+}
+
 #[derive(Default)]
 pub(super) struct Lookups {
     pending: BTreeMap<RequestId, Pending>,
@@ -47,7 +56,8 @@ pub(super) struct Lookups {
     masters: Vec<Master>,
     /// How much of [`MAX_BUDGET`] is used up.
     spent: u32,
-    /// A slow answer from any master holds back the lookups that yield.
+    /// What the last answer showed, from any master, and until when that holds back the lookups that yield.
+    queueing: Duration,
     yielding_rest_until: Time,
     wake_at: Option<Time>,
 }
@@ -62,10 +72,11 @@ struct Master {
     connection: ConnectionId,
     /// Oldest first. A master replies to every lookup, so each stays until it has, even if its call has ended.
     batches: Vec<Batch>,
+    last_answer: LastAnswer,
     rests_until: Time,
     shunned_until: Time,
     /// The weight that the next batch may reach, by [`Urgency`]. It is twice that of a batch that was answered quickly, and
-    /// falls to the least at a late answer. So what the master has no time for stays here.
+    /// halves at any other answer. So what the master has no time for stays here.
     allowed: [usize; 2],
 }
 
@@ -107,6 +118,7 @@ impl Master {
         Self {
             connection,
             batches: Vec::new(),
+            last_answer: LastAnswer::default(),
             rests_until: never,
             shunned_until: never,
             allowed: [LEAST_BATCH_WEIGHT; 2],
@@ -147,14 +159,22 @@ impl Master {
         room.min(self.free_window())
     }
 
-    fn answered(&mut self, now: Time, batch: &Batch, pace: Pace) {
+    /// Gives the queueing that it shows.
+    fn answered(&mut self, now: Time, batch: &Batch, pace: &mut Pace) -> Duration {
         let took = now - batch.sent;
+        let queueing = pace.answered(took, &mut self.last_answer);
         let allowed = &mut self.allowed[batch.urgency as usize];
-        let is_quick = took < pace.patience();
-        *allowed = if is_quick { (2 * batch.weight).clamp(*allowed, MAX_BATCH_WEIGHT) } else { LEAST_BATCH_WEIGHT };
-        if batch.urgency == Urgency::Timely {
-            self.rests_until = now + pace.rest_after(took, Urgency::Timely);
+        // A backlog of late lookups must drain without making a queue.
+        let is_backlog = pace.is_crowded && batch.urgency == Urgency::Yielding;
+        if took < if is_backlog { pace.patience() / 8 } else { pace.patience() * 3 / 4 } {
+            *allowed = (2 * batch.weight).clamp(*allowed, MAX_BATCH_WEIGHT);
+        } else {
+            *allowed = LEAST_BATCH_WEIGHT.max(*allowed / 2);
         }
+        if batch.urgency == Urgency::Timely {
+            self.rests_until = now + TIMELY_LOOKUPS.after(queueing);
+        }
+        queueing
     }
 }
 
@@ -224,8 +244,9 @@ impl Lookups {
         for from in 0..self.masters.len() {
             self.move_if_late(now, pace, from, out);
         }
+        let stale_after = STALE_AFTER.saturating_sub(self.queueing).max(FRESH_FOR);
         let [timely, yielding] = &mut self.unsent;
-        while let Some(&oldest) = timely.first().filter(|id| now - self.pending[id].began >= STALE_AFTER) {
+        while let Some(&oldest) = timely.first().filter(|id| now - self.pending[id].began >= stale_after) {
             timely.remove(&oldest);
             yielding.insert(oldest);
         }
@@ -304,9 +325,8 @@ impl Lookups {
         master.batches[at].owed.remove(&id);
         if master.batches[at].owed.is_empty() {
             let batch = master.batches.remove(at);
-            pace.answered(now - batch.sent);
-            master.answered(now, &batch, *pace);
-            self.yielding_rest_until = now + pace.rest_after(now - batch.sent, Urgency::Yielding);
+            self.queueing = master.answered(now, &batch, pace);
+            self.yielding_rest_until = now + LATE_LOOKUPS.after(self.queueing);
         }
         if reply == Reply::Overloaded {
             master.shunned_until = now + SHUNNED_FOR;

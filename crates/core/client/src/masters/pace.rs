@@ -2,22 +2,35 @@
 //!
 //! A master slows its clients by holding answers back, but each client may still have one request there. With thousands of
 //! clients that is too many for a full link, which queues in order and makes every request late. So a client of a crowded
-//! cluster rests after a slow answer, in proportion to how slow it was. The queue then settles at the length whose rests
-//! leave the link just full. Each answer replaces the last one's rest, so nothing of an overload outlasts it.
+//! cluster rests after slow answers, in proportion to how slow they were. The queue then settles at the length whose rests
+//! leave the link just full. One quick answer ends a rest, so nothing of an overload outlasts it.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
-/// A master is late after this long, and two of the quickest round trips.
+/// A master is late after this long, and two of the quickest round trips. Another can then still answer on time.
+const CROWDED_PATIENCE: Duration = Duration::from_millis(40);
+/// With few clients, asking a second master costs nothing that matters.
 const PATIENCE: Duration = Duration::from_millis(20);
-/// A client is back this soon after an overload.
-const LONGEST_REST: Duration = Duration::from_millis(400);
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Urgency {
-    /// A lookup that can still be on time.
-    Timely,
-    /// A new put, or a lookup that is late or asks again. These back off sooner and further, and so get what is left.
-    Yielding,
+/// How a kind of request backs off: so many times the queueing beyond what it tolerates, up to a limit.
+pub(super) struct Rest {
+    tolerated: Duration,
+    factor: u32,
+    longest: Duration,
+}
+
+/// From one master. They are back within a second of an overload.
+pub(super) const TIMELY_LOOKUPS: Rest =
+    Rest { tolerated: CROWDED_PATIENCE, factor: 8, longest: Duration::from_millis(500) };
+/// They back off further, but each client still saves something every two seconds.
+pub(super) const NEW_PUTS: Rest = Rest { tolerated: CROWDED_PATIENCE, factor: 32, longest: Duration::from_secs(2) };
+/// They get only what is left.
+pub(super) const LATE_LOOKUPS: Rest = Rest { tolerated: Duration::from_millis(10), ..NEW_PUTS };
+
+impl Rest {
+    pub fn after(&self, queueing: Duration) -> Duration {
+        (self.factor * queueing.saturating_sub(self.tolerated)).min(self.longest)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -28,22 +41,26 @@ pub(super) struct Pace {
     quickest: Option<Duration>,
 }
 
-impl Pace {
-    pub fn answered(&mut self, took: Duration) {
-        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-    }
+/// How long one master's last answer took.
+#[derive(Default)]
+pub(super) struct LastAnswer(Duration);
 
+impl Pace {
     /// A master that has not answered in this time is late.
     pub fn patience(self) -> Duration {
-        PATIENCE + 2 * self.quickest.unwrap_or_default()
+        let least = if self.is_crowded { CROWDED_PATIENCE } else { PATIENCE };
+        least + self.distance()
     }
 
-    /// How long requests of this urgency wait, after an answer that took this long.
-    pub fn rest_after(self, took: Duration, urgency: Urgency) -> Duration {
-        let rest = match urgency {
-            Urgency::Timely => 8 * took.saturating_sub(self.patience() + PATIENCE),
-            Urgency::Yielding => 16 * took.saturating_sub(self.patience()),
-        };
-        if self.is_crowded { rest.min(LONGEST_REST) } else { Duration::ZERO }
+    /// What an answer may take with no queue on its way.
+    fn distance(self) -> Duration {
+        2 * self.quickest.unwrap_or_default()
+    }
+
+    /// Gives the queueing that this answer shares with the last. A queue delays both, and a pause or a lost packet only one.
+    pub fn answered(&mut self, took: Duration, last: &mut LastAnswer) -> Duration {
+        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+        let sustained = took.min(mem::replace(&mut last.0, took));
+        if self.is_crowded { sustained.saturating_sub(self.distance()) } else { Duration::ZERO }
     }
 }

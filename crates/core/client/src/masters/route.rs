@@ -11,13 +11,13 @@ use kvkeep_protocol::{
 
 use crate::Effect;
 
-/// A standby may lose a request, or freeze. With no word of one for this long, a client sends straight to the primary.
-/// Any sooner, and a slow primary would draw every client to itself.
+/// A standby may lose a request, or freeze. With no word of one for this long, a client takes another way.
+/// Any sooner, and a slow primary would be sent everything twice.
 pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(1);
 /// For a request that the primary has said is in its queue.
 pub(super) const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a client then keeps away from the standbys.
-pub(super) const DIRECT_FOR: Duration = Duration::from_secs(5);
+/// How long a client then keeps away from that standby.
+pub(super) const DETOUR_FOR: Duration = Duration::from_secs(5);
 
 /// When it changes, every request that has no answer is sent again.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,11 +34,11 @@ struct Via {
 }
 
 impl Route {
-    /// Through `favourite`, if that is a standby and the primary has given a ticket.
-    pub fn choose(finder: &PrimaryFinder, favourite: Option<ConnectionId>) -> Option<Self> {
+    /// Through `standby`, if the primary has given a ticket.
+    pub fn choose(finder: &PrimaryFinder, standby: Option<ConnectionId>) -> Option<Self> {
         let primary = finder.primary()?;
         let (_, announce) = finder.masters().find(|&(link, _)| link == primary.0)?;
-        let via = favourite.filter(|&link| link != primary.0).zip(announce.ticket);
+        let via = standby.zip(announce.ticket);
         let via = via.map(|(standby, ticket)| Via { standby, primary: announce.sender.clone(), ticket });
         Some(Self { primary, via })
     }

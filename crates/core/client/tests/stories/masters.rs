@@ -23,14 +23,22 @@ fn group(crowded: bool) -> Stage {
 
 fn group_with_seed(crowded: bool, seed: u8) -> Stage {
     let mut stage = Stage::with_seed(seed);
-    let masters: Vec<Address> = (0..3).map(|master| format!("master{master}:1").as_str().into()).collect();
-    for (master, sender) in (0..).zip(masters.clone()) {
-        let leads = (master == 0).then_some(Epoch(1));
-        let ticket = (crowded && master == 0).then_some(ConnectionId(77));
-        let announce = Announce { cluster: None, leads, sender, masters: masters.clone(), ticket };
-        stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announce));
+    for master in 0..3 {
+        stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announcement(master, crowded)));
     }
     stage
+}
+
+fn announcement(master: u64, crowded: bool) -> Announce {
+    let address = |master| Address::from(format!("master{master}:1").as_str());
+    Announce {
+        cluster: None,
+        leads: (master == 0).then_some(Epoch(1)),
+        sender: address(master),
+        masters: (0..3).map(address).collect(),
+        ticket: (crowded && master == 0).then_some(ConnectionId(77)),
+        is_starting: false,
+    }
 }
 
 fn miss() -> Reply {
@@ -71,25 +79,37 @@ fn a_client_keeps_to_the_primary_or_once_that_is_crowded_to_a_master_of_its_own(
 }
 
 #[test]
-fn a_crowded_cluster_gets_one_batch_at_a_time_and_a_slow_answer_brings_a_rest_in_proportion() {
+fn a_crowded_cluster_is_sent_one_batch_at_a_time_and_late_answers_in_a_row_bring_a_rest_in_proportion() {
     let mut stage = group(true);
-    let home = {
+    (0..6).for_each(|_| _ = exists(&mut stage));
+    let home = asked(&stage)[0];
+    assert_eq!(asked(&stage), [home]);
+    let mut answer_after = |took_ms, idle_ms| {
+        stage.wait_ms(took_ms);
+        while !stage.sent.is_empty() {
+            stage.answer(miss());
+        }
+        stage.wait_ms(idle_ms);
         exists(&mut stage);
-        asked(&stage)
+        asked(&stage) == [home]
     };
-    (0..3).for_each(|_| _ = exists(&mut stage));
-    assert_eq!(stage.sent.len(), 1);
-    stage.answer(miss());
-    assert_eq!(asked(&stage), [home[0]; 3]);
+    assert!(answer_after(0, 0));
+    assert!(answer_after(50, 0), "one late answer brings no rest");
+    assert!(!answer_after(50, 79));
+    assert!(answer_after(0, 1));
+}
 
-    stage.wait_ms(50);
-    while !stage.sent.is_empty() {
-        stage.answer(miss());
-    }
-    for (wait_ms, is_home) in [(79, false), (1, true)] {
-        stage.wait_ms(wait_ms);
+#[test]
+fn a_master_that_is_starting_is_not_asked_until_it_has_caught_up() {
+    let mut stage = group(true);
+    exists(&mut stage);
+    let home = asked(&stage)[0];
+    stage.answer(miss());
+    for is_starting in [true, false] {
+        let announce = Announce { is_starting, ..announcement(home, true) };
+        stage.machine.received(stage.now, ConnectionId(home), FromMaster::Announce(announce));
         exists(&mut stage);
-        assert_eq!(asked(&stage) == home, is_home);
+        assert_eq!(asked(&stage) != [home], is_starting);
         stage.answer(miss());
     }
 }
@@ -122,13 +142,13 @@ fn slow_masters_are_asked_once_each_and_then_lookups_wait_in_the_client() {
     assert_eq!(masters, [0, 1, 2]);
 
     let stale = exists(&mut stage);
-    stage.wait_ms(60);
+    stage.wait_ms(80);
     let fresh = exists(&mut stage);
     assert_eq!(stage.sent.len(), 3);
     stage.answer(miss());
     let sent = stage.sent.split_off(2);
     let terms = Vec::from_iter(sent.iter().map(|sent| (lookup(sent).yields, lookup(sent).wait_ms)));
-    assert_eq!(terms, [(false, 5000), (true, 4940)]);
+    assert_eq!(terms, [(false, 5000), (true, 4920)]);
     stage.reply(&sent[0], miss());
     assert!(stage.result(fresh).is_some() && stage.result(stale).is_none());
 }
@@ -200,6 +220,8 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
     let call = stage.put(&[1]);
     let lost = stage.next();
     assert_ne!(lost.master, 0);
+    stage.wait_ms(1000);
+    assert_eq!(stage.next().master, 3 - lost.master);
     stage.wait_ms(1000);
     assert_eq!(asked(&stage), [0]);
     stage.reply(&lost, Reply::Reserved(vec![Reserved::Busy]));

@@ -111,7 +111,14 @@ impl Stage {
 
     pub fn announce(&mut self, connection: u64, master: u64, leads: Option<u32>) {
         let sender = format!("master{master}:1").as_str().into();
-        let announce = Announce { cluster: None, leads: leads.map(Epoch), sender, masters: Vec::new(), ticket: None };
+        let announce = Announce {
+            cluster: None,
+            leads: leads.map(Epoch),
+            sender,
+            masters: Vec::new(),
+            ticket: None,
+            is_starting: false,
+        };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));
         self.collect();
     }

@@ -81,6 +81,10 @@ impl Lookups {
         Some(Reply::Found(found))
     }
 
+    pub(crate) fn can_answer(&self) -> bool {
+        !matches!(self.published().source, Source::Abstaining)
+    }
+
     /// Answers at once if this master is the only voter, and so has no one to poll.
     pub(crate) fn answer_alone(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Reply> {
         self.published().log.as_ref().filter(|log| log.is_sole_voter())?;

@@ -73,8 +73,7 @@ impl<T> LookupQueue<T> {
 
     /// Whether any lookup waits only for a turn.
     pub fn has_cleared(&self) -> bool {
-        let can_answer = !matches!(self.lookups.published().source, Source::Abstaining);
-        can_answer && !(self.timely.is_empty() && self.yielding.is_empty())
+        self.lookups.can_answer() && !(self.timely.is_empty() && self.yielding.is_empty())
     }
 
     /// Whether a turn might give more now than the last did, if this master's log has grown.

@@ -103,6 +103,7 @@ impl Rig {
             sender: "m:1".into(),
             masters: vec![],
             ticket: None,
+            is_starting: false,
         };
         self.node.on_master(self.now, self.connection(), FromMaster::Announce(announce));
     }

@@ -38,8 +38,14 @@ impl Master {
 
     fn announce(&self, link: &Link, epoch: u32, masters: &[&Master]) {
         let masters = masters.iter().map(|master| master.address.clone()).collect();
-        let announce =
-            Announce { cluster: None, leads: Some(Epoch(epoch)), sender: self.address.clone(), masters, ticket: None };
+        let announce = Announce {
+            cluster: None,
+            leads: Some(Epoch(epoch)),
+            sender: self.address.clone(),
+            masters,
+            ticket: None,
+            is_starting: false,
+        };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
     }
 }

@@ -102,8 +102,14 @@ impl Rig {
             });
         });
         let orders: FrameSender = sender.recv_timeout(PATIENCE).unwrap();
-        let announce =
-            Announce { cluster: Some(1.into()), leads: Some(Epoch(1)), sender: address, masters: vec![], ticket: None };
+        let announce = Announce {
+            cluster: Some(1.into()),
+            leads: Some(Epoch(1)),
+            sender: address,
+            masters: vec![],
+            ticket: None,
+            is_starting: false,
+        };
         orders.send(&FromMaster::Announce(announce));
 
         let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1 };
