@@ -133,12 +133,18 @@ impl Masters {
         self.follow_primary(now, connection, out);
     }
 
-    /// The masters in this client's own random order, which no failover changes. Those that are starting come last.
+    /// The masters in this client's own random order, which no failover changes. Those that are behind come last.
     fn ranked(&self) -> Vec<ConnectionId> {
         let rank = |master: &Address| *blake3::keyed_hash(&self.salt, master.as_str().as_bytes()).as_bytes();
         let mut masters = Vec::from_iter(self.finder.masters());
-        masters.sort_by_key(|(_, announce)| (announce.is_starting, rank(&announce.sender)));
+        masters.sort_by_key(|&(link, announce)| (self.is_behind(link), rank(&announce.sender)));
         masters.into_iter().map(|(link, _)| link).collect()
+    }
+
+    /// It is starting, or has not heard that it was replaced, and so is probably frozen or cut off.
+    fn is_behind(&self, link: ConnectionId) -> bool {
+        let mut its_word = self.finder.masters().filter(|&(it, _)| it == link);
+        !self.is_primary(link) && its_word.any(|(_, announce)| announce.is_starting || announce.leads.is_some())
     }
 
     fn is_primary(&self, link: ConnectionId) -> bool {
@@ -152,8 +158,7 @@ impl Masters {
         if !self.pace.is_crowded {
             masters.sort_by_key(|&link| !self.is_primary(link));
         } else if let [_, others @ ..] = &mut masters[..] {
-            let is_starting = |link| self.finder.masters().any(|(it, announce)| it == link && announce.is_starting);
-            others.sort_by_key(|&link| (is_starting(link), self.is_primary(link)));
+            others.sort_by_key(|&link| (self.is_behind(link), self.is_primary(link)));
         }
         masters
     }
@@ -179,7 +184,9 @@ impl Masters {
         self.route = route;
         self.sendings.clear();
         self.relayed.clear();
-        self.queues = Default::default();
+        // Thousands of clients would otherwise send all that they have gathered at once.
+        let shut = if self.pace.is_crowded && !self.asks.is_empty() { REQUEST_WINDOW } else { 0 };
+        self.queues = [(); 2].map(|()| Queue { shut, ..Queue::default() });
         for (&id, ask) in &mut self.asks {
             self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
             if ask.sending.take().is_some() {
@@ -197,8 +204,6 @@ impl Masters {
             self.slow_relays += 1;
             self.detour_until = now + DETOUR_FOR;
             self.choose_route();
-            // It may be the primary that is slow.
-            self.queues.iter_mut().for_each(|queue| queue.shut = REQUEST_WINDOW);
         } else if self.slow_relays > 0 && self.sendings.is_empty() && self.detour_until <= now {
             self.slow_relays = 0;
             self.choose_route();
@@ -288,7 +293,8 @@ impl Masters {
             }
             if ask.queue() == NEW_PUTS {
                 let queueing = self.pace.answered(now - ask.sent, &mut self.last_reserve);
-                self.puts_rest_until = now + pace::NEW_PUTS.after(queueing);
+                let for_lookups = pace::NEW_PUTS_BESIDE_LOOKUPS.after(self.lookups.queueing());
+                self.puts_rest_until = now + pace::NEW_PUTS.after(queueing).max(for_lookups);
                 if self.puts_rest_until > now {
                     queue.shut = REQUEST_WINDOW;
                 }

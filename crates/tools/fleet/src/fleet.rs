@@ -139,8 +139,7 @@ impl Fleet {
             disk: Some(Disk::new(self.cluster.dir().join(format!("lender-{number}.disk")), disk_bytes)),
             ..self.cluster.client_config(TENANT)
         };
-        let mut ledger = Ledger::default();
-        ledger.worker = 1;
+        let ledger = Ledger { worker: 1, ..Ledger::default() };
         self.lenders = Some(Worker::new((0..count).map(config).collect(), ledger)?);
         Ok(())
     }

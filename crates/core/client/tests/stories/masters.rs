@@ -238,6 +238,18 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
 }
 
 #[test]
+fn a_primary_that_was_replaced_unawares_is_sent_neither_puts_nor_lookups() {
+    for seed in 0..20 {
+        let mut stage = group_with_seed(true, seed);
+        let promoted = Announce { leads: Some(Epoch(2)), ticket: Some(ConnectionId(78)), ..announcement(1, true) };
+        stage.machine.received(stage.now, ConnectionId(1), FromMaster::Announce(promoted));
+        stage.put(&[1]);
+        exists(&mut stage);
+        assert!(matches!(asked(&stage)[..], [2, 1 | 2]));
+    }
+}
+
+#[test]
 fn a_late_load_brings_a_crowded_primary_one_hint_and_not_one_for_each_block() {
     let mut stage = group(true);
     stage.get(&[10; 32], true);
