@@ -12,6 +12,7 @@ mod config;
 mod context;
 mod departures;
 mod effect;
+pub mod inbox;
 mod job;
 mod log;
 mod lookups;

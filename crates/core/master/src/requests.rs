@@ -35,13 +35,17 @@ pub(crate) struct Group {
 
 impl Master {
     pub fn receive(&mut self, now: Time, connection: ConnectionId, message: ToMaster) {
+        self.receive_after(now, connection, message, Duration::ZERO);
+    }
+
+    /// The message has `waited` this long in the driver's queues.
+    pub fn receive_after(&mut self, now: Time, connection: ConnectionId, message: ToMaster, waited: Duration) {
         if let Some(principal) = self.connections.get(&connection).cloned() {
-            self.receive_from(now, connection, &principal, message, Duration::ZERO);
+            self.receive_from(now, connection, &principal, message, waited);
         }
     }
 
     /// For a driver that knows who is at the other end. With thousands of connections, that saves two cache misses.
-    /// The message has `waited` this long in the driver's queues.
     pub fn receive_from(
         &mut self,
         now: Time,

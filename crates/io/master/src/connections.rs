@@ -6,15 +6,17 @@
 
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Instant};
 
-use kvkeep_master::Effect;
+use kvkeep_master::{
+    Effect,
+    inbox::{MAX_MESSAGE_WORK, Priority, work},
+};
 use kvkeep_net::{Accepted, FrameReader, FrameSender, Link, Role};
 use kvkeep_protocol::{
-    Address, ConnectionId, Principal, RequestId,
+    Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
-    limits::{LOOKUP_WINDOW, MAX_BATCH, REQUEST_WINDOW},
-    mount::NodeMessage,
-    objects::{Reply, Request},
+    limits::{LOOKUP_WINDOW, MAX_BATCH},
+    objects::Request,
     relay::{RelayedReply, RelayedRequest, Route},
 };
 use parking_lot::{Mutex, RwLock};
@@ -27,15 +29,12 @@ use tokio::{
 use crate::{
     dumps::{Dumps, UNREAD_LIMIT},
     event::{Event, Events, Received},
-    inbox::{Backlog, TURN_WORK},
     lookups::{Caller, LookupService},
     peers::{Frame, MAX_RELAYED_BYTES, Peers},
     relay::Relay,
 };
 
 const MAX_UNREAD_BYTES: usize = 256 << 10;
-/// Both of a client's windows, each with one request over.
-const WINDOW_WORK: u32 = 2 * (REQUEST_WINDOW + MAX_BATCH) as u32;
 
 pub struct Connections {
     events: Events,
@@ -76,7 +75,7 @@ impl Connections {
             self.events.urgent(Event::TenantName(name.clone()));
         }
         let Link { peer, mut reader, sender } = accepted.into_link()?;
-        let window = Arc::new(Semaphore::new(WINDOW_WORK as usize));
+        let window = Arc::new(Semaphore::new(MAX_MESSAGE_WORK as usize));
         let connection = Arc::new(Connection { id, peer, sender, window, route: Mutex::default() });
         let open = metrics::gauge!("kvkeep_master_connections");
         open.increment(1);
@@ -85,7 +84,7 @@ impl Connections {
         let ended = self.read(&connection, &mut reader).await;
         self.open.write().remove(&id);
         // Behind its last reserve, so that no reservation outlives it.
-        self.events.behind_puts(1, Event::Closed(id));
+        self.events.push(Priority::BehindPuts(1), Event::Closed(id));
         open.decrement(1);
         ended
     }
@@ -128,7 +127,7 @@ impl Connections {
                     if let ToMaster::Request(id, _) = message {
                         route.came_directly(id);
                     }
-                    let reply = self.admit(connection.received(message, room));
+                    let reply = self.events.admit(connection.received(message, room));
                     drop(route);
                     if let Some((id, reply)) = reply {
                         sender.send(&FromMaster::Reply(id, reply));
@@ -149,7 +148,7 @@ impl Connections {
         metrics::counter!("kvkeep_master_relayed_requests_total").increment(1);
         let message = ToMaster::Request(relayed.id, relayed.request);
         let Ok(room) = connection.window.clone().try_acquire_many_owned(work(&message)) else { return };
-        if let Some((id, reply)) = self.admit(connection.received(message, room)) {
+        if let Some((id, reply)) = self.events.admit(connection.received(message, room)) {
             self.peers.queue(standby, &Frame::Reply(RelayedReply { client: relayed.client, id, reply }));
         }
     }
@@ -159,35 +158,6 @@ impl Connections {
         if let Some(connection) = self.get(client).filter(|it| it.sender.queued_bytes() <= MAX_UNREAD_BYTES) {
             connection.sender.queue(&FromMaster::Reply(id, reply));
         }
-    }
-
-    /// Queues a message for the core thread, or sheds it. Gives what its sender must be told at once.
-    fn admit(&self, received: Received) -> Option<(RequestId, Reply)> {
-        let work = work(&received.message);
-        let backlog = || self.events.backlog(received.arrived);
-        let mut reply = None;
-        match &received.message {
-            ToMaster::Node(..) => self.events.urgent(Event::Message(received)),
-            ToMaster::Admin(..) | ToMaster::Request(_, Request::Commit(_) | Request::Remove { .. }) => {
-                self.events.ahead_of_puts(work, Event::Message(received));
-            }
-            &ToMaster::Request(id, Request::Reserve(_)) => match backlog() {
-                Backlog::Full => {
-                    metrics::counter!("kvkeep_master_shed_requests_total").increment(1);
-                    reply = Some((id, Reply::Overloaded));
-                }
-                backlog => {
-                    reply = (backlog == Backlog::Slow).then_some((id, Reply::Queued));
-                    self.events.behind_puts(work, Event::Message(received));
-                }
-            },
-            // Only hints, of which an overload brings a flood.
-            ToMaster::Request(_, Request::Slow(_)) if backlog() != Backlog::Short => {}
-            ToMaster::Request(_, Request::Unreachable(disks)) if !disks.is_empty() && backlog() != Backlog::Short => {}
-            ToMaster::Relay(_) => {}
-            ToMaster::Request(..) => self.events.behind_puts(work, Event::Message(received)),
-        }
-        reply
     }
 
     /// One task, so that each connection's messages stay in order. The system calls are left to the links' own tasks.
@@ -226,16 +196,4 @@ impl Connections {
 
 async fn take_room(window: &Arc<Semaphore>, amount: u32) -> OwnedSemaphorePermit {
     window.clone().acquire_many_owned(amount).await.expect("it is never closed")
-}
-
-/// What a message costs the core thread, in keys put.
-fn work(message: &ToMaster) -> u32 {
-    let keys = match message {
-        ToMaster::Request(_, request) => request.batch_len(),
-        ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.0.len() / 256,
-        ToMaster::Node(..) | ToMaster::Relay(_) => 0,
-        // A status lists every namespace.
-        ToMaster::Admin(..) => 2 * TURN_WORK as usize,
-    };
-    keys.clamp(1, WINDOW_WORK as usize) as u32
 }

@@ -14,9 +14,9 @@ use kvkeep_protocol::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::inbox::Inbox;
+use crate::inbox::SharedInbox;
 
-pub type Events = Arc<Inbox<Event>>;
+pub type Events = Arc<SharedInbox>;
 
 /// What other threads tell the core thread.
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages, and a box would cost each a cache miss")]

@@ -56,7 +56,7 @@ use crate::{
     driver::{Driver, unix_seconds},
     dumps::Dumps,
     event::{Event, Events},
-    inbox::Inbox,
+    inbox::SharedInbox,
     listener::{Listener, SPARE_CONNECTIONS},
     lookups::LookupService,
     peers::Peers,
@@ -87,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .num_threads(cores.min(MOST_LOADERS))
         .thread_name(|_| "load".into())
         .build_global();
-    let (events, (threads, mut failures)): (Events, _) = (Arc::new(Inbox::new()), Threads::new());
+    let (events, (threads, mut failures)): (Events, _) = (Arc::new(SharedInbox::new()), Threads::new());
     let stop = watch_signals(&threads, events.clone())?;
     busy::start(&threads, events.clone(), cores)?;
     let outcome = runtime.block_on(async {

@@ -1,8 +1,8 @@
-//! Hundreds of clients offer lookups in an open loop, at rates that the masters can take and at rates that they can't.
+//! Hundreds of clients offer lookups or puts in an open loop, at rates that the masters can take and at rates that they can't.
 
 use std::time::Duration;
 
-use kvkeep_client_core::Call;
+use kvkeep_client_core::{Call, PutOptions};
 use kvkeep_protocol::probe;
 use rand::Rng;
 
@@ -12,15 +12,23 @@ const ON_TIME: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const START_UP: Duration = Duration::from_secs(2);
 const PREFIX: u128 = 32;
+const KEYS_PER_PUT: u32 = 8;
 
 /// A spell of load.
 #[derive(Clone, Copy, Debug)]
 pub struct Spell {
-    /// Lookups offered, over what all the masters together could answer if they did nothing else.
+    pub calls: Calls,
+    /// Calls offered, over what all the masters together could answer if they did nothing else.
     pub load: f64,
     pub lasts: Duration,
     /// What befalls the primary as the spell begins.
     pub loss: Option<Loss>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Calls {
+    Lookups,
+    Puts,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +44,8 @@ pub struct Goodput {
     pub on_time: u64,
     /// Lookups that the masters were sent during it.
     pub sent: u64,
+    /// Calls that succeeded during it, whenever they began.
+    pub finished: u64,
 }
 
 /// Each spell's figures, with when it began.
@@ -53,6 +63,7 @@ impl Spells {
 
     pub fn answered(&mut self, began: Duration, now: Duration) {
         self.at(began).into_iter().for_each(|goodput| goodput.on_time += u64::from(now - began <= ON_TIME));
+        self.at(now).into_iter().for_each(|goodput| goodput.finished += 1);
     }
 }
 
@@ -81,15 +92,27 @@ impl World {
                 Loss::Frozen => self.hosts[primary].frozen = true,
             }
         }
-        let mean_gap =
-            self.plan.lookup_time.max(self.plan.shared_link_time).div_f64(spell.load * self.plan.masters as f64);
+        let best_gap = match spell.calls {
+            Calls::Lookups => self.plan.lookup_time.max(self.plan.shared_link_time) / self.plan.masters as u32,
+            // A reserve and a commit.
+            Calls::Puts => 2 * KEYS_PER_PUT * self.plan.core_time,
+        };
+        let mean_gap = best_gap.div_f64(spell.load);
         let offered = spell.lasts.div_duration_f64(mean_gap) as u64;
         self.spells.0.push((self.now, Goodput { offered, ..Goodput::default() }));
         for _ in 0..offered {
             let clients = self.client_hosts();
             // A few clients make most of the calls.
             let client = clients.start + (clients.len() as f64 * self.rng.random::<f64>().powi(2)) as usize;
-            let call = Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true };
+            let call = match spell.calls {
+                Calls::Lookups => Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true },
+                Calls::Puts => Call::Put {
+                    keys: (0..KEYS_PER_PUT).map(|_| self.rng.random::<u128>().into()).collect(),
+                    sizes: vec![64; KEYS_PER_PUT as usize],
+                    prefix: false,
+                    options: PutOptions::default(),
+                },
+            };
             let wait = self.up_to(spell.lasts) - Duration::from_micros(1);
             self.later(wait, move |world| world.call(client, call, TIMEOUT));
         }

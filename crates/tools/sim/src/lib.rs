@@ -6,6 +6,7 @@
 
 mod bursts;
 mod clients;
+mod core_thread;
 mod faults;
 mod links;
 mod local_cache;
@@ -31,7 +32,7 @@ use std::{
 
 use kvkeep_protocol::probe::{self, Guard};
 
-pub use bursts::{Goodput, Loss, Spell, run_spells};
+pub use bursts::{Calls, Goodput, Loss, Spell, run_spells};
 pub use faults::Fault;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;

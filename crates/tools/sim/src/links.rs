@@ -125,7 +125,7 @@ impl World {
                     }
                     world.read_message(id, message);
                 }
-                Segment::End => world.drive_master(to.host, |master, _| master.closed(id)),
+                Segment::End => world.pass_close_to_core(to.host, id),
             }
         });
     }
@@ -144,7 +144,7 @@ impl World {
                 if let ToMaster::Request(request, _) = message {
                     self.link(id).route.came_directly(request);
                 }
-                self.drive_master(host, |master, now| master.receive(now, id, message));
+                self.pass_to_core(host, id, message);
             }
         }
     }
@@ -155,7 +155,7 @@ impl World {
         if link.master == process && link.route.came_via(&address(standby), &relayed) {
             probe::reached("master: took a relayed request");
             let message = ToMaster::Request(relayed.id, relayed.request);
-            self.drive_master(host, |master, now| master.receive(now, relayed.ticket, message));
+            self.pass_to_core(host, relayed.ticket, message);
         }
     }
 

@@ -24,6 +24,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    core_thread::CoreThread,
     lookups::LookupThread,
     operator::OPERATOR,
     world::{HostId, World, address, host_at},
@@ -51,6 +52,7 @@ pub struct MasterHost {
 pub struct Running {
     pub master: Master,
     pub lookups: LookupThread,
+    pub core: CoreThread,
     log: LogStore,
     snapshots: SnapshotStore,
     /// Written together when the disk next gets to them.
@@ -85,7 +87,7 @@ impl World {
         let lookups = LookupThread::new(LookupQueue::new(master.lookups(), self.rng.random()));
         let (unstored, transfers, opened) = Default::default();
         self.masters.entry(host).or_default().running =
-            Some(Running { master, lookups, log, snapshots, unstored, transfers, opened });
+            Some(Running { master, lookups, core: CoreThread::default(), log, snapshots, unstored, transfers, opened });
         self.tick_master(host);
     }
 

@@ -45,6 +45,8 @@ pub struct Plan {
     pub shared_link_time: Duration,
     /// What answering one lookup takes a master.
     pub lookup_time: Duration,
+    /// What the core thread takes over each key of any other request. At zero, nothing ever waits for it.
+    pub core_time: Duration,
     /// Whether the primary sends its clients to the standbys.
     pub crowded: bool,
     /// How far apart the masters' wall clocks start.
@@ -107,6 +109,7 @@ impl Plan {
             link_queue: 200,
             shared_link_time: Duration::ZERO,
             lookup_time: us(any(rng, &[10, 10, 2000])),
+            core_time: Duration::ZERO,
             crowded: rng.random_ratio(2, 3),
         };
         // The oracle sees less after this fault, so most runs do without it.

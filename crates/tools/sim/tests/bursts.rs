@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_sim::{Goodput, Loss, Plan, Spell, run_spells};
+use kvkeep_sim::{Calls, Goodput, Loss, Plan, Spell, run, run_spells};
 use rayon::prelude::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,6 +17,7 @@ fn crowd(seed: u64) -> Plan {
         peers: false,
         crowded: true,
         lookup_time: Duration::from_micros(250),
+        core_time: Duration::ZERO,
         delay: Duration::from_micros(200),
         disk_delay: Duration::from_millis(1),
         link_speed: 1 << 30,
@@ -27,7 +28,7 @@ fn crowd(seed: u64) -> Plan {
 }
 
 fn spell(load: f64, lasts: Duration) -> Spell {
-    Spell { load, lasts, loss: None }
+    Spell { calls: Calls::Lookups, load, lasts, loss: None }
 }
 
 fn share(goodput: Goodput) -> f64 {
@@ -64,6 +65,23 @@ fn goodput_holds_when_it_is_the_masters_links_that_are_full() {
     });
 }
 
+/// A late put is still of use. So they are prompt again only after the backlog's 3 s, and rests of up to 2 s while it drains.
+#[test]
+fn a_core_thread_with_too_many_puts_goes_on_saving_and_is_prompt_again_after_them() {
+    [(5, 2.0), (6, 10.0)].into_par_iter().for_each(|(seed, burst)| {
+        let core_time = Duration::from_micros(100);
+        let plan = Plan { core_time, roomy: false, disks_per_node: 1, disk_bytes: 1 << 30, ..crowd(seed) };
+        let puts = |load, seconds| Spell { calls: Calls::Puts, ..spell(load, seconds * SECOND) };
+        let figures =
+            run_spells(plan, &[puts(0.4, 1), puts(burst, 1), puts(burst, 3), puts(0.4, 8), puts(0.4, 1)]).unwrap();
+        let useful = figures[2].finished as f64 / figures[2].offered as f64 * burst;
+        println!("at {burst} times the puts: {useful:.3} of the best, {figures:?}");
+        assert!(share(figures[0]) > 0.95 && share(figures[4]) > 0.95, "{figures:?}");
+        assert!(figures[3].finished > figures[3].offered, "{figures:?}");
+        assert!(useful > 0.9, "at {burst} times, {useful} of the best: {figures:?}");
+    });
+}
+
 #[test]
 fn lookups_stay_on_time_through_a_failover_and_it_adds_little_to_the_load() {
     [Loss::Killed, Loss::Frozen].into_par_iter().for_each(|loss| {
@@ -72,5 +90,13 @@ fn lookups_stay_on_time_through_a_failover_and_it_adds_little_to_the_load() {
             println!("{loss:?}: {goodput:?}");
             assert!(share(goodput) > 0.99 && goodput.sent < goodput.offered * 6 / 5, "{loss:?}: {goodput:?}");
         }
+    });
+}
+
+#[test]
+fn a_slow_core_thread_breaks_no_promise_under_faults() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let plan = Plan { core_time: Duration::from_millis(4), ..Plan::from_seed(seed) };
+        assert_eq!(run(plan, &[]).violation, None, "seed {seed}");
     });
 }
