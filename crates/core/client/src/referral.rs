@@ -26,6 +26,7 @@ pub(crate) struct Referral {
     /// Those that lack the object, or have failed.
     gone: Vec<Address>,
     asked: Option<Asked>,
+    met_busy_peer: bool,
 }
 
 struct Asked {
@@ -40,7 +41,7 @@ impl Referral {
         for peer in &peers {
             cx.peers.named(cx.now, peer, &mut cx.effects);
         }
-        Self { node, identity, untried: peers, gone: Vec::new(), asked: None }
+        Self { node, identity, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false }
     }
 
     pub fn is_asking(&self, id: TransferId) -> bool {
@@ -92,11 +93,13 @@ impl Referral {
             Ok(()) => {
                 probe::reached("client: read from a peer");
                 cx.peers.served(&peer);
-                // Having been read, the peer's copy is protected from eviction, and this client's is not yet.
-                let holding = [peer].into_iter().chain(cx.peers.own_address.clone()).collect();
+                // Having been read, the peer's copy is protected from eviction. This client's would be too if it were
+                // offered and read, and so would take room from another object. That pays only if peers are busy.
+                let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer);
+                let holding = [peer].into_iter().chain(own).collect();
                 self.tell_node(cx, holding);
             }
-            Err(Failure::Refused(Refusal::Overloaded)) => {}
+            Err(Failure::Refused(Refusal::Overloaded)) => self.met_busy_peer = true,
             Err(Failure::Refused(Refusal::Absent)) => {
                 probe::reached("client: a peer lacked the object");
                 metrics::counter!("kvkeep_client_peer_misses_total").increment(1);
@@ -112,6 +115,7 @@ impl Referral {
 
     /// The peer has said that the read must wait. Leaves it if another peer, or else the node, should be done sooner.
     pub fn leave_if_busier(&mut self, cx: &mut Context, backlog: Backlog) -> bool {
+        self.met_busy_peer = true;
         let elsewhere = self.best_peer(cx).map_or(cx.transfers.nodes.backlog(cx.now, &self.node), |(_, wait)| wait);
         let is_busier = backlog.is_worse_than(elsewhere);
         if is_busier {

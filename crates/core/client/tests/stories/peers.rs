@@ -55,7 +55,17 @@ fn peers_are_asked_in_turn_and_the_node_hears_which_had_the_object() {
     assert_eq!(asked(&stage), peer(2));
     stage.end(0, Ok(()));
     assert_eq!(stage.statuses(call), [Status::Hit]);
-    assert_eq!(stage.told, [news(&[2, 0], &[1])]);
+    assert_eq!(stage.told, [news(&[2], &[1])]);
+}
+
+#[test]
+fn a_reader_offers_what_it_got_from_a_peer_only_if_peers_were_busy() {
+    let mut stage = Stage::new();
+    stage.machine.serve_peers_at(peer(0));
+    referred(&mut stage, &[1, 2]);
+    stage.end(0, Err(Failure::Refused(Refusal::Overloaded)));
+    stage.end(0, Ok(()));
+    assert_eq!(stage.told, [news(&[2, 0], &[])]);
 }
 
 #[test]
