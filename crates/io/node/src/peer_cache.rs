@@ -12,7 +12,10 @@ use futures_util::{FutureExt, future::BoxFuture};
 use kvkeep_local_cache::{Hit, LocalCache};
 use kvkeep_net::Threads;
 use kvkeep_protocol::{Identity, Principal, chunk_count, data::Refusal, limits::MAX_OBJECT_BYTES};
-use tokio::runtime::Handle;
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 
 use crate::{
     buffer::Buffer,
@@ -23,6 +26,9 @@ use crate::{
 
 /// Serving is a favour, so it gets this many threads to read the folder, and as many to send. They move about 4 GB/s.
 pub(crate) const SERVING_THREADS: usize = 2;
+
+/// Further reads are refused. Those that wait for a folder that hangs stay in memory until it recovers.
+const MAX_READS: usize = 4096;
 
 /// The local cache that a worker serves. It is empty until its folder has opened.
 #[derive(Clone)]
@@ -37,11 +43,13 @@ impl fmt::Debug for ServedCache {
 pub(crate) struct PeerCache {
     cache: ServedCache,
     readers: Threads,
+    reads: Arc<Semaphore>,
 }
 
 impl PeerCache {
     pub fn start(cache: ServedCache) -> io::Result<Self> {
-        Ok(Self { cache, readers: Threads::start("kvkeep-serve", SERVING_THREADS)? })
+        let readers = Threads::start("kvkeep-serve", SERVING_THREADS)?;
+        Ok(Self { cache, readers, reads: Arc::new(Semaphore::new(MAX_READS)) })
     }
 }
 
@@ -57,18 +65,20 @@ struct Object {
     cache: ServedCache,
     identity: Identity,
     hit: OnceLock<Option<Hit>>,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl CachedReading {
     /// Only the worker's own tenant may read. The cache's handle is that tenant's too, so it finds no other's objects.
     pub fn begin(shared: &Arc<Shared>, peer: &Principal, identity: Identity) -> Result<Arc<Self>, Refusal> {
         let is_own_tenant = matches!(peer, Principal::Tenant(_)) && *peer == shared.endpoint.role().principal();
-        let PeerCache { cache, readers } =
+        let PeerCache { cache, readers, reads } =
             shared.peer_cache.as_ref().filter(|_| is_own_tenant).ok_or(Refusal::Absent)?;
         if identity.size > MAX_OBJECT_BYTES {
             return Err(Refusal::Malformed);
         }
-        let object = Arc::new(Object { cache: cache.clone(), identity, hit: OnceLock::new() });
+        let _permit = reads.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
+        let object = Arc::new(Object { cache: cache.clone(), identity, hit: OnceLock::new(), _permit });
         Ok(Arc::new(Self { shared: shared.clone(), readers: readers.handle().clone(), object }))
     }
 
@@ -107,11 +117,14 @@ impl Source for CachedReading {
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
-        let reads: Vec<_> = span.map(|index| (index, self.shared.buffers.take(1), Pending::default())).collect();
-        let chunks = reads.iter().map(|(.., outcome)| Chunk::from(outcome.clone()).boxed()).collect();
+        let reads: Vec<_> = span.map(|index| (index, Pending::default())).collect();
+        let chunks = reads.iter().map(|(_, outcome)| Chunk::from(outcome.clone()).boxed()).collect();
         let object = self.object.clone();
+        let shared = Arc::downgrade(&self.shared);
         self.readers.spawn(async move {
-            for (index, buffer, outcome) in reads {
+            for (index, outcome) in reads {
+                // Taken only now, so that what waits for a folder that hangs holds no buffer.
+                let buffer = shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(1));
                 _ = outcome.set(buffer.and_then(|buffer| object.read(index, buffer)));
             }
         });
