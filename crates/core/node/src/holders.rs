@@ -23,6 +23,12 @@ pub fn is_busy(load: &Load) -> bool {
     [load.read, load.send].iter().any(|gauge| gauge.fullness().is_some_and(|fullness| fullness > 0.25))
 }
 
+/// Whether one read is better left to peers, since other clients are waiting for at least as much. A link shows its rate only
+/// once it has been full, and by then it is too late for peers to start collecting what they will be asked for.
+pub fn is_contended(unread_for_others: u64, read_bytes: u64) -> bool {
+    unread_for_others >= read_bytes
+}
+
 type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
 
 /// An object is forgotten once a whole generation of others has been heard of since.

@@ -15,7 +15,7 @@ use std::{
 use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
-    data::{Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
+    data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
     limits::BULK_BYTES,
 };
 use rustc_hash::FxHashMap;
@@ -64,6 +64,8 @@ struct State {
     /// The lanes below this one may carry chunks.
     width: u8,
     last_busy: Instant,
+    /// Of its reads that have not ended.
+    unread_bytes: u64,
     /// How many transfers have started and not ended.
     running: usize,
     said_alive_last_tick: bool,
@@ -92,6 +94,8 @@ pub(crate) struct Claim {
 struct Transfer {
     line: Line,
     began: Instant,
+    /// Zero for a write.
+    read_bytes: u64,
     stage: Stage,
 }
 
@@ -116,6 +120,7 @@ impl Session {
             lanes: BTreeMap::new(),
             width: 1,
             last_busy: Instant::now(),
+            unread_bytes: 0,
             running: 0,
             said_alive_last_tick: false,
         };
@@ -168,8 +173,12 @@ impl Session {
         else {
             return None;
         };
-        let drive = self.shared.drive(read.namespace).ok().filter(|drive| self.turns.is_busy(*drive))?;
-        let backlog = self.turns.backlog(drive, read.identity.size)?;
+        let drive = self.shared.drive(read.namespace).ok()?;
+        let for_others = self.turns.all_unread_bytes().saturating_sub(self.state().unread_bytes);
+        if !self.turns.is_busy(drive) && !kvkeep_node::is_contended(for_others, read.identity.size) {
+            return None;
+        }
+        let backlog = self.turns.backlog(drive, read.identity.size).unwrap_or(Backlog { micros: 0, own_micros: 0 });
         let holders = self.shared.holders.lock().unwrap().of(tenant, read.identity.object).to_vec();
         (!holders.is_empty()).then_some(FromNode::Referred(begin.id, backlog, holders))
     }
@@ -190,6 +199,7 @@ impl Session {
             }
         };
         let line @ (drive, _) = transfer.line;
+        self.state().unread_bytes += transfer.read_bytes;
         let replaced = self.state().transfers.insert(begin.id, transfer);
         if replaced.is_some() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a transfer's id was used twice"));
@@ -231,7 +241,8 @@ impl Session {
                 (Direction::Write, write.grant.footprint(), Stage::WaitingWrite(Box::new(write.clone())))
             }
         };
-        Ok((Transfer { line: (drive, direction), began: Instant::now(), stage }, bytes, cached))
+        let read_bytes = if direction == Direction::Read { bytes } else { 0 };
+        Ok((Transfer { line: (drive, direction), began: Instant::now(), read_bytes, stage }, bytes, cached))
     }
 
     /// It is this transfer's turn.
@@ -296,7 +307,8 @@ impl Session {
     /// [`Self::end`], but for telling the scheduler. Gives its line, and whether this was a read that went out whole.
     pub fn remove(&self, id: TransferId, reply: Option<WriteReply>) -> Option<(Line, bool)> {
         let mut state = self.state();
-        let Transfer { line: line @ (drive, direction), began, stage } = state.transfers.remove(&id)?;
+        let Transfer { line: line @ (drive, direction), began, read_bytes, stage } = state.transfers.remove(&id)?;
+        state.unread_bytes -= read_bytes;
         state.running -= usize::from(matches!(stage, Stage::Read { .. } | Stage::Write(_)));
         let mut is_whole = false;
         if let Stage::Read { due, unsent } = stage {

@@ -107,12 +107,16 @@ impl Turns {
     /// For a read of so many bytes that has just joined a drive's queue. `None` until the drive or link has shown its rate.
     pub fn backlog(&self, drive: usize, bytes: u64) -> Option<Backlog> {
         let on_drive = (self.unread_bytes[drive].load(Relaxed), self.read_rates[drive].load(Relaxed));
-        let on_link = (self.unread_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum(), self.send_rate.load(Relaxed));
+        let on_link = (self.all_unread_bytes(), self.send_rate.load(Relaxed));
         let backlogs = [on_drive, on_link].into_iter().filter(|&(_, rate)| rate > 0).map(|(unread, rate)| {
             let micros = |bytes: u64| (bytes as f64 / rate as f64 * 1e6) as u32;
             Backlog { micros: micros(unread), own_micros: micros(bytes) }
         });
         backlogs.max_by_key(|backlog| backlog.micros)
+    }
+
+    pub fn all_unread_bytes(&self) -> u64 {
+        self.unread_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum()
     }
 
     pub fn is_busy(&self, drive: usize) -> bool {
