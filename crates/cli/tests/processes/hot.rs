@@ -122,7 +122,8 @@ fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<
 fn a_removed_value_is_served_from_no_ram_cache_further_copy_or_local_cache() -> Result<()> {
     const VERSIONS: u64 = 4;
     let rig = Rig::with(capped(3))?;
-    let local_cache = Some(LocalCache::new(rig.path("local-cache"), 64 << 20));
+    // As a peer it would take reads off the nodes, which must stay saturated until they make copies.
+    let local_cache = Some(LocalCache { serve_peers: false, ..LocalCache::new(rig.path("local-cache"), 64 << 20) });
     let near = Client::new(Config { local_cache, timeout: PATIENCE, ..Config::new(rig.addresses(), TENANT) })?;
     let (far, hot) = (rig.new_client()?, Objects::new("hot", 1, &[MB]));
     let from_ram = || rig.nodes.iter().map(|node| metric(&node.address, "kvkeep_node_cache_hits_total")).sum::<u64>();

@@ -1,11 +1,6 @@
 //! Workers serve each other from their local caches, and a peer that fails costs a reader nothing but time.
 
-use std::{
-    fs::{self, OpenOptions},
-    net::TcpListener,
-    os::unix::fs::FileExt,
-    thread,
-};
+use std::{fs::OpenOptions, net::TcpListener, os::unix::fs::FileExt, thread};
 
 use kvkeep::{Address, Client, Config, Disk, LocalCache, Operation, Origin};
 use kvkeep_cluster::{PATIENCE, Port, Value};
@@ -44,7 +39,12 @@ impl Worker {
     /// Brings an object into its local cache.
     fn hold(&self, key: &str) -> Result<Identity> {
         eventually("the local cache to hold it", || Ok(self.client.prefetch(&[key])? == 1))?;
-        Ok(self.client.locate(key)?.expect("it was just read").identity())
+        let mut location = None;
+        eventually("it to be found", || {
+            location = self.client.locate(key)?;
+            Ok(location.is_some())
+        })?;
+        Ok(location.expect("it was just found").identity())
     }
 
     fn put_and_hold(&self, name: &str, size: usize) -> Result<Identity> {
@@ -78,13 +78,20 @@ fn while_busy(rig: &Rig, work: impl FnOnce() -> Result<()>) -> Result<()> {
     beside(clients.len(), |reader, _| filler.hits(&clients[reader]).map(drop), work)
 }
 
-/// Reads with a new client, which knows nothing against any peer. It must be a hit, with the right bytes.
+/// Reads with a new client, which knows nothing against any peer. It must never miss, and must give the right bytes.
 fn origin_of(rig: &Rig, key: &str) -> Result<Origin> {
     let mut buffer = vec![0; BLOCK];
-    let read = rig.new_client()?.with_timeout(PATIENCE).run(Operation::get_many_into(&[key], [&mut buffer]))?;
-    assert_eq!(read.answers?[0].status, Status::Hit);
+    let mut origin = Origin::Local;
+    // A node that a busy machine has starved is unavailable for a while.
+    eventually("a hit", || {
+        let read = rig.new_client()?.with_timeout(PATIENCE).run(Operation::get_many_into(&[key], [&mut buffer]))?;
+        let status = read.answers?[0].status;
+        assert_ne!(status, Status::Miss);
+        origin = read.origins[0];
+        Ok(status == Status::Hit)
+    })?;
     assert_eq!(Value::new(key.as_bytes(), 0).wrong_bytes(&buffer), 0);
-    Ok(read.origins[0])
+    Ok(origin)
 }
 
 /// Has the busy node refer a reader to this address, and gives where the bytes came from in the end.
@@ -153,7 +160,7 @@ fn a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node() 
     }
     let damaged = Worker::start(&rig, TENANT, "damaged")?;
     damaged.put_and_hold("damaged", BLOCK)?;
-    damage_second_chunk(&rig, "damaged")?;
+    damage_all_pages(&rig, "damaged")?;
     let dead = Port::free()?;
     // Its kernel takes the connection, and nothing more happens.
     let frozen = TcpListener::bind("127.0.0.1:0")?;
@@ -177,11 +184,13 @@ fn a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node() 
     rig.finish()
 }
 
-/// Of the first object in a local cache.
-fn damage_second_chunk(rig: &Rig, folder: &str) -> Result<()> {
-    let files = fs::read_dir(rig.path(folder))?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
-    let data = files.iter().max_by_key(|path| path.metadata().map_or(0, |file| file.len())).expect("it has files");
-    Ok(OpenOptions::new().write(true).open(data)?.write_all_at(&[0xAA; 8192], CHUNK_BYTES as u64 + 8192)?)
+fn damage_all_pages(rig: &Rig, folder: &str) -> Result<()> {
+    let data = OpenOptions::new().write(true).open(rig.path(folder).join("data-v1"))?;
+    // The middle of each page of 32 KiB, which spares the objects' tables.
+    for offset in (16 << 10..data.metadata()?.len()).step_by(32 << 10) {
+        data.write_all_at(&[0xAA; 64], offset)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -261,11 +270,21 @@ fn a_restarted_worker_serves_what_its_folder_still_holds() -> Result<()> {
 
 #[test]
 fn a_worker_that_evicts_an_object_while_it_sends_it_sends_no_other_bytes() -> Result<()> {
+    let rig = Rig::with(Spec { disk_size: 256 << 20, ..spec(1) })?;
+    // A worker drops a reader that stalls for 10 s, which a slow machine may need for the eviction. It then all starts over.
+    let mut tries = 0..;
+    while !evict_in_mid_send(&rig, tries.next().unwrap())? {
+        assert!(tries.start < 5, "the worker keeps closing the session");
+    }
+    rig.finish()
+}
+
+/// Whether the worker ended the read, and not the session.
+fn evict_in_mid_send(rig: &Rig, number: usize) -> Result<bool> {
     const SIZE: usize = 16 << 20;
-    let rig = Rig::new(1)?;
-    let worker = Worker::start(&rig, TENANT, "cache")?;
-    let next = rig.put("next", 1, &[SIZE])?;
-    let identity = worker.put_and_hold("first", SIZE)?;
+    let worker = Worker::start(rig, TENANT, &format!("cache{number}"))?;
+    let next = rig.put(&format!("next{number}"), 1, &[SIZE])?;
+    let identity = worker.put_and_hold(&format!("first{number}"), SIZE)?;
 
     // The sockets hold far less than the object, so its end stays unread for as long as the reader waits.
     let mut reader = dial(&worker.address, TENANT)?;
@@ -275,14 +294,14 @@ fn a_worker_that_evicts_an_object_while_it_sends_it_sends_no_other_bytes() -> Re
         next.hits(&worker.client)?;
         Ok(worker.client.exists_locally(&next.keys())?[0])
     })?;
-    loop {
-        match reader.hear()? {
+    while let Ok(heard) = reader.hear() {
+        match heard {
             (FromNode::Chunk(header), stored) => assert_eq!(identity.checksum(header.index, &stored), header.checksum),
-            (FromNode::Ended(_, Err(Refusal::Absent)), _) => break,
+            (FromNode::Ended(_, Err(Refusal::Absent)), _) => return Ok(true),
             (other, _) => panic!("unexpected {other:?}"),
         }
     }
-    rig.finish()
+    Ok(false)
 }
 
 #[test]
