@@ -165,9 +165,8 @@ impl Load {
     }
 
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
-        let (slot, Stored { object, size, copies, has_hidden_copies, peers }) = (&mut self.slots[index], stored);
+        let (slot, Stored { object, size, copies, has_hidden_copies }) = (&mut self.slots[index], stored);
         slot.has_hidden_copies = has_hidden_copies;
-        slot.peers = peers;
         match &slot.location {
             Some(location) if (location.object, location.size) != (object, size) => {
                 probe::reached("client: the key changed during a read");
@@ -213,11 +212,6 @@ impl Load {
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
         let slot = &mut self.slots[index];
         let location = slot.location.as_ref().expect("a copy comes from a location");
-        if slot.referral.is_none() && !slot.peers.is_empty() {
-            slot.referral = Some(Referral::new(cx, copy.address, location.identity(), mem::take(&mut slot.peers)));
-            self.reading.insert(index);
-            return self.ask_next_peer(cx, index);
-        }
         let read = Read { namespace: copy.namespace, identity: location.identity(), generation: copy.generation };
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         if location.copies.len() > 1 {

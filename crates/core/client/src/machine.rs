@@ -241,13 +241,13 @@ impl Machine {
     /// What has just come from a node or gone to one is in the local cache too. A small object is not worth a referral.
     fn offer_to_serve(&mut self, id: TransferId) {
         if let Some(own_address) = &self.cx.peers.own_address
-            && let Some(Job { node: Some(_), begin, .. }) = self.cx.transfers.get(id)
+            && let Some(Job { node: Some(node), begin, .. }) = self.cx.transfers.get(id)
             && begin.request.namespace().is_some()
             && begin.request.identity().size >= BULK_BYTES
         {
             let object = begin.request.identity().object;
             let news = HolderNews { object, holding: vec![own_address.clone()], gone: Vec::new() };
-            self.cx.masters.tell(Request::Holders(Box::new(news)), &mut self.cx.effects);
+            self.cx.effects.push(Effect::Tell(node.clone(), news));
         }
     }
 

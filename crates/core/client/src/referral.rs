@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use crate::{Failure, context::Context, load::ON_TIME, slot::TIE_MILLIS, timing::Terms};
+use crate::{Effect, Failure, context::Context, load::ON_TIME, slot::TIE_MILLIS, timing::Terms};
 
 /// A peer with reads says something at every tick, so it has missed at least one.
 const SILENT_AFTER: Duration = TRANSFER_TICK.saturating_mul(3);
@@ -149,7 +149,7 @@ impl Referral {
     fn tell_node(&mut self, cx: &mut Context, holding: Vec<Address>) {
         let news = HolderNews { object: self.identity.object, holding, gone: std::mem::take(&mut self.gone) };
         if !news.holding.is_empty() || !news.gone.is_empty() {
-            cx.masters.tell(kvkeep_protocol::objects::Request::Holders(Box::new(news)), &mut cx.effects);
+            cx.effects.push(Effect::Tell(self.node.clone(), news));
         }
     }
 }

@@ -30,8 +30,6 @@ pub(crate) struct Slot {
     pub read: Option<(TransferId, CopyAt)>,
     /// Set once, if a node names peers. While one of them is being asked, there is no `read`.
     pub referral: Option<Referral>,
-    /// As the lookup named them.
-    pub peers: Vec<kvkeep_protocol::Address>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
     /// As of the last lookup.

@@ -30,8 +30,6 @@ pub enum Request {
     Unsaved(Vec<Wanted>),
     /// What this client's calls have got since its last report. Not answered.
     Report(Box<Outcomes>),
-    /// Which local caches hold an object. Only a primary that gets it directly keeps it. Not answered.
-    Holders(Box<crate::data::HolderNews>),
 }
 
 impl Request {
@@ -42,7 +40,6 @@ impl Request {
             Self::Reserve(reserve) => reserve.objects.len().max(reserve.given_up.len()),
             Self::Commit(objects) => objects.len(),
             Self::Abort(objects) => objects.len(),
-            Self::Holders(_) => 1,
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(blocks) => blocks.len(),
@@ -123,8 +120,6 @@ pub struct Stored {
     pub copies: Vec<CopyAt>,
     /// It has further copies that can't be read now, so the loss of these would not make it a miss.
     pub has_hidden_copies: bool,
-    /// Workers whose local caches may hold it.
-    pub peers: Vec<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -115,11 +115,6 @@ impl Connections {
                     let _room = take_room(&lookup_window, lookup.weight() as u32).await;
                     lookups.push((Caller { sender: sender.clone(), request, _room }, tenant, lookup));
                 }
-                (ToMaster::Request(_, Request::Holders(news)), &Principal::Tenant(tenant)) => {
-                    if news.is_well_formed() {
-                        self.lookups.holders.lock().hear(tenant, *news);
-                    }
-                }
                 (ToMaster::Relay(relay), &Principal::Tenant(tenant)) => {
                     if let Some((primary, request)) = relay.pass_on(connection.id, tenant) {
                         self.relay.pass_on(primary, request);

@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     Address, RequestId, TenantId, Time,
     control::FromMaster,
     frame,
-    objects::{Found, Lookup, Reply},
+    objects::{Lookup, Reply},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -41,7 +41,6 @@ pub struct Caller {
 
 pub struct LookupService {
     pub state: Lookups,
-    pub holders: Mutex<kvkeep_node::Holders>,
     queue: Mutex<LookupQueue<Caller>>,
     has_work: Notify,
     peers: Arc<Peers>,
@@ -52,7 +51,7 @@ pub struct LookupService {
 impl LookupService {
     pub fn new(lookups: Lookups, peers: Arc<Peers>, started: Instant) -> Arc<Self> {
         let queue = Mutex::new(LookupQueue::new(lookups.clone(), rand::random()));
-        Arc::new(Self { state: lookups, holders: Mutex::default(), queue, has_work: Notify::new(), peers, started })
+        Arc::new(Self { state: lookups, queue, has_work: Notify::new(), peers, started })
     }
 
     fn now(&self) -> Time {
@@ -104,16 +103,6 @@ impl LookupService {
         }
     }
 
-    fn name_peers(&self, tenant: TenantId, reply: &mut Reply) {
-        let Reply::Found(answers) = reply else { return };
-        let holders = self.holders.lock();
-        for answer in answers {
-            if let Found::Hit(stored) = answer {
-                stored.peers = holders.of(tenant, stored.object).to_vec();
-            }
-        }
-    }
-
     fn carry_out(&self, Turn { polls, cleared, dropped }: Turn<Caller>) {
         for (to, round) in polls {
             self.peers.send_now(&to, &Frame::Poll(round));
@@ -123,10 +112,7 @@ impl LookupService {
         for waiting in cleared {
             let now = self.now();
             match self.state.answer(waiting.tenant, &waiting.lookup, now - waiting.arrived, unix_s) {
-                Some(mut reply) => {
-                    self.name_peers(waiting.tenant, &mut reply);
-                    replies.add(waiting, reply)
-                }
+                Some(reply) => replies.add(waiting, reply),
                 None => self.queue.lock().put_off(now, waiting),
             }
         }

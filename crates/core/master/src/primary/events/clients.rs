@@ -43,7 +43,7 @@ impl Primary {
                 self.abort(tenant, &objects);
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
-            Request::Slow(_) | Request::Holders(_) => {}
+            Request::Slow(_) => {}
             Request::Unsaved(blocks) => {
                 self.admission.fell_short(tenant);
                 grants::unsaved(cx, tenant, &blocks);
