@@ -123,11 +123,10 @@ impl Image {
         rank: impl Fn(Slot) -> u32 + Sync,
     ) -> io::Result<()> {
         const PARTS_AT_ONCE: usize = 16;
-        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.wall_clock_lead_s)
-            .serialize(out)?;
+        self.write_preamble(out)?;
         let encode = |part| match part {
             Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
-            Part::Section(pages) => section::encode(&pages, &rank),
+            Part::Section(pages) => section::encode_pages(&pages, &rank),
             Part::End => 0u32.to_le_bytes().to_vec(),
         };
         let mut parts = self.namespaces.into_iter().flat_map(Part::all_of);
@@ -142,6 +141,12 @@ impl Image {
             }
             encoded = next;
         }
+    }
+
+    /// All that comes before the first namespace.
+    pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
+        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.wall_clock_lead_s)
+            .serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

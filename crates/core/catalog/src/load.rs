@@ -1,23 +1,25 @@
-//! Reading a catalog back from a snapshot.
+//! Reading a catalog back from a snapshot, and any increments to it.
 //!
-//! One thread reads sections while others turn those before into pages. Then all derive the index and the occupied
+//! One thread reads sections while others turn those before into pages, less the records that an increment removed. The
+//! increments' own records follow. Then all threads derive the index and the occupied
 //! ranges, each for its share of the namespaces.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use kvkeep_protocol::{
-    Extent,
+    Extent, ExtentGeneration,
     limits::MAX_DISK_BYTES,
     tasks::{join, map_all, shares},
 };
 use kvkeep_space::Occupied;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, TenantNumber, Usage,
+    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement, TenantNumber, Usage,
     command::{check_version, well_formed},
     image::{Additions, Header},
+    increment::DiskChanges,
     index::{Index, IndexPart},
     pages::{FilledPage, PageFiller},
     rows::PAGE_RECORDS,
@@ -48,17 +50,89 @@ struct Decoded {
     usage_by_tenant: FxHashMap<u16, Usage>,
 }
 
-/// The part of a snapshot that follows its header.
+/// Gives what a rank becomes after this many ticks of the eviction policy's clock.
+pub type AgeRank = fn(u32, u32) -> u32;
+
+/// All that a snapshot holds before its first namespace.
+pub(crate) struct Preamble {
+    pub version: u8,
+    header: Header,
+    additions: Additions,
+    doubts: Doubts,
+    evicted: u64,
+    wall_clock_lead_s: i64,
+}
+
+/// The part of a snapshot that follows its preamble.
 struct Sections<R> {
     input: R,
     version: u8,
     namespaces_left: u32,
-    /// The namespace whose sections come next.
-    current: Option<NamespaceNumber>,
+    /// Whether the catalog already has its namespaces, from an increment.
+    has_namespaces: bool,
+    /// The namespace whose sections come next. That is `Some(None)` if it has been forgotten since.
+    current: Option<Option<NamespaceNumber>>,
+}
+
+/// What decoding any section needs.
+struct Decoder {
+    tenants: usize,
+    /// By namespace number, the generations of the records that the increments removed.
+    removed: Vec<FxHashSet<ExtentGeneration>>,
+    age_rank: AgeRank,
+}
+
+/// A section, and the policy's ticks since it was written.
+type Aged = (Section, u32);
+
+/// What all the increments did. The lists are by namespace number.
+#[derive(Default)]
+struct ByDisk {
+    removed: Vec<Vec<Vec<ExtentGeneration>>>,
+    added: Vec<Vec<Aged>>,
+    ticks: u32,
 }
 
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot holds {what}"))
+}
+
+impl Preamble {
+    pub fn read(input: &mut impl Read) -> io::Result<Self> {
+        let version = u8::deserialize_reader(input)?;
+        check_version(version, "the snapshot")?;
+        let header = Header::deserialize_reader(input)?;
+        let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
+        let (doubts, evicted, wall_clock_lead_s) =
+            if version >= 3 { BorshDeserialize::deserialize_reader(input)? } else { Default::default() };
+        Ok(Self { version, header, additions, doubts, evicted, wall_clock_lead_s })
+    }
+
+    /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
+    fn into_catalog(self, hash_seed: u64) -> io::Result<(Catalog, Additions)> {
+        let Self { header, mut additions, doubts, evicted, wall_clock_lead_s, .. } = self;
+        let mut catalog = Catalog {
+            position: header.position,
+            history: header.history,
+            last_mount: header.last_mount,
+            objects: header.objects,
+            clock_unix_s: additions.clock_unix_s,
+            times_forced: additions.times_forced,
+            doubts,
+            evicted,
+            wall_clock_lead_s,
+            ..Catalog::new(hash_seed)
+        };
+        for (id, quota) in header.quotas {
+            let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
+            catalog.tenants[usize::from(number.0)].quota = quota;
+        }
+        for (tenant, added) in catalog.tenants.iter_mut().zip(additions.tenants.drain(..)) {
+            (tenant.name, tenant.purged_below) = added;
+            catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
+        }
+        Ok((catalog, additions))
+    }
 }
 
 impl Catalog {
@@ -66,29 +140,49 @@ impl Catalog {
     ///
     /// Records that overlap or lie out of bounds are kept: the next rebuild drops them through the log.
     pub fn read(input: &mut (impl Read + Send), hash_seed: u64, run_all: RunAll) -> io::Result<(Self, Ranks)> {
-        let version = u8::deserialize_reader(input)?;
-        check_version(version, "the snapshot")?;
-        let Header { position, history, last_mount, objects, quotas, namespaces } = Header::deserialize_reader(input)?;
-        let added = if version == 1 { Additions::default() } else { Additions::deserialize_reader(input)? };
-        let Additions { clock_unix_s, times_forced, .. } = added;
-        let mut catalog =
-            Catalog { position, history, clock_unix_s, times_forced, last_mount, objects, ..Catalog::new(hash_seed) };
-        if version >= 3 {
-            catalog.doubts = Doubts::deserialize_reader(input)?;
-            catalog.evicted = u64::deserialize_reader(input)?;
-            catalog.wall_clock_lead_s = i64::deserialize_reader(input)?;
+        Self::read_with(input, Vec::new(), hash_seed, |rank, _| rank, run_all)
+    }
+
+    /// The same, brought up to date by the increments that lead on from that snapshot, in order.
+    pub fn read_with(
+        input: &mut (impl Read + Send),
+        increments: Vec<StoredIncrement>,
+        hash_seed: u64,
+        age_rank: AgeRank,
+        run_all: RunAll,
+    ) -> io::Result<(Self, Ranks)> {
+        let mut preamble = Preamble::read(input)?;
+        let sections = Sections {
+            input,
+            version: preamble.version,
+            namespaces_left: preamble.header.namespaces,
+            has_namespaces: !increments.is_empty(),
+            current: None,
+        };
+        // All but the records comes from the last increment.
+        let mut mounts = Vec::new();
+        let mut changes = Vec::new();
+        for increment in increments {
+            preamble = increment.preamble;
+            mounts = increment.mounts;
+            changes.push((increment.ticks, increment.disks));
         }
-        for (id, quota) in quotas {
-            let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
-            catalog.tenants[usize::from(number.0)].quota = quota;
+        let (mut catalog, additions) = preamble.into_catalog(hash_seed)?;
+        for mounted in mounts {
+            catalog.add_stored_namespace(mounted)?;
         }
-        let ranks =
-            catalog.read_records(Sections { input, version, namespaces_left: namespaces, current: None }, run_all)?;
-        for (tenant, added) in catalog.tenants.iter_mut().zip(added.tenants) {
-            (tenant.name, tenant.purged_below) = added;
-            catalog.last_purge = catalog.last_purge.max(tenant.purged_below);
+
+        let ByDisk { removed, added, ticks } = catalog.sort_by_disk(changes);
+        let removed = map_all(run_all, removed, |lists| lists.into_iter().flatten().collect());
+        let decoder = Decoder { tenants: catalog.tenants.len(), removed, age_rank };
+        let mut ranks = catalog.read_records(sections, &decoder, ticks, run_all)?;
+        let added = (0..).map(NamespaceNumber).zip(added);
+        for decoded in map_all(run_all, added, |(home, sections)| decoder.decode(home, sections)) {
+            catalog.add_section(decoded?, &mut ranks);
         }
-        for (Namespace { mounted, .. }, added) in catalog.namespaces.iter_mut().flatten().zip(added.namespaces) {
+        drop(decoder);
+
+        for (Namespace { mounted, .. }, added) in catalog.namespaces.iter_mut().flatten().zip(additions.namespaces) {
             (mounted.path, _, mounted.erased_below) = added;
         }
         if catalog.objects > catalog.records {
@@ -98,13 +192,41 @@ impl Catalog {
         Ok((catalog, ranks))
     }
 
-    fn read_records(&mut self, mut sections: Sections<impl Read + Send>, run_all: RunAll) -> io::Result<Ranks> {
-        let tenants = self.tenants.len();
+    fn add_stored_namespace(&mut self, mounted: Mounted) -> io::Result<NamespaceNumber> {
+        if !mounted.disk.geometry.is_valid() || self.namespace_number(mounted.id).is_some() {
+            return Err(invalid("an impossible namespace"));
+        }
+        Ok(self.add_namespace(mounted))
+    }
+
+    /// `changes` are each increment's ticks and disks, oldest first. Disks that have been forgotten are left out.
+    fn sort_by_disk(&self, changes: Vec<(u32, Vec<DiskChanges>)>) -> ByDisk {
+        let mut sorted = ByDisk::default();
+        sorted.removed.resize_with(self.namespaces.len(), Vec::new);
+        sorted.added.resize_with(self.namespaces.len(), Vec::new);
+        for (ticks, disks) in changes.into_iter().rev() {
+            for DiskChanges { id, removed, added } in disks {
+                let Some(number) = self.namespace_number(id) else { continue };
+                sorted.removed[number.0 as usize].push(removed);
+                sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, sorted.ticks)));
+            }
+            sorted.ticks = sorted.ticks.saturating_add(ticks);
+        }
+        sorted
+    }
+
+    fn read_records(
+        &mut self,
+        mut sections: Sections<impl Read + Send>,
+        decoder: &Decoder,
+        ticks_since: u32,
+        run_all: RunAll,
+    ) -> io::Result<Ranks> {
         let mut ranks = Ranks::default();
         let mut undecoded = sections.read_some(self)?;
         while !undecoded.is_empty() {
-            let decode_all = || map_all(run_all, undecoded, |(home, section)| decode(home, section, tenants));
-            let (next, decoded) = join(run_all, || sections.read_some(self), decode_all);
+            let decode = |(home, section)| decoder.decode(home, vec![(section, ticks_since)]);
+            let (next, decoded) = join(run_all, || sections.read_some(self), || map_all(run_all, undecoded, decode));
             for section in decoded {
                 self.add_section(section?, &mut ranks);
             }
@@ -163,16 +285,16 @@ impl<R: Read> Sections<R> {
         while sections.len() < SECTIONS_AT_ONCE {
             if let Some(home) = self.current {
                 match Section::read(&mut self.input, self.version)? {
-                    Some(section) => sections.push((home, section)),
+                    Some(section) => sections.extend(home.map(|home| (home, section))),
                     None => self.current = None,
                 }
             } else if self.namespaces_left > 0 {
                 let mounted = Mounted::deserialize_reader(&mut self.input)?;
-                if !mounted.disk.geometry.is_valid() || catalog.namespace_number(mounted.id).is_some() {
-                    return Err(invalid("an impossible namespace"));
-                }
                 self.namespaces_left -= 1;
-                self.current = Some(catalog.add_namespace(mounted));
+                self.current = Some(match self.has_namespaces {
+                    true => catalog.namespace_number(mounted.id),
+                    false => Some(catalog.add_stored_namespace(mounted)?),
+                });
             } else {
                 break;
             }
@@ -181,20 +303,36 @@ impl<R: Read> Sections<R> {
     }
 }
 
-fn decode(home: NamespaceNumber, section: Section, tenants: usize) -> io::Result<Decoded> {
-    let mut filler = PageFiller::default();
-    let mut ranks = Vec::new();
-    let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
-    section.for_each_row(|Row { tenant, identity, generation, terms, rank, extents }| {
-        let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
-        if usize::from(tenant) >= tenants || !well_formed(identity.size, &extents) || !extents.iter().all(addressable) {
-            return Err(invalid("an impossible record"));
+impl Decoder {
+    /// The sections share pages, since each may have only a few records.
+    fn decode(&self, home: NamespaceNumber, sections: Vec<Aged>) -> io::Result<Decoded> {
+        let removed = self.removed.get(home.0 as usize);
+        let mut filler = PageFiller::default();
+        let mut ranks = Vec::new();
+        let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
+        for (section, ticks) in sections {
+            section.for_each_row(|row| {
+                if !self.is_possible(&row) {
+                    return Err(invalid("an impossible record"));
+                }
+                let Row { tenant, identity, generation, terms, rank, extents } = row;
+                if !removed.is_some_and(|removed| removed.contains(&generation)) {
+                    let record = filler.push(Record::new(TenantNumber(tenant), identity, generation, terms), &extents);
+                    usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
+                    ranks.push((self.age_rank)(rank, ticks));
+                }
+                Ok(())
+            })?;
         }
-        let record = filler.push(Record::new(TenantNumber(tenant), identity, generation, terms), &extents);
-        usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
-        ranks.push(rank);
-        Ok(())
-    })?;
-    let ranks = ranks.chunks(PAGE_RECORDS).map(<[u32]>::to_vec).collect();
-    Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant })
+        let ranks = ranks.chunks(PAGE_RECORDS).map(<[u32]>::to_vec).collect();
+        Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant })
+    }
+
+    #[inline]
+    fn is_possible(&self, row: &Row) -> bool {
+        let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
+        usize::from(row.tenant) < self.tenants
+            && well_formed(row.identity.size, &row.extents)
+            && row.extents.iter().all(addressable)
+    }
 }

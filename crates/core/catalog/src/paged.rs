@@ -23,6 +23,10 @@ impl<T> Paged<T> {
         self.0.get(index / PAGE)?.get(index % PAGE)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flatten()
+    }
+
     pub fn push(&mut self, item: T) {
         if self.len() == self.0.len() * PAGE {
             self.0.push(Vec::with_capacity(PAGE));

@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, few, limits::BLOCK_BYTES};
 
-use crate::{Slot, StorageOptions, pages::FrozenPage};
+use crate::{Record, Slot, StorageOptions, pages::FrozenPage};
 
 /// A section has the rows of this many pages at most: about 1.5 MB, and a millisecond of work.
 pub(crate) const SECTION_PAGES: usize = 64;
@@ -82,40 +82,46 @@ fn extent(start: u32, length: u32) -> Extent {
 }
 
 /// Gives nothing if the pages hold no record, since a count of zero ends a namespace.
-pub(crate) fn encode(pages: &[FrozenPage], rank: impl Fn(Slot) -> u32) -> Vec<u8> {
+pub(crate) fn encode_pages(pages: &[FrozenPage], rank: impl Fn(Slot) -> u32) -> Vec<u8> {
+    let rank = &rank;
+    let rows = pages.iter().flat_map(|page| page.records().map(move |(slot, it)| (it, page.extents(it), rank(slot))));
+    encode(pages.iter().map(FrozenPage::len).sum(), rows)
+}
+
+/// `records` gives this many `rows`, each with its extents and its rank.
+pub(crate) fn encode<'a>(
+    rows: usize,
+    records: impl Iterator<Item = (&'a Record, impl Iterator<Item = Extent>, u32)>,
+) -> Vec<u8> {
     const HEADER_BYTES: usize = 8;
-    let rows: usize = pages.iter().map(FrozenPage::len).sum();
     if rows == 0 {
         return Vec::new();
     }
     let mut out = Vec::with_capacity(HEADER_BYTES + rows * 52);
     out.resize(HEADER_BYTES, 0);
     let mut previous = Previous::default();
-    for page in pages {
-        for (slot, record) in page.records() {
-            let flags_at = out.len();
-            let mut row = Encoder { out: &mut out, flags: 0 };
-            row.put((0u8, record.key, record.object));
-            row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.terms()));
-            row.put_if_new(NEW_SIZE, &mut previous.size, record.size() as u32);
-            row.put_if_new(NEW_RANK, &mut previous.rank, rank(slot));
-            row.put_if_new(NEW_EPOCH, &mut previous.epoch, (record.generation.0 >> 32) as u32);
-            row.put_if_new(NEW_COUNTER, &mut previous.next_counter, record.generation.0 as u32);
-            previous.next_counter = previous.next_counter.wrapping_add(1);
-            let mut extents = page.extents(record);
-            if let (1, Ok(length)) = (record.extent_count(), u16::try_from(blocks(record.footprint()))) {
-                let only = extents.next().expect("it has one extent");
-                row.put_if_new(NEW_START, &mut previous.next_start, blocks(only.offset));
-                row.put_if_new(NEW_LENGTH, &mut previous.length, length);
-                previous.next_start = previous.next_start.wrapping_add(length.into());
-            } else {
-                row.flags |= LISTED_EXTENTS;
-                row.put(record.extent_count() as u8);
-                extents.for_each(|extent| row.put((blocks(extent.offset), blocks(extent.length))));
-            }
-            let flags = row.flags;
-            out[flags_at] = flags;
+    for (record, mut extents, rank) in records {
+        let flags_at = out.len();
+        let mut row = Encoder { out: &mut out, flags: 0 };
+        row.put((0u8, record.key, record.object));
+        row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.terms()));
+        row.put_if_new(NEW_SIZE, &mut previous.size, record.size() as u32);
+        row.put_if_new(NEW_RANK, &mut previous.rank, rank);
+        row.put_if_new(NEW_EPOCH, &mut previous.epoch, (record.generation.0 >> 32) as u32);
+        row.put_if_new(NEW_COUNTER, &mut previous.next_counter, record.generation.0 as u32);
+        previous.next_counter = previous.next_counter.wrapping_add(1);
+        if let (1, Ok(length)) = (record.extent_count(), u16::try_from(blocks(record.footprint()))) {
+            let only = extents.next().expect("it has one extent");
+            row.put_if_new(NEW_START, &mut previous.next_start, blocks(only.offset));
+            row.put_if_new(NEW_LENGTH, &mut previous.length, length);
+            previous.next_start = previous.next_start.wrapping_add(length.into());
+        } else {
+            row.flags |= LISTED_EXTENTS;
+            row.put(record.extent_count() as u8);
+            extents.for_each(|extent| row.put((blocks(extent.offset), blocks(extent.length))));
         }
+        let flags = row.flags;
+        out[flags_at] = flags;
     }
     let header = [rows as u32, (out.len() - HEADER_BYTES) as u32].map(u32::to_le_bytes);
     out[..HEADER_BYTES].copy_from_slice(header.as_flattened());

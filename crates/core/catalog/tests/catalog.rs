@@ -163,9 +163,11 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
     assert!(loaded.holder(name(5000)).is_none(), "a loaded catalog still refuses overlaps");
 }
 
-#[test]
-fn an_image_taken_in_steps_shows_the_moment_that_it_began() {
-    const KEYS: u64 = 3000;
+const KEYS_PER_DISK: u64 = 3000;
+
+/// Commands that fill four disks, and then commands that change them in every way that moves pages.
+fn four_disks_and_upheaval() -> (Vec<Command>, Vec<Command>) {
+    const KEYS: u64 = KEYS_PER_DISK;
     let open = |id: u64| {
         let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
         let (namespace, mount) = (u128::from(id).into(), MountGeneration(id));
@@ -195,8 +197,54 @@ fn an_image_taken_in_steps_shows_the_moment_that_it_began() {
     changes.extend(open(5).into_iter().chain(fill(5)));
     changes.extend((0..KEYS).flat_map(|nth| [remove(4, nth), put(4, KEYS + nth)]));
 
+    ((2..=4).flat_map(open).chain((1..=4).flat_map(fill)).collect(), changes)
+}
+
+#[test]
+fn a_snapshot_and_its_increments_read_back_as_the_log_left_the_catalog() {
+    let (filling, mut changes) = four_disks_and_upheaval();
+    // The disk that was forgotten comes back empty, and the latest records on another leave again.
+    let Command::Mount { instance, disk, .. } = mount(3, None) else { unreachable!() };
+    changes.push(Command::Mount { namespace: 3.into(), instance, replaces: None, disk, owner: None });
+    let latest = (9 * KEYS_PER_DISK..10 * KEYS_PER_DISK).step_by(7).map(u128::from);
+    changes.extend(latest.map(|key| Command::Remove { name: name(key), object: (key + 1000).into() }));
+    changes.push(Command::SetQuota { tenant: TenantId::of("other"), bytes: Some(5) });
+    let contents = |catalog: &Catalog| {
+        let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
+        (dump(catalog), disks, catalog.tenants().to_vec(), catalog.objects(), catalog.mark())
+    };
+
+    for commands_per_increment in [1000, 7000, changes.len()] {
+        let mut catalog = after(filling.clone());
+        let (base, mut increments) = (snapshot(&catalog), Vec::new());
+        for (position, commands) in (99_999..).zip(changes.chunks(commands_per_increment)) {
+            let mut recorder = Recorder::new(&catalog);
+            for command in commands {
+                let mut changed = Vec::new();
+                catalog.apply(position, command, &mut changed);
+                changed.iter().for_each(|change| recorder.observe(&catalog, change));
+                while catalog.compact().is_some() {}
+            }
+            let mut bytes = Vec::new();
+            recorder.finish(&catalog).write(&mut bytes, 10, |_| 0).unwrap();
+            increments.push(bytes);
+
+            let stored = increments.iter().map(|bytes| StoredIncrement::read(&mut &bytes[..]).unwrap()).collect();
+            let age = |rank, ticks| rank + ticks;
+            let (loaded, ranks) = Catalog::read_with(&mut &base[..], stored, 2, age, run_in_turn).unwrap();
+            assert!(contents(&loaded) == contents(&catalog));
+            let untouched = loaded.copies(name((2 * KEYS_PER_DISK).into())).next().unwrap();
+            assert_eq!(ranks.of(untouched), 5 + 10 * increments.len() as u32);
+        }
+    }
+}
+
+#[test]
+fn an_image_taken_in_steps_shows_the_moment_that_it_began() {
+    const KEYS: u64 = KEYS_PER_DISK;
+    let (filling, changes) = four_disks_and_upheaval();
     for steps_before in 0..4 {
-        let mut catalog = after((2..=4).flat_map(open).chain((1..=4).flat_map(fill)));
+        let mut catalog = after(filling.clone());
         let before = dump(&catalog);
         let mut partial = catalog.begin_image();
         for _ in 0..steps_before {

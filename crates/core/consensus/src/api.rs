@@ -19,7 +19,7 @@ pub struct Config {
     /// Never create a cluster: wait to be added to one.
     pub join: bool,
     pub timings: Timings,
-    /// A snapshot is taken after this many bytes of log, or a sixth of the last snapshot's size if that is more.
+    /// A snapshot is taken after this many bytes of log, or half of the last snapshot's size if that is more.
     /// The disk holds the log from the last snapshot but one.
     pub snapshot_after_bytes: u64,
     /// Memory holds this much of the stored log. The rest is read back when it is needed.

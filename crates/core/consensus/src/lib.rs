@@ -29,7 +29,7 @@ mod replica;
 pub use api::*;
 pub use disk::{
     DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore, SnapshotWriter,
-    StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
+    Span, StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

@@ -71,6 +71,11 @@ impl History {
 pub struct Rank(pub u32);
 
 impl Rank {
+    /// The same block, this many ticks later.
+    pub fn older_by(self, ticks: u32) -> Self {
+        Self::new(self.history(), self.age().saturating_add(ticks).min(crate::age::MAX_AGE))
+    }
+
     /// The age is kept as the leading bits of a float, good to one part in 8,000.
     pub(crate) fn new(history: History, age: u32) -> Self {
         Self(((age as f32).to_bits() << 1 >> History::BITS << History::BITS) | history.pack())

@@ -54,6 +54,11 @@ impl View {
         self.entries.branch(slot)
     }
 
+    /// The policy's clock when the view was last refreshed. It wraps.
+    pub fn tick(&self) -> u32 {
+        self.tick
+    }
+
     /// What to store for this slot in a snapshot. Ages count from when the view was last refreshed.
     #[inline]
     pub fn rank(&self, slot: Slot) -> Rank {

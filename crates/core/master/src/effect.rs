@@ -4,7 +4,7 @@ use kvkeep_catalog::Image;
 use kvkeep_consensus::{StoreBatch, TransferJob};
 use kvkeep_protocol::{Address, ConnectionId, RequestId, control::FromMaster};
 
-use crate::{Job, LoadJob, PolicyTurn, SnapshotJob, ToPeer};
+use crate::{IncrementJob, Job, LoadJob, PolicyTurn, SnapshotJob, ToPeer};
 
 /// What a driver must do for a [`Master`](crate::Master).
 ///
@@ -24,6 +24,8 @@ pub enum Effect {
     RunPolicy(PolicyTurn),
     /// Run it on any thread, then call `snapshot_written`.
     WriteSnapshot(Box<SnapshotJob>),
+    /// Run it on any thread, then call `increment_written`. It should not wait for a snapshot.
+    WriteIncrement(Box<IncrementJob>),
     /// Run it on any thread, then call `snapshot_loaded`. If it fails, end the process.
     LoadSnapshot(Box<LoadJob>),
     /// Send each of [`Image::into_extents`] as `AdminReply::Extents`, as fast as the reader takes them, then `Done`.

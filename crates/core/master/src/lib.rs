@@ -13,6 +13,7 @@ mod context;
 mod departures;
 mod effect;
 pub mod inbox;
+mod increments;
 mod job;
 mod log;
 mod lookups;
@@ -42,6 +43,7 @@ use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, Time, control::
 
 pub use config::Config;
 pub use effect::Effect;
+pub use increments::IncrementJob;
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;
 pub use lookups::{LookupQueue, Lookups, Turn, Waiting};
@@ -73,6 +75,7 @@ pub struct Master {
     notified_purge: Option<ExtentGeneration>,
     group: requests::Group,
     freezing: Option<snapshotting::Freezing>,
+    increments: increments::Increments,
     /// Room for applying an entry.
     commands: Vec<Command>,
     prefetch: Prefetch,
@@ -124,6 +127,7 @@ impl Master {
             connections: BTreeMap::new(),
             group: Default::default(),
             freezing: None,
+            increments: Default::default(),
             commands: Vec::new(),
             prefetch: Prefetch::default(),
             changes: Vec::new(),
@@ -252,6 +256,7 @@ impl Master {
             self.drain_consensus(now, watch)?;
         }
         self.continue_freezing();
+        self.write_increment_if_due();
         self.brief_standbys(now, false);
         self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
         if mem::take(&mut self.news) {

@@ -120,6 +120,7 @@ impl Master {
                 self.out.count_drop(removal.cause);
             }
             self.ranking.observe(catalog, change);
+            self.increments.observe(catalog, change);
             match (change, &mut self.role) {
                 (&Change::Promoted { nonce }, &mut Role::Promoting { nonce: ours }) if nonce == ours => {
                     tracing::info!(epoch = %catalog.epoch(), "promoted to primary");

@@ -2,9 +2,10 @@
 
 use std::io::{self, BufReader};
 
-use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, run_in_turn};
-use kvkeep_consensus::{SnapshotMeta, SnapshotStore};
-use kvkeep_eviction::View;
+use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, StoredIncrement, run_in_turn};
+use kvkeep_consensus::{SnapshotMeta, SnapshotStore, Span};
+use kvkeep_eviction::{Rank, View};
+use kvkeep_protocol::tasks::map_all;
 
 use crate::{ranking::Ranking, secrets::derive_word};
 
@@ -46,6 +47,7 @@ impl SnapshotJob {
 
 pub struct LoadJob {
     pub(crate) meta: SnapshotMeta,
+    pub(crate) increments: Vec<Span>,
     pub(crate) seed: [u8; 32],
     pub(crate) run_all: RunAll,
 }
@@ -53,7 +55,12 @@ pub struct LoadJob {
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
         let mut reader = BufReader::new(store.read(&self.meta)?);
-        let (catalog, ranks) = Catalog::read(&mut reader, derive_word(&self.seed, "index"), self.run_all)?;
+        let read_increment = |span| StoredIncrement::read(&mut store.read_increment(span)?);
+        let increments =
+            map_all(self.run_all, self.increments, read_increment).into_iter().collect::<io::Result<_>>()?;
+        let age_rank = |rank, ticks| Rank(rank).older_by(ticks).0;
+        let hash_seed = derive_word(&self.seed, "index");
+        let (catalog, ranks) = Catalog::read_with(&mut reader, increments, hash_seed, age_rank, self.run_all)?;
         let ranking = Ranking::new(derive_word(&self.seed, "policy"), &catalog, &ranks, self.run_all);
         Ok(State { catalog, ranking })
     }

@@ -39,12 +39,17 @@ impl Master {
         self.freeze_some(usize::MAX);
         self.consensus.snapshot_loaded();
         let catalog = mem::replace(&mut *self.lookups.write(), state.catalog);
-        State { catalog, ranking: mem::replace(&mut self.ranking, state.ranking) }
+        let ranking = mem::replace(&mut self.ranking, state.ranking);
+        self.increments.begin(self.consensus.applied(), &self.lookups.read(), &self.ranking.view);
+        State { catalog, ranking }
     }
 
     pub(crate) fn begin_snapshot(&mut self, meta: SnapshotMeta) {
         // A snapshot is of this very position, so it can't wait for a dump's image.
         self.freeze_some(usize::MAX);
+        // Increments then lead on both from this snapshot and, in case it is never finished, from the one before.
+        self.write_increment(&meta);
+        self.increments.begin(meta.index(), &self.lookups.read(), &self.ranking.view);
         self.begin_freezing(Purpose::Snapshot(meta));
     }
 
@@ -80,7 +85,9 @@ impl Master {
     }
 
     pub(crate) fn begin_loading(&mut self, meta: SnapshotMeta) {
-        let job = LoadJob { meta, seed: self.seed, run_all: self.config.run_all };
+        self.increments.break_off();
+        let increments = self.consensus.take_increments();
+        let job = LoadJob { meta, increments, seed: self.seed, run_all: self.config.run_all };
         self.out.effects.push(Effect::LoadSnapshot(job.into()));
     }
 }

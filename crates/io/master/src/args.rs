@@ -35,7 +35,7 @@ pub struct Args {
     /// A primary with more connections than this spreads its clients over all masters. [default: 128]
     #[arg(long, value_name = "COUNT")]
     pub direct_connections: Option<usize>,
-    /// Take a snapshot after this much log, or after a sixth of the last snapshot's size if that is more. [default: 64MiB]
+    /// Take a snapshot after this much log, or after half of the last snapshot's size if that is more. [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub snapshot_after: Option<u64>,
     /// How long the primary may be silent before a standby calls an election. [default: 300ms]

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Context;
 use kvkeep_consensus::{LogStore, SnapshotStore, StoreBatch, TransferJob};
-use kvkeep_master::{Job, LoadJob, PolicyTurn, SnapshotJob, State, Task};
+use kvkeep_master::{IncrementJob, Job, LoadJob, PolicyTurn, SnapshotJob, State, Task};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 use crate::{
@@ -27,6 +27,7 @@ const SNAPSHOT_WRITERS: usize = 2;
 
 pub enum SnapshotTask {
     Write(Box<SnapshotJob>),
+    Increment(Box<IncrementJob>),
     Load(LoadJob),
     /// Freeing gigabytes takes time.
     Discard(Box<State>),
@@ -78,7 +79,7 @@ impl Background {
             policy: threads.pool("policy", 1, run_policy)?,
             log: start_log(threads, events.clone(), log)?,
             transfers: threads.pool("transfer", 1, transfer)?,
-            // Two, so that a snapshot from the primary need not wait for one of this master's own.
+            // Two, so that neither an increment nor a snapshot from the primary waits for one of this master's own.
             snapshots: threads.pool("snapshot", 2, snapshot)?,
             jobs: threads.pool("job", rayon::current_num_threads().min(MOST_JOB_THREADS), run)?,
         })
@@ -109,6 +110,10 @@ fn run_snapshot_task(
     let began = Instant::now();
     match task {
         SnapshotTask::Write(job) => events.urgent(Event::SnapshotWritten(writers.install(|| job.run(store)).into())),
+        SnapshotTask::Increment(job) => {
+            job.run(store);
+            events.urgent(Event::IncrementWritten);
+        }
         SnapshotTask::Load(job) => {
             let state = job.run(store).context("cannot load the snapshot, so this master stops")?;
             tracing::info!(took = ?began.elapsed(), "loaded a snapshot");

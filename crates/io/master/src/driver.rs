@@ -117,6 +117,7 @@ impl Driver {
             Event::Finished(finished) => self.master.finished(now, *finished),
             Event::PolicyRan(done) => self.master.policy_ran(now, *done),
             Event::SnapshotWritten(written) => self.master.snapshot_written(*written),
+            Event::IncrementWritten => self.master.increment_written(),
             Event::SnapshotLoaded(state) => {
                 let replaced = self.master.snapshot_loaded(*state);
                 _ = self.background.snapshots.send(SnapshotTask::Discard(replaced.into()));
@@ -150,6 +151,7 @@ impl Driver {
                 Effect::Run(job) => _ = background.jobs.send(*job),
                 Effect::RunPolicy(turn) => _ = background.policy.send(turn),
                 Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
+                Effect::WriteIncrement(job) => _ = background.snapshots.send(SnapshotTask::Increment(job)),
                 Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(*job)),
             }
         }

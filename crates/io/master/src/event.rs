@@ -32,6 +32,7 @@ pub enum Event {
     Finished(Box<Finished>),
     PolicyRan(Box<PolicyTurnDone>),
     SnapshotWritten(Box<SnapshotWritten>),
+    IncrementWritten,
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
     Busy(Busy),

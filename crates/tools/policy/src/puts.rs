@@ -300,6 +300,10 @@ impl Bench {
                     let store = self.snapshots.clone();
                     self.snapshot = Some(thread::spawn(move || job.run(&store)));
                 }
+                Effect::WriteIncrement(job) => {
+                    job.run(&self.snapshots);
+                    self.master.increment_written();
+                }
                 Effect::RunPolicy(turn) => self.policy.begin(turn),
                 Effect::Send(_, FromMaster::Node(id, order)) => self.obey(id, order),
                 Effect::Send(_, FromMaster::Reply(id, Reply::Reserved(answers))) => self.commit(id, answers),

@@ -60,6 +60,8 @@ pub struct Running {
     transfers: VecDeque<TransferJob>,
     /// The namespaces that this master is known to have opened in its present epoch.
     opened: BTreeSet<NamespaceId>,
+    /// It has loaded its state, which has yet to be compared with the oracle's.
+    is_unchecked: bool,
 }
 
 impl World {
@@ -86,8 +88,17 @@ impl World {
         let master = Master::new(config, restored, self.rng.random(), self.clock(host), self.wall_clock(host));
         let lookups = LookupThread::new(LookupQueue::new(master.lookups(), self.rng.random()));
         let (unstored, transfers, opened) = Default::default();
-        self.masters.entry(host).or_default().running =
-            Some(Running { master, lookups, core: CoreThread::default(), log, snapshots, unstored, transfers, opened });
+        self.masters.entry(host).or_default().running = Some(Running {
+            master,
+            lookups,
+            core: CoreThread::default(),
+            log,
+            snapshots,
+            unstored,
+            transfers,
+            opened,
+            is_unchecked: false,
+        });
         self.tick_master(host);
     }
 
@@ -149,6 +160,10 @@ impl World {
         if master.announced().leads.is_some() {
             self.oracle.find_history_again(master);
         }
+        let running = self.masters.get_mut(&host).and_then(|master| master.running.as_mut()).expect("it is up");
+        if running.is_unchecked {
+            running.is_unchecked = !self.oracle.compare(&running.master.catalog());
+        }
         effects.into_iter().for_each(|effect| self.carry_out(host, effect));
         if self.running(host).lookups.queue.awaits_log() {
             self.wake_lookups(host, Duration::ZERO);
@@ -201,9 +216,16 @@ impl World {
                 let written = job.run(&world.running(host).snapshots);
                 world.drive_master(host, |master, _| master.snapshot_written(written));
             }),
+            Effect::WriteIncrement(job) => self.step(host, delay * 3, move |world| {
+                job.run(&world.running(host).snapshots);
+                world.running(host).master.increment_written();
+            }),
             Effect::LoadSnapshot(job) => {
                 self.step(host, delay * 4, move |world| match job.run(&world.running(host).snapshots) {
-                    Ok(state) => world.drive_master(host, |master, _| drop(master.snapshot_loaded(state))),
+                    Ok(state) => {
+                        world.running(host).is_unchecked = true;
+                        world.drive_master(host, |master, _| drop(master.snapshot_loaded(state)));
+                    }
                     Err(_) => world.crash(host),
                 })
             }

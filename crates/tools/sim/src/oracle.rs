@@ -227,6 +227,22 @@ impl Oracle {
         self.require(own, Promise::OwnBytes, || format!("bytes that are not {object}'s entered a buffer for {name:?}"));
     }
 
+    /// Requires a master's catalog to be what the log built. Returns false if it is at another position, or that is unknown.
+    pub fn compare(&mut self, catalog: &Catalog) -> bool {
+        if self.is_blind() || catalog.mark() != self.catalog.mark() {
+            return false;
+        }
+        let contents = |catalog: &Catalog| {
+            let mut extents = Vec::from_iter(catalog.image().into_extents().flatten());
+            extents.sort_unstable_by_key(|extent| (extent.namespace, extent.offset));
+            let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
+            (extents, disks, catalog.tenants().to_vec(), catalog.objects())
+        };
+        let is_same = contents(catalog) == contents(&self.catalog);
+        self.require(is_same, Promise::OneHistory, || format!("a loaded catalog differs at {:?}", catalog.mark()));
+        true
+    }
+
     /// A master has applied this entry.
     pub fn applied(&mut self, index: u64, entry: &[u8]) {
         if !self.follows(index) {

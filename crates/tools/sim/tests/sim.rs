@@ -26,6 +26,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         "master: a saturated disk shed an object",
         "client: left a queue for a shorter one",
         "master: a prefix went on to another node",
+        "consensus: a start used an increment",
     ] {
         assert!(count(path) > 100, "{path}: {}", count(path));
     }

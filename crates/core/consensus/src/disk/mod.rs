@@ -1,10 +1,11 @@
-//! A master's folder: log segments and snapshots.
+//! A master's folder: log segments, snapshots, and increments to the newest snapshot.
 //!
 //! A file gets its real name only once its beginning (a segment) or all of it (a snapshot) is durable. Opening returns
 //! the longest history that the files can vouch for, and says so when that is less than they once held.
 
 mod folder;
 mod frames;
+mod increment;
 mod memory;
 mod segment;
 mod snapshot;
@@ -16,6 +17,7 @@ mod transfer;
 use std::{io, sync::Arc};
 
 pub use folder::{File, Folder};
+pub use increment::Span;
 use kvkeep_protocol::{
     probe,
     tasks::{RunAll, run_in_turn},
@@ -62,6 +64,8 @@ pub struct Restored {
     pub(crate) log: Log,
     /// With its size in bytes.
     pub(crate) snapshot: Option<(SnapshotMeta, u64)>,
+    /// Those that lead on from the snapshot, in order.
+    pub(crate) increments: Vec<Span>,
 }
 
 /// Reads and checks a master's folder. A folder that is refused is left as it was.
@@ -72,6 +76,7 @@ pub fn open(folder: Arc<dyn Folder>) -> Result<Opened, DiskError> {
 /// [`open`], on several threads.
 pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, DiskError> {
     let (mut segments, mut snapshots, mut partials, mut used) = (Vec::new(), Vec::new(), Vec::new(), false);
+    let mut spans = Vec::new();
     for name in folder.list()? {
         if let Some(number) = segment::parse_name(&name) {
             check_version(&*folder, &name, segment::MAGIC)?;
@@ -79,6 +84,9 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
         } else if let Some(last) = snapshot::parse_name(&name) {
             check_version(&*folder, &name, snapshot::MAGIC)?;
             snapshots.push(last);
+        } else if let Some(span) = Span::parse(&name) {
+            check_version(&*folder, &name, increment::MAGIC)?;
+            spans.push(span);
         } else if name.strip_suffix(PARTIAL).is_some_and(is_our_partial) {
             partials.push(name);
         } else if name == DAMAGED_SNAPSHOT {
@@ -120,11 +128,16 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     if hard.term < log.last().term {
         (hard.term, hard.vote) = (log.last().term, 0);
     }
-    Ok(Opened { log: log_store, snapshots: store, restored: Restored { hard, log, snapshot } })
+    spans.retain(|_| snapshot.is_some());
+    let increments = store.usable_increments(&spans, &log, hard.commit, run_all);
+    Ok(Opened { log: log_store, snapshots: store, restored: Restored { hard, log, snapshot, increments } })
 }
 
 fn is_our_partial(stem: &str) -> bool {
-    stem == transfer::INCOMING || segment::parse_name(stem).is_some() || snapshot::parse_name(stem).is_some()
+    stem == transfer::INCOMING
+        || segment::parse_name(stem).is_some()
+        || snapshot::parse_name(stem).is_some()
+        || Span::parse(stem).is_some()
 }
 
 fn file_header(magic: &[u8; 8], version: u32) -> Vec<u8> {

@@ -11,7 +11,8 @@ use kvkeep_protocol::{
 use twox_hash::XxHash3_64;
 
 use super::{
-    DAMAGED_SNAPSHOT, FILE_HEADER_BYTES, FORMAT_VERSION, File, Folder, PARTIAL, file_header, frames::Frames, le_u64,
+    DAMAGED_SNAPSHOT, FILE_HEADER_BYTES, FORMAT_VERSION, File, Folder, PARTIAL, Span, file_header, frames::Frames,
+    le_u64,
 };
 use crate::entry::{Position, SnapshotMeta};
 
@@ -62,12 +63,16 @@ impl SnapshotStore {
     }
 
     pub fn create(&self, meta: &SnapshotMeta) -> io::Result<SnapshotWriter> {
-        let partial = name(meta.last) + PARTIAL;
+        self.create_file(name(meta.last), MAGIC, meta)
+    }
+
+    pub(super) fn create_file(&self, name: String, magic: &[u8; 8], meta: &SnapshotMeta) -> io::Result<SnapshotWriter> {
+        let partial = name + PARTIAL;
         let file = self.folder.create(&partial)?;
         let size = FILE_HEADER_BYTES as u64;
         let block = borsh::to_vec(meta)?;
         let mut writer = SnapshotWriter { store: self.clone(), last: meta.last, partial, file, size, block };
-        writer.file.append(&file_header(MAGIC, FORMAT_VERSION))?;
+        writer.file.append(&file_header(magic, FORMAT_VERSION))?;
         writer.write_block()?;
         Ok(writer)
     }
@@ -76,7 +81,7 @@ impl SnapshotStore {
         Ok(self.reader(&name(meta.last), meta.last)?.1)
     }
 
-    fn reader(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, SnapshotReader)> {
+    pub(super) fn reader(&self, name: &str, last: Position) -> io::Result<(SnapshotMeta, SnapshotReader)> {
         let file = self.folder.open(name)?;
         let (size, offset) = (file.size()?, FILE_HEADER_BYTES as u64);
         let mut reader =
@@ -126,11 +131,13 @@ impl SnapshotStore {
         Ok(None)
     }
 
-    /// Gives a complete, synced file its real name, and deletes the snapshots that are no longer needed.
+    /// Gives a complete, synced file its real name, and deletes the snapshots and increments that are no longer needed.
     pub(super) fn install(&self, partial: &str, last: Position) -> io::Result<()> {
         self.folder.rename(partial, &name(last))?;
         self.folder.sync()?;
-        let mut all: Vec<_> = self.folder.list()?.iter().filter_map(|name| parse_name(name)).collect();
+        let names = self.folder.list()?;
+        self.discard_increments(&names, last.index);
+        let mut all: Vec<_> = names.iter().filter_map(|name| parse_name(name)).collect();
         all.sort_unstable();
         for &old in all.iter().rev().skip(SNAPSHOTS_KEPT) {
             // Another thread may have got there first, and what stays is tried again next time.
@@ -171,7 +178,11 @@ impl SnapshotWriter {
         }
         self.write_block()?;
         self.file.sync()?;
-        self.store.install(&self.partial, self.last)?;
+        match self.partial.strip_suffix(PARTIAL).filter(|name| Span::parse(name).is_some()) {
+            // An increment's name need not be durable, since nothing relies on it.
+            Some(name) => self.store.folder.rename(&self.partial, name)?,
+            None => self.store.install(&self.partial, self.last)?,
+        }
         self.partial.clear();
         Ok(self.size)
     }

@@ -83,7 +83,7 @@ fn filled() -> Files {
 
 /// Checks that all that was restored is right, and returns how far it goes.
 fn check(opened: &Opened) -> u64 {
-    let Restored { log, snapshot, hard } = &opened.restored;
+    let Restored { log, snapshot, hard, .. } = &opened.restored;
     if let Some((found, _)) = snapshot {
         let mut state = String::new();
         opened.snapshots.read(found).unwrap().read_to_string(&mut state).unwrap();
@@ -227,4 +227,37 @@ fn format_version_1_is_still_read() {
     let opened = open_files(&folder.map(|file| read(file.unwrap())).collect()).unwrap();
     assert_eq!((check(&opened), opened.restored.log.base().index), (LAST, 20));
     assert_eq!(opened.restored.hard, batch(LAST, Vec::new(), 0).record.hard);
+}
+
+#[test]
+fn a_start_uses_only_sound_increments_that_its_log_has_committed() {
+    let folder = MemoryFolder::default();
+    fill(&folder, &mut 0).unwrap();
+    let Opened { snapshots, .. } = open(Arc::new(folder.clone())).unwrap();
+    let add = |after, meta: SnapshotMeta| {
+        let mut writer = snapshots.create_increment(after, &meta).unwrap();
+        write!(writer, "changes up to {}", meta.index()).unwrap();
+        writer.finish().unwrap();
+    };
+    let used =
+        |files: &Files| Vec::from_iter(open_files(files).unwrap().restored.increments.iter().map(|it| it.last.index));
+    for (after, last) in [(18, 22), (20, 23), (23, 26), (27, 29)] {
+        add(after, meta(last));
+    }
+    assert_eq!(used(&folder.files()), [23, 26], "one begins before the snapshot, and one after a gap");
+
+    add(26, SnapshotMeta { last: Position { term: 3, index: 28 }, ..meta(28) });
+    add(26, meta(LAST + 1));
+    assert_eq!(used(&folder.files()), [23, 26], "neither ends at an entry of this log");
+
+    let mut files = folder.files();
+    let (_, second) = files.iter_mut().find(|(name, _)| name.starts_with("increment-0000000000000017")).unwrap();
+    let middle = second.len() / 2;
+    second[middle] ^= 1;
+    assert_eq!(used(&files), [23]);
+    assert_eq!(check(&open_files(&files).unwrap()), LAST);
+
+    snapshots.create(&meta(27)).unwrap().finish().unwrap();
+    assert_eq!(folder.files().keys().filter(|name| name.starts_with("increment-")).count(), 1);
+    assert_eq!(used(&folder.files()), [29]);
 }

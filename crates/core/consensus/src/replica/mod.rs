@@ -114,7 +114,7 @@ impl Peer {
 impl Consensus {
     /// The seed must be random, and new at every start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time) -> Self {
-        let Restored { hard, log, snapshot } = restored;
+        let Restored { hard, log, snapshot, increments } = restored;
         let mut rng = SmallRng::from_seed(seed);
         let me = Standing {
             boot: BootId(rng.random()),
@@ -149,6 +149,7 @@ impl Consensus {
         };
         if let Some((meta, size)) = snapshot {
             this.load_snapshot(meta, size);
+            this.add_increments(increments);
         }
         this.refresh_members();
         if this.members.voters.len() == 1 && this.config.masters.len() > 1 {

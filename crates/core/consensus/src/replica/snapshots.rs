@@ -6,7 +6,7 @@ use std::time::Duration;
 use raft::{Progress, ProgressState};
 
 use super::{Consensus, transfer::Incoming};
-use crate::{LogIndex, Output, RETRY_AFTER, SnapshotMeta};
+use crate::{LogIndex, Output, RETRY_AFTER, SnapshotMeta, Span};
 
 /// Once the log since the last snapshot is this long, and eight times overdue, no more entries are taken.
 const FULL_LOG_BYTES: u64 = 4 << 30;
@@ -23,6 +23,8 @@ pub(super) struct Snapshots {
     pub transfers_begun: u64,
     /// The disk failed a snapshot, so leave it alone until then.
     pub rest_until: Duration,
+    /// Those that a start found, until they are asked for.
+    increments: Vec<Span>,
     taking: bool,
     loading: bool,
 }
@@ -91,10 +93,33 @@ impl Consensus {
         self.outputs.push_back(Output::LoadSnapshot(meta));
     }
 
-    /// Grows with the state, so that snapshots write at most 2.25 times what the log does: 690 bytes in all for a put and
-    /// its eviction. A longer log would write less, and take a start longer to replay.
+    /// At a start, just after its snapshot.
+    pub(super) fn add_increments(&mut self, increments: Vec<Span>) {
+        self.applied = increments.last().map_or(self.applied, |span| span.last.index);
+        self.snapshots.increments = increments;
+    }
+
+    /// Call at each [`Output::LoadSnapshot`]. The state must take these in too, since their entries are not handed over.
+    pub fn take_increments(&mut self) -> Vec<Span> {
+        std::mem::take(&mut self.snapshots.increments)
+    }
+
+    /// Names the state as it is after every output so far.
+    pub fn applied_meta(&self) -> Option<SnapshotMeta> {
+        let (membership_index, membership) = self.log().membership_at(self.applied)?;
+        let last = self.log().position(self.applied).expect("only applied entries are compacted");
+        Some(SnapshotMeta { last, membership_index, membership: membership.clone() })
+    }
+
+    /// How much log has been handed over since this index, as snapshots count it.
+    pub fn bytes_applied_after(&self, index: LogIndex) -> u64 {
+        self.log().weight_after(index).saturating_sub(self.log().weight_after(self.applied))
+    }
+
+    /// Grows with the state, so that snapshots write at most twice what the log does. With the increments that is under
+    /// 700 bytes in all for a put and its eviction. A longer log would write less, and take more room.
     fn snapshot_interval(&self) -> u64 {
-        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 9 * 4))
+        self.config.snapshot_after_bytes.max(self.snapshots.latest.as_ref().map_or(1, |(_, size)| size / 2))
     }
 
     pub(super) fn is_log_full(&self) -> bool {
@@ -103,19 +128,17 @@ impl Consensus {
     }
 
     pub(super) fn snapshot_if_due(&mut self) {
-        let (log, snapshots) = (self.raft.store(), &self.snapshots);
+        let snapshots = &self.snapshots;
         if snapshots.taking || snapshots.loading || self.clock < snapshots.rest_until {
             return;
         }
         // Two more snapshots would delete the file that is being sent.
         let sending = self.lead.iter().flat_map(|lead| lead.followers.values()).any(|it| it.transfer.is_some());
         let interval = self.snapshot_interval().saturating_mul(if sending { 4 } else { 1 });
-        let grown = log.weight_after(snapshots.latest_index()) - log.weight_after(self.applied);
+        let grown = self.bytes_applied_after(snapshots.latest_index());
         if (snapshots.wanted || grown >= interval)
-            && let Some((membership_index, membership)) = log.membership_at(self.applied)
+            && let Some(meta) = self.applied_meta()
         {
-            let last = log.position(self.applied).expect("only applied entries are compacted");
-            let meta = SnapshotMeta { last, membership_index, membership: membership.clone() };
             self.snapshots.taking = true;
             self.outputs.push_back(Output::TakeSnapshot(meta));
         }

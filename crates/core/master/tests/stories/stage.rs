@@ -256,6 +256,10 @@ impl Stage {
                     Some(waiting) => waiting.push(*job),
                     None => self.write_snapshot(*job),
                 },
+                Effect::WriteIncrement(job) => {
+                    job.run(&self.snapshots);
+                    self.master.increment_written();
+                }
                 Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
                 Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
                 Effect::Send(_, reply @ (FromMaster::Reply(id, _) | FromMaster::Admin(id, _))) => {

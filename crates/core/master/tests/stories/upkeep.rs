@@ -1,5 +1,8 @@
 //! What the primary does unasked: copies, drains, quotas, expiry and eviction.
 
+use std::sync::Arc;
+
+use kvkeep_consensus::{Consensus, MemoryFolder, open};
 use kvkeep_protocol::{admin::*, control::ToMaster, objects::*, *};
 
 use crate::stage::*;
@@ -179,6 +182,40 @@ fn at_the_record_limit_each_put_evicts() {
     let mut stage = Stage::new(2, |config| config.max_records = 20);
     (0..200).for_each(|key| _ = stage.put(key));
     assert!((18..=21).contains(&stage.master.catalog().records()));
+}
+
+#[test]
+fn a_start_takes_increments_in_place_of_the_log_and_does_without_damaged_ones() {
+    for is_damaged in [false, true] {
+        let mut stage = Stage::new(1, |config| config.consensus.snapshot_after_bytes = 80_000);
+        let increment = |stage: &Stage| stage.folder.files().into_keys().find(|name| name.starts_with("increment-"));
+        stage.master.snapshot_now();
+        stage.pass_ms(100);
+        let mut keys = 0;
+        while increment(&stage).is_none() {
+            assert!(keys < 1000, "no increment was written");
+            stage.put(keys);
+            keys += 1;
+        }
+        stage.put(keys);
+        let hits = |stage: &mut Stage| Vec::from_iter((0..=keys).map(|key| stage.hits(key..key + 1)));
+        let before = hits(&mut stage);
+        assert!(before.contains(&0) && before.ends_with(&[1]), "the increment holds evictions too");
+
+        let mut files = stage.folder.files();
+        if is_damaged {
+            files.get_mut(&increment(&stage).unwrap()).unwrap().pop();
+        }
+        let restored = open(Arc::new(MemoryFolder::with_files(files.clone()))).unwrap().restored;
+        let group = kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]);
+        let started = Consensus::new(group, restored, [0; 32], Time::default());
+        let replayed = stage.master.consensus().applied() - started.applied();
+        assert_eq!(replayed > keys as u64, is_damaged, "{replayed} entries are replayed");
+
+        stage.folder = MemoryFolder::with_files(files);
+        stage.restart();
+        assert_eq!(hits(&mut stage), before);
+    }
 }
 
 #[test]

@@ -75,6 +75,10 @@ impl Host {
                 Effect::Run(job) => self.jobs.push(*job),
                 Effect::RunPolicy(turn) => self.policy_turns.push(turn),
                 Effect::WriteSnapshot(job) => self.master.snapshot_written(job.run(&self.snapshots)),
+                Effect::WriteIncrement(job) => {
+                    job.run(&self.snapshots);
+                    self.master.increment_written();
+                }
                 Effect::LoadSnapshot(job) => {
                     self.master.snapshot_loaded(job.run(&self.snapshots).expect("it reads its own snapshot"));
                 }

@@ -1,0 +1,140 @@
+//! What has changed in the catalog since some position, to be stored beside a snapshot of that position.
+//!
+//! Replaying a put takes a microsecond of one thread, and millions lie between two snapshots. An increment holds their
+//! outcome instead, which a start merges into the snapshot disk by disk, on all threads.
+//!
+//! Its contents are all that a [snapshot](crate::image) has before its first namespace, a list of every [`Mounted`], how
+//! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
+//! that left it, and [sections](crate::section) of those that came, ended by a count of zero.
+//!
+//! Invariant: a disk never has two records of one generation, so a generation says which record has left.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Read, Write},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{Extent, ExtentGeneration, Few, NamespaceId};
+use rustc_hash::FxHashSet;
+
+use crate::{
+    Catalog, Change, Image, Mounted, NamespaceNumber, Paged, Record, Slot,
+    load::Preamble,
+    rows::PAGE_RECORDS,
+    section::{self, SECTION_PAGES, Section},
+};
+
+/// Follows a catalog's changes.
+pub struct Recorder {
+    /// By namespace number. A disk's last record may leave with the disk itself, and its id would then be gone.
+    ids: Vec<NamespaceId>,
+    added: Paged<Added>,
+    removed: Paged<(NamespaceId, ExtentGeneration)>,
+}
+
+struct Added {
+    home: NamespaceId,
+    slot: Slot,
+    record: Record,
+    extents: Few<Extent>,
+}
+
+/// To be written on any thread.
+pub struct Increment {
+    changes: Recorder,
+    /// All but the records, as it was after those changes.
+    rest: Image,
+}
+
+impl Recorder {
+    /// It must see every change to this catalog from now on.
+    pub fn new(catalog: &Catalog) -> Self {
+        let ids = catalog.namespaces.iter().map(|it| it.as_ref().map(|it| it.mounted.id).unwrap_or_default());
+        Self { ids: ids.collect(), added: Paged::default(), removed: Paged::default() }
+    }
+
+    /// Call before the next command is applied.
+    #[inline]
+    pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
+        let id = |number: NamespaceNumber| self.ids[number.0 as usize];
+        match *change {
+            Change::Inserted { slot, .. } => self.added.push(Added {
+                home: id(catalog.namespace_of(slot)),
+                slot,
+                record: *catalog.record(slot),
+                extents: catalog.extents(slot).collect(),
+            }),
+            Change::Removed(ref removal) => self.removed.push((id(removal.namespace), removal.record.generation)),
+            Change::Mounted(number) => {
+                self.ids.resize(catalog.namespaces.len(), NamespaceId::default());
+                self.ids[number.0 as usize] = catalog.namespace(number).mounted.id;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn finish(self, catalog: &Catalog) -> Increment {
+        Increment { changes: self, rest: catalog.image_without_records() }
+    }
+}
+
+impl Increment {
+    /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
+    pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
+        let mut disks = BTreeMap::<NamespaceId, (FxHashSet<ExtentGeneration>, Vec<&Added>)>::new();
+        for &(home, generation) in self.changes.removed.iter() {
+            disks.entry(home).or_default().0.insert(generation);
+        }
+        for added in self.changes.added.iter() {
+            let (removed, staying) = disks.entry(added.home).or_default();
+            if !removed.remove(&added.record.generation) {
+                staying.push(added);
+            }
+        }
+
+        self.rest.write_preamble(out)?;
+        let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
+        (mounts, ticks, disks.len() as u32).serialize(out)?;
+        for (id, (removed, added)) in disks {
+            (id, Vec::from_iter(removed)).serialize(out)?;
+            for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
+                let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
+                out.write_all(&section::encode(rows.len(), records))?;
+            }
+            0u32.serialize(out)?;
+        }
+        Ok(())
+    }
+}
+
+/// An increment that has been read back. Its records are not checked yet.
+pub struct StoredIncrement {
+    pub(crate) preamble: Preamble,
+    pub(crate) mounts: Vec<Mounted>,
+    pub(crate) ticks: u32,
+    pub(crate) disks: Vec<DiskChanges>,
+}
+
+pub(crate) struct DiskChanges {
+    pub id: NamespaceId,
+    pub removed: Vec<ExtentGeneration>,
+    pub added: Vec<Section>,
+}
+
+impl StoredIncrement {
+    pub fn read(input: &mut impl Read) -> io::Result<Self> {
+        let preamble = Preamble::read(input)?;
+        let (mounts, ticks, count): (_, _, u32) = BorshDeserialize::deserialize_reader(input)?;
+        let mut disks = Vec::new();
+        for _ in 0..count {
+            let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
+            let mut added = Vec::new();
+            while let Some(section) = Section::read(input, preamble.version)? {
+                added.push(section);
+            }
+            disks.push(DiskChanges { id, removed, added });
+        }
+        Ok(Self { preamble, mounts, ticks, disks })
+    }
+}
