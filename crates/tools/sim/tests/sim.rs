@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {
-    let reports: Vec<_> = (0..300).into_par_iter().map(|seed| run(Plan::from_seed(seed), &[])).collect();
+    let reports: Vec<_> = (0..400).into_par_iter().map(|seed| run(Plan::from_seed(seed), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --replay {seed}");
     }
