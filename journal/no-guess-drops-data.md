@@ -39,7 +39,11 @@ Errors now fall on the late side: up to about 4 s for each outage of every maste
 monotonic clock leaves out a laptop's sleep, so the driver adds that from `CLOCK_BOOTTIME`. Only a story tests that, not a real suspend.
 
 The retention had half a guard: a seventh of it had to pass under the present primary. It now runs on the same time. A sole master
-has no second clock. So it must wait out the whole retention itself, and one that restarts with a fast clock still expires objects early.
+must wait out the whole retention itself.
+
+A sole master that restarted with a fast clock still expired objects early, so it now takes a second clock from the nodes. Each sends its
+own before it mounts, and nothing is served or saved before a mount, so no wait was added. Of several it uses the nearest to its own: a median
+would let one tenant's lenders move the time. On one machine all clocks are the same one, and a jump while the master is down passes for downtime.
 
 ## A miss that no master confirmed
 

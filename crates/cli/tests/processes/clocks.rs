@@ -3,7 +3,7 @@
 use std::{env::consts::ARCH, path::Path, time::Duration};
 
 use kvkeep::PutOptions;
-use kvkeep_cluster::Process;
+use kvkeep_cluster::{Process, Spec};
 
 use crate::support::*;
 
@@ -56,6 +56,19 @@ fn the_time_that_every_master_was_off_counts() -> Result<()> {
     let (over, lasting) = (put_for(&rig, "over", 1800)?, put_for(&rig, "lasting", 7200)?);
     rig.kill_all();
     rig.masters.iter_mut().for_each(|master| set_clock(master, "+1h"));
+    rig.revive()?;
+    rig.all_miss(&over)?;
+    rig.all_hit(&lasting)?;
+    rig.finish()
+}
+
+#[test]
+fn a_sole_master_counts_the_time_that_it_was_off_only_if_a_node_agrees() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let (over, lasting) = (put_for(&rig, "over", 1800)?, put_for(&rig, "lasting", 7200)?);
+    rig.kill_all();
+    set_clock(&mut rig.masters[0], "+1000d");
+    set_clock(&mut rig.nodes[0], "+1h");
     rig.revive()?;
     rig.all_miss(&over)?;
     rig.all_hit(&lasting)?;

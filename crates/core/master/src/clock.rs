@@ -4,14 +4,15 @@
 //! promotion, to tell how long the cluster has gone without a primary. For that the log holds how far they are ahead
 //! of the cluster's time.
 //!
-//! Invariant: one wrong wall clock among several never moves the time on. Where the masters disagree, the log gets the
-//! latest time that it may be, and a promotion goes by the earliest.
+//! Invariant: one wrong wall clock never moves the time on. Where the clocks disagree, the log gets the latest time that
+//! it may be, and a promotion goes by the earliest. A sole master takes a node's clock for its second. Each node gives
+//! that before it mounts, and so before any object is served or saved.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
-    Time,
+    ConnectionId, Time,
     probe::{self, Guard},
 };
 
@@ -26,6 +27,10 @@ pub(crate) struct Clock {
     logged: (u32, i64),
     /// The lead that this master last proposed. `None` unless it is the primary.
     proposed_lead_s: Option<i64>,
+    /// From a promotion until there are wall clocks to measure the time without a primary by.
+    is_outage_uncounted: bool,
+    /// The wall clocks of nodes and lenders, each with when it was heard.
+    node_clocks: BTreeMap<ConnectionId, (u32, Time)>,
     /// How long the machine has been suspended, which a monotonic clock leaves out.
     pub suspended: Duration,
 }
@@ -60,22 +65,44 @@ impl Clock {
         self.proposed_lead_s = None;
     }
 
-    /// Call at a promotion, with the wall clocks of the masters that can be heard, in order.
-    pub fn take_over(&mut self, now: Time, catalog: &Catalog, wall_clocks: &[u32]) {
+    /// Call at a promotion, and follow it with [`Self::check`].
+    pub fn take_over(&mut self, now: Time, catalog: &Catalog) {
         self.follow(now, catalog);
-        let lead_s = catalog.wall_clock_lead_s();
-        self.proposed_lead_s = Some(lead_s);
-        let Some((earliest, _)) = bounds(wall_clocks) else { return };
-        let by_wall_clocks = (earliest - lead_s - ROUNDING_S).clamp(0, u32::MAX.into()) as u32;
-        if by_wall_clocks > self.read(now) {
-            self.anchor = (by_wall_clocks, now + self.suspended);
-        }
+        self.proposed_lead_s = Some(catalog.wall_clock_lead_s());
+        self.is_outage_uncounted = true;
+        self.node_clocks.clear();
     }
 
-    /// For the primary. Gives a command if the wall clocks' lead is no longer what the log says.
-    pub fn check_lead(&mut self, now: Time, catalog: &Catalog, wall_clocks: &[u32]) -> Option<Command> {
+    pub fn heard_node(&mut self, now: Time, link: ConnectionId, unix_s: u32) {
+        self.node_clocks.insert(link, (unix_s, now));
+    }
+
+    pub fn closed(&mut self, link: ConnectionId) {
+        self.node_clocks.remove(&link);
+    }
+
+    /// The earliest and the latest that it may be, if two clocks or more can be heard.
+    fn bounds(&self, now: Time, master_clocks: &[u32]) -> Option<(i64, i64)> {
+        let &[own] = master_clocks else { return bounds(master_clocks) };
+        // With the nearest, no lender that lies can outvote a master whose clock is right.
+        let readings =
+            self.node_clocks.values().map(|&(unix_s, at)| unix_s.saturating_add((now - at).as_secs() as u32));
+        let nearest = readings.min_by_key(|unix_s| unix_s.abs_diff(own))?;
+        bounds(&[own.min(nearest), own.max(nearest)])
+    }
+
+    /// For the primary, with the wall clocks of the masters that can be heard, in order. Counts the time without a
+    /// primary, if that is still to do. Gives a command if the wall clocks' lead is no longer what the log says.
+    pub fn check(&mut self, now: Time, catalog: &Catalog, master_clocks: &[u32]) -> Option<Command> {
         self.logged = (catalog.clock_unix_s(), catalog.wall_clock_lead_s());
-        let lead_s = bounds(wall_clocks)?.1 - i64::from(self.read(now));
+        let (earliest, latest) = self.bounds(now, master_clocks)?;
+        if mem::take(&mut self.is_outage_uncounted) {
+            let by_wall_clocks = (earliest - catalog.wall_clock_lead_s() - ROUNDING_S).clamp(0, u32::MAX.into()) as u32;
+            if by_wall_clocks > self.read(now) {
+                self.anchor = (by_wall_clocks, now + self.suspended);
+            }
+        }
+        let lead_s = latest - i64::from(self.read(now));
         let proposed = self.proposed_lead_s.as_mut()?;
         if (*proposed - ROUNDING_S..=*proposed).contains(&lead_s) {
             return None;

@@ -169,6 +169,7 @@ impl Master {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
+        self.clock.closed(connection);
         if let Role::Primary(primary) = &mut self.role {
             primary.closed(connection);
         }
@@ -205,7 +206,7 @@ impl Master {
     pub fn tick(&mut self, now: Time, wall_unix_s: u32) {
         self.consensus.set_wall_clock(wall_unix_s);
         if let Role::Primary(_) = self.role {
-            let lead = self.clock.check_lead(now, &self.lookups.read(), &self.consensus.wall_clocks());
+            let lead = self.clock.check(now, &self.lookups.read(), &self.consensus.wall_clocks());
             lead.iter().for_each(|command| self.out.propose(command));
         } else {
             self.clock.follow(now, &self.lookups.read());

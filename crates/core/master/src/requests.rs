@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     admin::{AdminReply, AdminRequest},
     control::ToMaster,
     limits::MAX_BATCH,
-    mount::{MountRefusal, NodeOrder},
+    mount::{MountRefusal, NodeMessage, NodeOrder},
     objects::{Reply, Request},
 };
 
@@ -70,6 +70,7 @@ impl Master {
             }
             // A driver of several masters passes these on by itself.
             (ToMaster::Relay(_), _) => {}
+            (ToMaster::Node(_, NodeMessage::WallClock(unix_s)), _) => self.heard_node_clock(now, connection, unix_s),
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));

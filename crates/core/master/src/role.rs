@@ -50,9 +50,21 @@ impl Master {
 
     /// A new primary's first step, before it gives any object a time to live.
     pub(crate) fn take_over_clock(&mut self, now: Time, catalog: &Catalog) {
-        let wall_clocks = self.consensus.wall_clocks();
-        self.clock.take_over(now, catalog, &wall_clocks);
-        self.clock.check_lead(now, catalog, &wall_clocks).iter().for_each(|command| self.out.propose(command));
+        self.clock.take_over(now, catalog);
+        self.check_clock(now, catalog);
+    }
+
+    pub(crate) fn heard_node_clock(&mut self, now: Time, link: ConnectionId, unix_s: u32) {
+        if let Role::Primary(_) = self.role {
+            self.clock.heard_node(now, link, unix_s);
+            self.check_clock(now, &self.lookups.clone().read());
+        }
+    }
+
+    fn check_clock(&mut self, now: Time, catalog: &Catalog) {
+        if let Some(command) = self.clock.check(now, catalog, &self.consensus.wall_clocks()) {
+            self.out.propose(&command);
+        }
         self.time.unix_s = self.clock.read(now);
     }
 

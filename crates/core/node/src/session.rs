@@ -19,6 +19,7 @@ use crate::{CopyOrder, Effect, Node, Stopped, store::Fence};
 const MAX_COPYING: usize = 256;
 /// The least time between two mounts made only to report afresh.
 const AFRESH_EVERY: Duration = Duration::from_secs(2);
+const WALL_CLOCK_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Session {
     finder: PrimaryFinder,
@@ -31,6 +32,8 @@ pub(crate) struct Session {
     owes_fenced: bool,
     next_heartbeat: Time,
     next_afresh: Time,
+    wall_unix_s: Option<u32>,
+    next_wall_clock: Time,
     copying: usize,
     problems: Vec<Problem>,
 }
@@ -46,6 +49,8 @@ impl Session {
             owes_fenced: false,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
+            wall_unix_s: None,
+            next_wall_clock: Time::default(),
             copying: 0,
             problems: Vec::new(),
         }
@@ -81,6 +86,21 @@ impl Node {
             self.report_unread();
         }
         self.session.next_heartbeat
+    }
+
+    /// Call it before any master is heard from, and then at least once a second. Only the primary makes use of it.
+    pub fn set_wall_clock(&mut self, now: Time, unix_s: u32) {
+        self.session.wall_unix_s = Some(unix_s);
+        if now >= self.session.next_wall_clock {
+            self.send_wall_clock(now);
+        }
+    }
+
+    fn send_wall_clock(&mut self, now: Time) {
+        if let Some(unix_s) = self.session.wall_unix_s {
+            self.session.next_wall_clock = now + WALL_CLOCK_EVERY;
+            self.send(NodeMessage::WallClock(unix_s));
+        }
     }
 
     /// Passes on to the primary what is wrong with the other disks of this process.
@@ -132,6 +152,7 @@ impl Node {
     }
 
     fn mount(&mut self, now: Time) {
+        self.send_wall_clock(now);
         self.session.settled = false;
         self.session.next_heartbeat = self.session.next_heartbeat.min(now + HEARTBEAT);
         let disk = Disk {

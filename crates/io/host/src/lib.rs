@@ -1,8 +1,10 @@
-//! What a process asks of the machine that it shares with others: its limits, huge pages, and a predecessor's port
-//! and locks.
+//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, and a
+//! predecessor's port and locks.
 
 mod huge_pages;
 mod predecessor;
+
+use std::time::SystemTime;
 
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
 pub use predecessor::{after_predecessor, lock_after_predecessor};
@@ -11,4 +13,9 @@ use rustix::process::{Resource, getrlimit};
 /// How many descriptors this process may have open.
 pub fn open_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// The wall clock.
+pub fn unix_seconds() -> u32 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs().try_into().unwrap_or(u32::MAX))
 }

@@ -6,10 +6,11 @@ use std::{
     collections::BTreeMap,
     sync::Arc,
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
+pub use kvkeep_host::unix_seconds;
 use kvkeep_master::{Effect, Master};
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{Address, ConnectionId, Time};
@@ -46,10 +47,6 @@ pub struct Driver {
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
     pub peer_connections: BTreeMap<Address, ConnectionId>,
-}
-
-pub fn unix_seconds() -> u32 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs().try_into().unwrap_or(u32::MAX))
 }
 
 /// Since the machine started.

@@ -98,7 +98,12 @@ impl Drop for Server {
 
 fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
     match event {
-        LinkEvent::Up(_) => shared.volumes.iter().for_each(|volume| drop(volume.links.set(links.clone()))),
+        LinkEvent::Up(_) => {
+            for volume in &shared.volumes {
+                drop(volume.links.set(links.clone()));
+                volume.step(|node, now| node.set_wall_clock(now, kvkeep_host::unix_seconds()));
+            }
+        }
         LinkEvent::Message(connection, message @ FromMaster::Node(namespace, _)) => {
             let Ok(volume) = shared.volume(namespace) else { return };
             volume.step(|node, now| {
@@ -135,7 +140,12 @@ fn keep_beating(connections: &Arc<Connections>) {
                 volume.step(|node, _| node.set_load(load));
             }
         }
-        let waits = shared.volumes.iter().map(|volume| volume.step(|node, now| node.tick(now) - now));
+        let waits = shared.volumes.iter().map(|volume| {
+            volume.step(|node, now| {
+                node.set_wall_clock(now, kvkeep_host::unix_seconds());
+                node.tick(now) - now
+            })
+        });
         let wait = waits.min().unwrap_or(HEARTBEAT);
         if Instant::now() >= next_sweep {
             next_sweep = Instant::now() + SWEEP_EVERY;

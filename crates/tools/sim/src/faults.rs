@@ -165,7 +165,7 @@ impl World {
                 self.hosts[host].skew += jump;
                 let host = self.plan.wrong_clock.unwrap_or(host);
                 self.hosts[host].wall_skew_s = self.rng.random_range(-1_000_000..1_000_000);
-                if self.plan.wrong_clock.is_none() || self.plan.masters == 1 {
+                if self.plan.wrong_clock.is_none() {
                     self.oracle.distrust_clocks();
                 }
             }

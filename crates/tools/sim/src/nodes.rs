@@ -128,7 +128,11 @@ impl World {
             let load = if self.stormy { self.random_load() } else { Load::default() };
             self.drive_node(host, |node, _| node.set_load(load));
         }
-        self.drive_node(host, |node, now| _ = node.tick(now));
+        let wall_unix_s = self.wall_clock(host);
+        self.drive_node(host, |node, now| {
+            node.set_wall_clock(now, wall_unix_s);
+            node.tick(now);
+        });
     }
 
     fn random_load(&mut self) -> Load {

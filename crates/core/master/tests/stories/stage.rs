@@ -61,6 +61,8 @@ pub struct Stage {
     pub now: Duration,
     /// How far the wall clock is ahead.
     pub wall_skew_s: u32,
+    /// The same for the nodes'.
+    pub nodes_wall_skew_s: u32,
     unstored: Vec<kvkeep_consensus::StoreBatch>,
     log: LogStore,
     snapshots: SnapshotStore,
@@ -102,6 +104,7 @@ impl Stage {
             configure,
             now,
             wall_skew_s: 0,
+            nodes_wall_skew_s: 0,
             unstored,
             log,
             snapshots,
@@ -185,6 +188,8 @@ impl Stage {
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
         let mount = node.mount.clone();
+        let wall_unix_s = 1 + self.nodes_wall_skew_s + self.now.as_secs() as u32;
+        self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall_unix_s)));
         self.send(link, ToMaster::Node(id, NodeMessage::Mount(mount)));
     }
 

@@ -98,6 +98,25 @@ fn setting_the_wall_clock_expires_nothing_even_after_a_restart_but_suspending_th
 }
 
 #[test]
+fn a_sole_master_counts_only_the_downtime_that_a_nodes_clock_confirms() {
+    // How far the master's clock and the node's have moved on while the master was down, and the objects left.
+    for (master_s, node_s, left) in
+        [(0, 0, 2), (1_000_000, 0, 2), (0, 1_000_000, 2), (1_000_000, 600, 1), (3600, 3600, 0)]
+    {
+        let mut stage = Stage::with_nodes(1);
+        for (key, ttl_s) in [(0, 300), (1, 1800)] {
+            let brief = Reserve { ttl_s, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &brief);
+        }
+        (stage.wall_skew_s, stage.nodes_wall_skew_s) = (master_s, node_s);
+        stage.restart();
+        assert_eq!(stage.hits(0..2), left, "after {master_s} s and {node_s} s");
+        stage.pass_ms(2000);
+        assert_eq!(stage.hits(0..2), left, "after {master_s} s and {node_s} s");
+    }
+}
+
+#[test]
 fn a_sole_master_that_starts_with_a_fast_clock_forgets_no_disk_early() {
     let mut stage = Stage::new(1, |config| config.retention = std::time::Duration::from_secs(70));
     stage.put(0);

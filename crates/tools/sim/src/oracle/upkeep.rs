@@ -21,7 +21,7 @@ pub(super) struct Upkeep {
     /// Until then a fault may explain a takeover or an eviction.
     upset_until: Duration,
     had_quota: bool,
-    /// More than one master's wall clock has been wrong, or the only one's.
+    /// More than one wall clock has been wrong.
     distrusts_clocks: bool,
     /// The start of each value that each purge must erase.
     purged: BTreeMap<ExtentGeneration, BTreeSet<u64>>,
