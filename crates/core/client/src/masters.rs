@@ -155,10 +155,14 @@ impl Masters {
     /// resort of the others: if its link filled, the log would slow, and with it every standby.
     fn preference(&self) -> Vec<ConnectionId> {
         let mut masters = self.ranked();
+        // One that is behind would swallow every lookup that the others were too busy for.
+        if masters.iter().any(|&link| !self.is_behind(link)) {
+            masters.retain(|&link| !self.is_behind(link));
+        }
         if !self.pace.is_crowded {
             masters.sort_by_key(|&link| !self.is_primary(link));
         } else if let [_, others @ ..] = &mut masters[..] {
-            others.sort_by_key(|&link| (self.is_behind(link), self.is_primary(link)));
+            others.sort_by_key(|&link| self.is_primary(link));
         }
         masters
     }
@@ -293,8 +297,7 @@ impl Masters {
             }
             if ask.queue() == NEW_PUTS {
                 let queueing = self.pace.answered(now - ask.sent, &mut self.last_reserve);
-                let for_lookups = pace::NEW_PUTS_BESIDE_LOOKUPS.after(self.lookups.queueing());
-                self.puts_rest_until = now + pace::NEW_PUTS.after(queueing).max(for_lookups);
+                self.puts_rest_until = now + pace::NEW_PUTS.after(queueing);
                 if self.puts_rest_until > now {
                     queue.shut = REQUEST_WINDOW;
                 }

@@ -204,10 +204,6 @@ impl Lookups {
         self.pending.remove(&id).map(|pending| pending.call)
     }
 
-    pub fn queueing(&self) -> Duration {
-        self.queueing
-    }
-
     pub fn wake_at(&self) -> Option<Time> {
         self.wake_at
     }

@@ -24,8 +24,6 @@ pub(super) const TIMELY_LOOKUPS: Rest =
     Rest { tolerated: CROWDED_PATIENCE, factor: 8, longest: Duration::from_millis(500) };
 /// They back off further, but each client still saves something every two seconds.
 pub(super) const NEW_PUTS: Rest = Rest { tolerated: CROWDED_PATIENCE, factor: 32, longest: Duration::from_secs(2) };
-/// They also make way for lookups, before those have to rest.
-pub(super) const NEW_PUTS_BESIDE_LOOKUPS: Rest = Rest { tolerated: Duration::from_millis(20), ..NEW_PUTS };
 /// They get only what is left.
 pub(super) const LATE_LOOKUPS: Rest = Rest { tolerated: Duration::from_millis(10), ..NEW_PUTS };
 

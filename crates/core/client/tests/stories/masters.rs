@@ -246,6 +246,9 @@ fn a_primary_that_was_replaced_unawares_is_sent_neither_puts_nor_lookups() {
         stage.put(&[1]);
         exists(&mut stage);
         assert!(matches!(asked(&stage)[..], [2, 1 | 2]));
+        stage.wait_ms(100);
+        exists(&mut stage);
+        assert!(!asked(&stage).contains(&0), "not even when the others are late");
     }
 }
 
