@@ -11,7 +11,7 @@ clients, and a failover at 6,000 clients never ended. [Overload](overload.md) ha
 |---|---|
 | Keys to the primary, a witness's term from a standby ([before](lookups-without-a-primary.md)) | One round trip, but two masters' packets for each lookup, and a second protocol for a silent primary |
 | A read index from the primary, and a majority of standbys when there is none | Not built. It is two mechanisms again, and a frozen primary costs a timeout |
-| **Ask a majority where their logs end** | Kept. A log as up to date as a majority's holds every committed entry, which is the test for winning an election. Two standbys are a majority, so the primary takes no part, and its loss changes nothing |
+| **Ask a majority where their logs end** | Kept. A log as up to date as a majority's holds every committed entry, which is the test for winning an election. Two standbys are a majority, so the primary's loss changes nothing |
 
 A standby holds entries that may have committed without its knowing. Waiting to apply them would tie lookups to the log's sync,
 so it answers at once for keys that they don't name. The simulator catches the omission of that check on its first seed.
@@ -29,7 +29,8 @@ machines (`bench fleet --records 20000 --nodes 2 --disks 1 --clients 2 --load 0.
 | Three masters | 0.46 to 0.62 | **0.74 to 0.95** | 4.0 to 4.5 | 3.7 to 4.7 |
 
 So `kvkeep up`, which starts three, is 0.3 ms slower for each lookup. Each poll wakes a peer thread on both masters and then a
-lookup task. Reading poll replies on the thread that answers would save one of those. It has not been tried.
+lookup task. Reading poll replies on the thread that answers would save one of those. It has not been tried. To lose none, the client would have to ask
+the second master itself, and compare the two logs' ends: a second protocol, for small clusters alone.
 
 ## Puts
 
