@@ -14,7 +14,7 @@ may take 128 bytes and took 127.9, so nothing could be kept for each record or e
 |---|---|
 | The policy's ghosts | Not built. They hold chains' tips and a sixteenth of the rest, and displace by value, so they are no fair sample |
 | Count a save of a remembered key as a miss | Not built. It needs nothing from lookups, but misses a reader that never saves, and every hidden block |
-| **A sample by hash, counted at the lookup** | Chosen. It is 4,096 to 8,192 of the stored objects and under 2 MB, or 0.03 bytes a record at 60 million |
+| **A sample by hash, counted at the lookup** | Chosen. It is 4,096 to 8,192 of the stored objects and about 2 MB, or 0.03 bytes a record at 60 million |
 
 Sampling by key suits misses. One popular key can be much of all hits, but a key that misses is saved and stops missing. So hits are counted
 exactly, by the clients, and the sample only divides the misses.
@@ -70,7 +70,7 @@ fixed part of so small a cache, so that twice the disks more than double what is
 ## What is left
 
 - The queue counts objects and not bytes. It was checked with one size of block, one copy and no quota.
-- The largest sample that was checked keeps one key in eight. A fleet's keeps one in 8,192, and so sees about ten misses a second.
+- The largest sample that was checked keeps one key in four. A fleet's keeps one in 8,192, and so sees about ten misses a second.
 - The page and `status` count from the master's start. Only the dashboard gives a window.
 - Declines are not in the log, and the sample is in no snapshot.
 

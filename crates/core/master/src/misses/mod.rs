@@ -3,7 +3,7 @@
 //! Every master follows a sample of the keys through the log, so the memory of them outlives a failover. Only the primary
 //! counts. It only informs operators, and steers nothing.
 //!
-//! Invariant: it takes under 2 MB whatever the cluster's size, and a key outside the sample costs one multiplication.
+//! Invariant: it takes about 2 MB at most, whatever the cluster's size, and a key outside the sample costs one multiplication.
 
 mod sample;
 
