@@ -32,7 +32,10 @@ impl Pacer {
 
     /// What has moved since the last call. `backlog` is the bytes that wait for the link now.
     pub fn measure(&self, now: Time, backlog: u64) -> Gauge {
-        self.meter.lock().unwrap().read(now, self.unmetered.swap(0, Relaxed), backlog)
+        let gauge = self.meter.lock().unwrap().read(now, self.unmetered.swap(0, Relaxed), backlog);
+        // Bytes count by the chunk as they begin to wait for the cap, so the best period can be well above it.
+        let most = self.cap.as_ref().map_or(u64::MAX, |(rate, _)| *rate);
+        Gauge { rate: gauge.rate.min(most), ..gauge }
     }
 
     /// Transfers take turns by the chunk, so a short one never waits for the whole of a long one.
