@@ -62,6 +62,7 @@ pub(crate) const RARE_ON_NODES: &[Rare] = &[
     ("kvkeep_node_checksum_failures_total", "on", &["read", "write"]),
     ("kvkeep_node_disk_errors_total", "on", &["read", "write", "sync"]),
     ("kvkeep_node_fenced_writes_total", "by", &["tenant", "extent", "epoch", "expired", "mount", "seal", "purged"]),
+    ("kvkeep_node_referrals_total", "", &[]),
     ("kvkeep_node_refusals_total", "", &[]),
 ];
 
