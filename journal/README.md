@@ -35,6 +35,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
 | | [Drive queues](drive-queues.md) | How do slow workers, slow drives and saves stay out of each other's way? |
+| | [A node's CPU](node-cpu.md) | What does a gigabyte cost, and what is the least that it could? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
 | | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |

@@ -1,7 +1,7 @@
 # How do slow workers, slow drives and saves stay out of each other's way?
 
-**Chosen:** a scheduler for each drive and direction, in which peers queue by the pace that they have shown, over a short device
-queue that puts reads first. The threads stay, and tmpfs takes the drive's path.
+**Chosen:** peers queue by the pace that they have shown, and take a turn on their drive and on the link at once. Below that, a short device
+queue puts reads first. The threads stay, and tmpfs takes the drive's path. [Figures](../docs/figures.md#drives) has the latest results.
 
 ## The problem
 
@@ -19,7 +19,7 @@ AMD EPYC cores with TLS over veth and random bodies. "Before" is the commit befo
 | What was saved meanwhile | 396 MB/s | 399 to 401 |
 | Loads from three drives, beside one that reads 50 MB/s | 6 to 10%, and nothing named | 100% on all three file systems, and it is named |
 | Healthy workers beside 16 that share 400 Mbit/s | 51% | 100% |
-| Beside 1,000, all on 8 cores | 1% | 31%. See [the fourth queue](#the-fourth-queue) |
+| Beside 1,000, all on 8 cores | 1% | 31%, and [later 100%](#a-thousand-slow-workers) |
 | 4,000 sessions ask for the same 32 blocks | Sessions stalled for 10 s | No silence |
 | 6,000 sessions, 8 drives | 0.5 GB/s, and 53% of calls met 0.9 s of silence | 5.4 GB/s, and none |
 
@@ -44,11 +44,48 @@ waited 21 ms for a target of 10. Both now step from the number that was in use w
 At first a fast peer that was late once queued with newcomers, and after twice with the slow. In the model, peers that stall for
 0.9 s as 1,000 slow ones arrive were then still late 1.5 s after that. They now have a queue of their own, and a second in which to recover.
 
-That is not shown to be why the real run had 31%. Its slow clients also asked again at once when refused, from the same process and 8
-cores as the healthy ones, and now pause. Later runs had only a machine with a load average of 130 to 240. They gave 0 to 1% beside
-1,000 slow workers and 0 to 29% beside 200, but also only 76% beside one. So the target is met only in the model.
+## A thousand slow workers
+
+That was not why the real run had 31%. On ten quiet cores it had 2%, and there were four causes. The steps are one run each.
+
+| Cause | How it was found | On time after it |
+|---|---|---|
+| Healthy peers that were all late for a second went to the slow queue. With no fast peer left to show room, that keeps three turns, and nobody gets out. Now only lateness beside a quick peer counts | Reasoned, and reproduced in the model | 12%, with the slow clients on other cores |
+| The benchmark. A third of its CPU went on clearing huge pages for the slow clients, and healthy calls outlasted their own deadlines by seconds. The slow ones now have their own process and cores | A profile of all cores | Not measured alone on quiet cores |
+| A read that its client gave up counted as whole once its chunks had been claimed. Just after its start, that made a slow peer fast | Reading the code | 93%, with the row above |
+| Peers that had lost their turn did not count toward the crowd that gets little read-ahead. The node took 650 MB in the first seconds, and the healthy reads waited for fresh pages | A trace of every transfer showed no wait for a turn, but slow I/Os | 100%, in 114 MB |
+
+## The link's queue
+
+With a scheduler for each drive, a full link carried at least three peers for each of them. In the model, at ten times the link's rate:
+
+| Share of the link in whole prefixes | A scheduler for each drive | Turns on the link too |
+|---|---|---|
+| 8 drives, blocks of 2 MB | 66% | 84% |
+| 8 drives, blocks of 8 MB | 0% | 94% |
+| 24 drives, blocks of 2 MB | 0% | 73% |
+
+The left column is the new code with the link's limit switched off.
+
+| Design | Verdict |
+|---|---|
+| A turn on the drive, and then a queue for the link | Not built. A transfer would hold its drive while it waits |
+| One queue for the link, from which a slow drive's flows move to its own | Not built. A stall would walk every flow, and hold the link's turns until it had |
+| The link's queue is the drives' lines, merged by rank. A drive that is behind needs no turn on it | Chosen. A stall changes one flag |
+
+A late transfer lowers the link's limit only if its drive was never behind meanwhile, and a quick one always may raise it. So where the
+blame is unclear the link's limit stays out of the way, and a node with one drive behaves as before.
+
+## Saves that are all alike
+
+Offered four times what it could write, a drive was only two thirds to four fifths used. Its counters showed why: 400 MB/s for five seconds,
+and then nothing for nearly two. The primary declines saves whose standing is worse than a cutoff, and saves of one class all had the same standing, so
+it granted all or none. A chain's key now places it among its equals. Over 20 s that took the drive from 79% to 89%. It still dips for
+under a second at a time, since the cutoff hears of a queue only through heartbeats that are averaged over a second.
 
 ## The roofline
+
+[A node's CPU](node-cpu.md) has the later and fuller account.
 
 In a profile of a node sending from a disk, AES was 15% of its CPU, the checksum 5%, and the socket's copy and its page clearing 7%:
 0.26 s of 0.96 s a GB, on a busy Zen 5. Most of the rest is the kernel's: waking the receiver, which on a virtual machine
@@ -83,7 +120,9 @@ Huge pages came back, since they are a step of formatting and no path. The two t
 ## The index
 
 A buffered write takes ext4's lock on the file for itself, so it waits for the body writes, and reads wait behind it. With all else
-new, buffered index writes left 57% of loads on time, and direct ones 96%.
+new, buffered index writes left 57% of loads on time, and direct ones 96%. The last 4% was blamed on direct writes across two
+of the file's extents, which might take the same lock. But in thousands of samples on Linux 7.3, no thread was ever waiting for it. The share follows how
+busy the machine's other cores are, on a raw device too: the loop device's kernel threads run there.
 
 ## Stalls and failed drives
 
@@ -96,15 +135,9 @@ hangs, has its lease left to run out. Hiding, repair and the return are then tho
 
 ## What is left
 
-- Run `SLOW_CLIENTS=1000 benchmarks/drives.sh slow-workers` on an idle machine. If it still misses, look first at healthy peers that
-  have reached the slow queue: with no fast peer left to show room it keeps three turns, and they wait seconds for the one that would
-  clear them. A peer could stay out of it while it runs several times faster than those in it.
-- The last 4% on ext4. A guess: a direct write across two of the file's extents also takes the lock for itself. Try cutting writes at
-  the boundaries that `FIEMAP` gives.
-- 90% of the raw device. Every object's table is read before its first chunk, and a flush's index writes go one by one.
-- 12 GB/s to 6,000 sessions. The readers shared the node's cores, and the loop devices copy with them too. `Alive` alone is 120,000
-  packets a second there, and could go at half the client's patience for a session that only waits.
-- The node's link has a measured rate but no queue of its own. When it is full, each drive's queues keep three turns each.
+- 12 GB/s to 6,000 sessions needs about 22 cores here, for the node, the readers and the loop devices together. Run `benchmarks/drives.sh wide`
+  on an idle machine, or better with the readers on another.
 - A new worker that arrives together with hundreds of slow ones queues with them, until one of its transfers has run.
-- A drive whose superblocks read, but none of its bodies, is not found to have failed.
-- `Source` is what a lane sends from. To serve something other than a disk, `Session::admit` needs a second way to make one.
+- A write may have 16 I/Os waiting for its drive. Past that its lane waits too, so a block of over 16 MiB on a slow drive holds up the same worker's
+  other saves to that node, though not its loads. Credit for a few chunks at a time would end that.
+- The simulator's nodes have one drive each, so only the model in `core/node/tests/node/schedule.rs` has several behind one link.
