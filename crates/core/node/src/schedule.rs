@@ -80,6 +80,8 @@ pub struct Scheduler<P> {
     tenants: BTreeMap<Option<TenantId>, Tenant<P>>,
     /// Every peer that has asked a drive for anything, until it leaves.
     flows: BTreeMap<FlowName<P>, Flow>,
+    /// For each peer, the drive on which it last asked for a transfer or ended one, of those that were not behind.
+    latest_drives: BTreeMap<P, usize>,
     with_turn: BTreeSet<FlowName<P>>,
     deadlines: BTreeSet<(Time, FlowName<P>, TransferId)>,
     decisions: Vec<Decision<P>>,
@@ -99,6 +101,7 @@ impl<P: Ord + Clone> Scheduler<P> {
             drives: vec![Drive::default(); drives],
             tenants: BTreeMap::new(),
             flows: BTreeMap::new(),
+            latest_drives: BTreeMap::new(),
             with_turn: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             decisions: Vec::new(),
@@ -112,11 +115,12 @@ impl<P: Ord + Clone> Scheduler<P> {
         if !self.flows.contains_key(name) {
             self.add_flow(name, tenant);
         }
-        let flow = &self.flows[name];
-        if flow.has(begin.id) {
+        if self.flows[name].has(begin.id) {
             return;
         }
+        self.follow_other_drives(name);
 
+        let flow = &self.flows[name];
         let priority = Reverse(begin.request.priority());
         let time_left = Duration::from_millis(begin.time_left_ms.into());
         let wait_for_own = flow.expected_wait(now, priority);
@@ -136,6 +140,20 @@ impl<P: Ord + Clone> Scheduler<P> {
         self.dispatch(now, tenant);
     }
 
+    /// A call's blocks may lie on several drives. They must be admitted together and stand in one queue, or the link would
+    /// carry tails whose heads never come. A drive that is behind keeps its verdicts and its peers' paces to itself.
+    fn follow_other_drives(&mut self, name: &FlowName<P>) {
+        let (peer, drive) = (&name.0, name.1);
+        if self.drives[drive].is_behind {
+            return;
+        }
+        let Some(latest) = self.latest_drives.insert(peer.clone(), drive) else { return };
+        if latest != drive && !self.drives[latest].is_behind {
+            let reputation = self.flows[&(peer.clone(), latest)].reputation();
+            self.change(name, |flow| flow.adopt(reputation));
+        }
+    }
+
     /// A transfer will move no more, and `is_whole` if it has moved all of its body. Does nothing if it is not known.
     pub fn end(&mut self, now: Time, peer: &P, drive: usize, id: TransferId, is_whole: bool) {
         let name = &(peer.clone(), drive);
@@ -146,6 +164,9 @@ impl<P: Ord + Clone> Scheduler<P> {
             let crowding = self.drives[drive].learn(now, &lesson);
             let queues = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues;
             queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
+            if crowding != Crowding::Drive {
+                self.latest_drives.insert(peer.clone(), drive);
+            }
             if self.drives[drive].had_room_since(lesson.started) {
                 self.change(name, Flow::change_queue);
             }
@@ -156,6 +177,7 @@ impl<P: Ord + Clone> Scheduler<P> {
     /// A peer has gone, with all its transfers.
     pub fn leave(&mut self, now: Time, peer: &P) {
         let names = Vec::from_iter((0..self.drives.len()).map(|drive| (peer.clone(), drive)));
+        self.latest_drives.remove(peer);
         let mut left_tenant = None;
         for name in &names {
             let Some(flow) = self.flows.get(name) else { continue };

@@ -108,6 +108,16 @@ pub(super) struct Flow {
     demoted_at: Option<Time>,
 }
 
+/// What one of a peer's flows passes on to its flows on other drives.
+#[derive(Clone, Copy)]
+pub(super) struct Reputation {
+    pace: Pace,
+    typical: Option<Duration>,
+    demoted_at: Option<Time>,
+    admitted_call: Option<u64>,
+    refused_call: Option<(u64, Time)>,
+}
+
 impl Flow {
     pub fn new(tenant: Option<TenantId>) -> Self {
         Self {
@@ -125,6 +135,22 @@ impl Flow {
             window: MIN_WINDOW,
             turn: None,
             demoted_at: None,
+        }
+    }
+
+    pub fn reputation(&self) -> Reputation {
+        let Self { pace, typical, demoted_at, admitted_call, refused_call, .. } = *self;
+        Reputation { pace, typical, demoted_at, admitted_call, refused_call }
+    }
+
+    /// A flow that has transfers keeps its pace, since it is still showing it.
+    pub fn adopt(&mut self, reputation: Reputation) {
+        self.admitted_call = reputation.admitted_call;
+        self.refused_call = reputation.refused_call;
+        if self.transfers.is_empty() {
+            self.pace = reputation.pace;
+            self.typical = reputation.typical;
+            self.demoted_at = reputation.demoted_at;
         }
     }
 

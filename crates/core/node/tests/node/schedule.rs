@@ -31,6 +31,8 @@ struct Link {
     shared_link: Option<(u64, u64)>,
     /// Calls go to the drives in turn.
     drives: u64,
+    /// Whether a call's blocks go to the drives in turn too.
+    is_striped: bool,
     /// It reads nothing, and the scheduler hears so at the next tick.
     stalled_drive: Option<usize>,
     /// The chunks that each peer was last told to read ahead.
@@ -42,7 +44,9 @@ struct Call {
     drive: usize,
     began: Time,
     block: u64,
+    /// The leading blocks that have arrived, and a bit for each that has.
     arrived: u64,
+    has_arrived: u8,
     refused_at: Option<Time>,
     /// When its latest block arrived.
     ended: Time,
@@ -53,6 +57,11 @@ impl Call {
         let allowed = Duration::from_millis(100 + BLOCKS * self.block / MB);
         self.arrived == BLOCKS && self.ended - self.began <= allowed
     }
+}
+
+fn drive_of(id: TransferId, drives: u64, is_striped: bool) -> usize {
+    let (call, block) = (id.0 / BLOCKS, id.0 % BLOCKS);
+    ((call + if is_striped { block } else { 0 }) % drives) as usize
 }
 
 fn tenant(peer: Peer) -> Option<TenantId> {
@@ -74,6 +83,7 @@ impl Link {
             calls: Vec::new(),
             shared_link: None,
             drives,
+            is_striped: false,
             stalled_drive: None,
             read_ahead: BTreeMap::new(),
         }
@@ -92,11 +102,27 @@ impl Link {
     fn ask(&mut self, peer: Peer, block: u64, time_left_ms: u32, request: DataRequest) {
         let call = self.calls.len() as u64;
         let drive = (call % self.drives) as usize;
-        self.calls.push(Call { peer, drive, began: self.now, block, arrived: 0, refused_at: None, ended: self.now });
+        self.calls.push(Call {
+            peer,
+            drive,
+            began: self.now,
+            block,
+            arrived: 0,
+            has_arrived: 0,
+            refused_at: None,
+            ended: self.now,
+        });
         for index in 0..BLOCKS {
             let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
             let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, may_refer: false, request };
-            self.scheduler.begin(self.now, tenant(peer), &peer, drive, &begin, block);
+            self.scheduler.begin(
+                self.now,
+                tenant(peer),
+                &peer,
+                drive_of(id, self.drives, self.is_striped),
+                &begin,
+                block,
+            );
         }
     }
 
@@ -133,14 +159,21 @@ impl Link {
             let rate = rate.min(spare / peers_left);
             spare -= rate;
             let bytes = rate / 1000;
-            let (&(due, id), left) = transfers.iter_mut().find(|((_, id), _)| can_move(&self.calls, *id)).unwrap();
+            // A lane's drives take turns, each with its most urgent transfer.
+            let mut firsts = BTreeMap::new();
+            for &(due, id) in transfers.keys().filter(|(_, id)| can_move(&self.calls, *id)) {
+                firsts.entry(drive_of(id, self.drives, self.is_striped)).or_insert((due, id));
+            }
+            let (due, id) = *firsts.values().nth(self.now.0.as_millis() as usize % firsts.len()).unwrap();
+            let left = transfers.get_mut(&(due, id)).unwrap();
             *left = left.saturating_sub(bytes);
             if *left == 0 {
                 transfers.remove(&(due, id));
                 let call = &mut self.calls[(id.0 / BLOCKS) as usize];
-                call.arrived += u64::from(id.0 % BLOCKS == call.arrived);
+                call.has_arrived |= 1 << (id.0 % BLOCKS);
+                call.arrived = call.has_arrived.trailing_ones().into();
                 call.ended = self.now;
-                self.scheduler.end(self.now, peer, call.drive, id, true);
+                self.scheduler.end(self.now, peer, drive_of(id, self.drives, self.is_striped), id, true);
             }
         }
         if self.now.0.as_millis().is_multiple_of(TRANSFER_TICK.as_millis()) {
@@ -198,6 +231,19 @@ fn a_full_link_carries_whole_prefixes_however_many_drives_feed_it() {
             usable >= 90 && whole >= 75,
             "{drives} drives at {times} times, in {block} MB: {usable}%, {whole}% whole"
         );
+    }
+}
+
+#[test]
+fn a_full_link_carries_usable_prefixes_that_are_striped_over_its_drives() {
+    for (peers, drives, times, block) in
+        [(64, 8, 4, 8), (251, 2, 10, 2), (251, 8, 2, 2), (251, 8, 10, 2), (251, 8, 10, 8)]
+    {
+        let mut link = Link::with_drives(200 * MB, drives);
+        link.is_striped = true;
+        link.flood(peers, times, block * MB, |_, _| {});
+        let usable = link.usable_bytes(|_| true) * 100 / (30 * link.rate);
+        assert!(usable >= 90, "{peers} peers, {drives} drives at {times} times, in {block} MB: {usable}%");
     }
 }
 
