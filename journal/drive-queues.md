@@ -76,6 +76,20 @@ The left column is the new code with the link's limit switched off.
 A late transfer lowers the link's limit only if its drive was never behind meanwhile, and a quick one always may raise it. So where the
 blame is unclear the link's limit stays out of the way, and a node with one drive behaves as before.
 
+The model had each call on one drive, and real prefixes are striped over a node's drives. With real processes, 64 clients offered four times a
+link of 1.6 Gbit/s, in prefixes of four 8 MB blocks. Runs of 15 s:
+
+| Usable share of the link | 8 drives | One drive |
+|---|---|---|
+| A scheduler for each drive | 54% | 98% |
+| Turns on the link too | 55% | 96% |
+| A peer's pace, and the verdict on its call, pass from drive to drive | 67% | 96% |
+| A drive expects transfers to take at least as long as the link's have | 92%, 94% | |
+
+The link's queue alone gained nothing, because each drive admitted or refused its blocks by itself, and tails crossed the link without their heads.
+The last step mends the first seconds. A drive that had ended no transfer yet expected them to take no time, took each turn away after 100 ms, and so let
+more in. The model does not show that one.
+
 ## Saves that are all alike
 
 Offered four times what it could write, a drive was only two thirds to four fifths used. Its counters showed why: 400 MB/s for five seconds,

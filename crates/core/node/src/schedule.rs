@@ -224,7 +224,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let since = flow.turn_since().expect("it has a turn");
         let crowding = self.drives[drive].crowding_since(since);
         let node_had_room = crowding == Crowding::None;
-        let typical = if node_had_room { Duration::ZERO } else { self.queue_of(flow).typical(drive) };
+        let typical = if node_had_room { Duration::ZERO } else { self.queue_of(flow).typical(&self.drives, drive) };
         if flow.has_overstayed(now, typical) {
             probe::reached("node: a slow peer lost its turn");
             let queues = &mut self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept").queues;
@@ -249,7 +249,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let mut bytes = 0;
         for queue in self.queues_for_the_node(now, drive) {
             bytes += queue.waiting_bytes(drive);
-            if queue.typical(drive) > TARGET && !self.drives[drive].has_room(now) {
+            if queue.typical(&self.drives, drive) > TARGET && !self.drives[drive].has_room(now) {
                 bytes += queue.running_bytes(drive);
             }
         }
@@ -332,7 +332,9 @@ impl<P: Ord + Clone> Scheduler<P> {
         let queue = self.queue_of(flow);
         let next = flow.next().expect("a queue holds only flows that can start a transfer");
         let (_, due, id) = next.rank;
-        if next.has_waited(now) && !fits(flow.typical.unwrap_or(queue.typical(drive)), next.deadline - now) {
+        if next.has_waited(now)
+            && !fits(flow.typical.unwrap_or(queue.typical(&self.drives, drive)), next.deadline - now)
+        {
             probe::reached("node: refused a transfer at its turn");
             self.remove(&name, id);
             self.change(&name, Flow::leave_the_newcomers);

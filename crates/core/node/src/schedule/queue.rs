@@ -132,9 +132,10 @@ impl<P: Ord + Clone> Queue<P> {
         Company { on_drive: self.lines[drive].running.flows, on_link: self.running_on_link(drives).flows }
     }
 
-    /// How long a drive's transfers have run for lately.
-    pub fn typical(&self, drive: usize) -> Duration {
-        self.lines[drive].turns.typical
+    /// How long a drive's transfers have run for lately. One drive of many may have had too few to show that the link is full.
+    pub fn typical(&self, drives: &[Drive], drive: usize) -> Duration {
+        let own = self.lines[drive].turns.typical;
+        if drives[drive].is_behind { own } else { own.max(self.link.typical) }
     }
 
     pub fn running_bytes(&self, drive: usize) -> u64 {
