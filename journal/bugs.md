@@ -54,8 +54,8 @@
 ## A drive that read only its superblocks never failed
 
 - **Symptom:** its keys stayed `UNAVAILABLE` and could not be saved again. So did one bad copy on a disk that nobody else read.
-- **Cause:** the trial read tried only the superblocks, and a strike needed a client's good read of another copy.
-- **Fix:** the trial also reads stored bodies, and its success counts as that good read. If none of those it samples can be read, the drive
+- **Cause:** the trial read tried only the superblocks, and a copy was given up only after a client's good read of another.
+- **Fix:** the trial also reads stored bodies, and judges the copy itself. If none of those it samples can be read, the drive
   has failed, also when they are one small object on one bad sector.
 - **Guarded by** `a_drive_that_reads_its_superblocks_and_no_body_has_failed_and_loses_nothing` and `a_bad_sector_loses_its_copy_though_nothing_else_is_read`.
 
@@ -504,5 +504,6 @@ first, so each began just before its deadline. Loads that have not begun in time
 - **Symptom:** a node dropped a copy as corrupt, though no byte of it was damaged.
 - **Found by** the simulator, in about one seed in 10,000.
 - **Cause:** a copy is given up after three failed reads with good reads of others between them. Separate outages of the whole drive fit that too.
-- **Fix:** a failed trial read clears every copy's strikes, and none is counted until the drive reads again. An outage that ends before its trial read still counts.
-- **Guarded by** `repeated_outages_lose_no_copy`.
+- **First fix:** a failed trial read cleared every copy's strikes. An outage that ended before its trial read still counted, and one seed in 100,000 found that.
+- **Fix:** there are no strikes. The trial repeats the very read that failed, between good reads of the drive.
+- **Guarded by** `repeated_outages_lose_no_copy` and `a_bad_sector_loses_its_copy_and_an_outage_loses_none`.

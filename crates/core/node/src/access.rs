@@ -1,7 +1,11 @@
 //! A body's disk ranges can be reached only through a [`Pin`]. Positions are bytes of the copy's footprint, and every
 //! I/O is whole blocks.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use kvkeep_protocol::{Extent, ExtentGeneration};
 
@@ -37,9 +41,15 @@ impl Access {
 pub struct Pin {
     pub(crate) number: u64,
     pub(crate) extents: Arc<[Extent]>,
+    /// The range of the disk that a read failed on.
+    pub(crate) failed: OnceLock<Extent>,
 }
 
 impl Pin {
+    pub(crate) fn new(number: u64, extents: Arc<[Extent]>) -> Self {
+        Self { number, extents, failed: OnceLock::new() }
+    }
+
     /// Where `length` bytes from position `at` lie: each piece's disk offset, and its place among those bytes.
     pub fn pieces(&self, at: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
         let mut position = 0;
@@ -52,7 +62,10 @@ impl Pin {
     }
 
     pub fn read(&self, disk: &impl Disk, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.pieces(at, buffer.len()).try_for_each(|(offset, range)| disk.read_at(offset, &mut buffer[range]))
+        self.pieces(at, buffer.len()).try_for_each(|(offset, range)| {
+            let piece = Extent { offset, length: range.len() as u64 };
+            disk.read_at(offset, &mut buffer[range]).inspect_err(|_| _ = self.failed.set(piece))
+        })
     }
 
     pub fn write(&self, disk: &impl Disk, at: u64, bytes: &[u8]) -> io::Result<()> {

@@ -43,7 +43,7 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
 }
 
 fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
-    let pin = Pin { number: 0, extents: entry.extents.clone() };
+    let pin = Pin::new(0, entry.extents.clone());
     let access = Access { generation: entry.generation, serial: 0, extents: entry.extents.clone(), writes: false };
     let reader = Reader::new(access, entry.identity);
     (0..chunk_count(entry.identity.size)).all(|index| matches!(reader.read(&pin, disk, index, buffer), Ok(Some(_))))

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_protocol::{ExtentGeneration, Time, mount::Health};
+use kvkeep_protocol::{Extent, ExtentGeneration, Time, mount::Health};
 
 use crate::Direction;
 
@@ -13,9 +13,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(3);
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
-/// A copy is given up after this many failed reads, each with a good trial read or read of another copy before it.
-const STRIKES: u8 = 3;
-const MAX_SUSPECTS: usize = 1024;
+/// For one trial read, which writes wait for. A further bad copy is tried once a read of it fails again.
+const MAX_SUSPECTS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -28,9 +27,8 @@ pub(crate) struct Monitor {
     /// Set from a failed write until a flush succeeds: when to try the next one.
     resting_until: Option<Time>,
     rest: Duration,
-    good_reads: u64,
-    /// Each copy's strikes, and `good_reads` at the last of them.
-    suspects: BTreeMap<ExtentGeneration, (u8, u64)>,
+    /// The copies whose reads have failed since the last trial read began, and where.
+    suspects: BTreeMap<ExtentGeneration, Extent>,
 }
 
 #[derive(Default)]
@@ -68,21 +66,14 @@ impl Monitor {
         self.is_in_doubt || self.is_failing()
     }
 
-    /// Returns whether a read has failed since the last one began.
-    pub fn trial_read_began(&mut self) -> bool {
-        std::mem::take(&mut self.is_in_doubt)
+    /// Gives the suspects.
+    pub fn trial_read_began(&mut self) -> BTreeMap<ExtentGeneration, Extent> {
+        self.is_in_doubt = false;
+        std::mem::take(&mut self.suspects)
     }
 
-    pub fn trial_read_succeeded(&mut self, follows_failed_read: bool) {
-        self.is_unreadable = false;
-        // So a bad copy is given up even if nothing else on the disk is being read.
-        self.good_reads += u64::from(follows_failed_read);
-    }
-
-    pub fn trial_read_failed(&mut self) {
-        self.is_unreadable = true;
-        // The drive was at fault, so its outages must not add up against a sound copy.
-        self.suspects.clear();
+    pub fn trial_read_ended(&mut self, could_read: bool) {
+        self.is_unreadable = !could_read;
     }
 
     pub fn write_failed(&mut self, now: Time) {
@@ -108,24 +99,12 @@ impl Monitor {
         self.resting_until.is_some_and(|until| now < until)
     }
 
-    pub fn read_succeeded(&mut self, generation: ExtentGeneration) {
-        // A copy's own good chunks say nothing about its bad one.
-        self.good_reads += u64::from(!self.suspects.contains_key(&generation));
-    }
-
-    /// Whether to give this copy up. An outage of the whole disk condemns nothing, since it may pass.
-    pub fn read_failed(&mut self, generation: ExtentGeneration) -> bool {
+    /// Only a trial read gives a copy up. An outage of the whole disk condemns nothing, since it may pass.
+    pub fn read_failed(&mut self, generation: ExtentGeneration, range: Option<Extent>) {
         self.is_in_doubt = true;
-        if self.is_unreadable {
-            return false;
+        if let Some(range) = range.filter(|_| self.suspects.len() < MAX_SUSPECTS) {
+            self.suspects.insert(generation, range);
         }
-        if self.suspects.len() >= MAX_SUSPECTS {
-            self.suspects.clear();
-        }
-        let (strikes, seen) = self.suspects.entry(generation).or_insert((1, self.good_reads));
-        *strikes += u8::from(*seen != self.good_reads);
-        *seen = self.good_reads;
-        *strikes >= STRIKES && self.suspects.remove(&generation).is_some()
     }
 
     /// Whether I/O in this direction has been stuck for too long to wait for.

@@ -202,7 +202,7 @@ impl Node {
         let number = self.next_serial();
         self.pins.insert(number, access.clone());
         self.monitor.io_began(now, access.direction());
-        Ok(Some(Pin { number, extents: access.extents.clone() }))
+        Ok(Some(Pin::new(number, access.extents.clone())))
     }
 
     /// Ends a disk I/O. A failed write can never be finished.
@@ -210,19 +210,14 @@ impl Node {
         let access = self.pins.remove(&pin.number).expect("a pin is given back once, to its own node");
         self.monitor.io_ended(now, access.direction());
         match (access.writes, succeeded) {
-            (true, true) => {}
-            (false, true) => self.monitor.read_succeeded(access.generation),
+            (_, true) => {}
             (true, false) => {
                 self.monitor.write_failed(now);
                 if self.held(&access).is_some() {
                     self.drop_copy(access.generation, Refusal::DiskFailed);
                 }
             }
-            (false, false) => {
-                if self.monitor.read_failed(access.generation) {
-                    self.found_corrupt(&access);
-                }
-            }
+            (false, false) => self.monitor.read_failed(access.generation, pin.failed.into_inner()),
         }
         self.answer_fence();
         if succeeded {
@@ -243,13 +238,15 @@ impl Node {
     /// A reader has found its copy damaged. Gives what to tell its peer.
     pub fn failed_checksum(&mut self, access: &Access) -> Refusal {
         metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "read").increment(1);
-        self.found_corrupt(access);
+        if self.held(access).is_some() {
+            self.found_corrupt(access.generation);
+        }
         Refusal::Corrupt
     }
 
-    /// Drops a copy that failed its checksum, and tells the primary, so that the next put heals its key.
-    fn found_corrupt(&mut self, access: &Access) {
-        let Some(Held { entry, .. }) = self.held(access) else { return };
+    /// Drops a copy that failed its checksum or can't be read, and tells the primary, so that the next put heals its key.
+    pub(crate) fn found_corrupt(&mut self, generation: ExtentGeneration) {
+        let Some(Held { entry, .. }) = self.copies.get(generation) else { return };
         let (tenant, key, copy) =
             (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
         probe::reached("node: a corrupt copy");

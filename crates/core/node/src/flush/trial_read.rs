@@ -1,31 +1,53 @@
-//! After a failed I/O, a flush begins by reading a few blocks. That tells a bad copy from a bad drive.
+//! After a failed I/O, a flush begins by reading a few blocks. That tells a bad copy from a bad drive: a copy is
+//! bad only if the read that failed fails again and again, between good reads of the drive.
 //!
 //! The superblocks alone would not do: a drive can go on serving those from its cache, or from the part that still works.
 //! Nor would free space, since a file system reads unwritten blocks as zeros without asking the drive.
 
-use std::{io, sync::OnceLock};
+use std::{collections::BTreeMap, io, sync::OnceLock};
 
-use kvkeep_protocol::limits::BLOCK_BYTES;
+use kvkeep_protocol::{Extent, ExtentGeneration, limits::BLOCK_BYTES};
 
 use crate::{Disk, Node};
 
 /// The places, spread evenly over the disk, from which to look for a copy to read.
 const SAMPLES: u64 = 8;
+/// One outage can begin and end around one read, but not around two with a good read between them.
+const RETRIES: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct TrialRead {
     /// The offsets of some blocks of stored bodies.
     body_blocks: Vec<u64>,
-    follows_failed_read: bool,
-    succeeded: OnceLock<bool>,
+    suspects: BTreeMap<ExtentGeneration, Extent>,
+    /// Once it has run: the suspects that are bad, or `None` if the drive is.
+    verdict: OnceLock<Option<Vec<ExtentGeneration>>>,
 }
 
 impl TrialRead {
-    /// Succeeds if either superblock can be read, and so can any one of the body blocks.
     pub fn run(&self, disk: &impl Disk) -> io::Result<()> {
-        let outcome = read_any(disk, &[0, BLOCK_BYTES]).and_then(|()| read_any(disk, &self.body_blocks));
-        self.succeeded.get_or_init(|| outcome.is_ok());
-        outcome
+        let outcome = self.find_bad_copies(disk);
+        self.verdict.get_or_init(|| outcome.as_ref().ok().cloned());
+        outcome.map(drop)
+    }
+
+    fn find_bad_copies(&self, disk: &impl Disk) -> io::Result<Vec<ExtentGeneration>> {
+        self.read_drive(disk)?;
+        let mut unread = self.suspects.clone();
+        for _ in 0..RETRIES {
+            unread.retain(|_, range| disk.read_at(range.offset, &mut vec![0; range.length as usize]).is_err());
+            if unread.is_empty() {
+                break;
+            }
+            self.read_drive(disk)?;
+        }
+        Ok(unread.into_keys().collect())
+    }
+
+    /// Succeeds if either superblock can be read, and so can any one of the body blocks.
+    fn read_drive(&self, disk: &impl Disk) -> io::Result<()> {
+        read_any(disk, &[0, BLOCK_BYTES])?;
+        read_any(disk, &self.body_blocks)
     }
 }
 
@@ -56,15 +78,16 @@ impl Node {
         }
         body_blocks.sort_unstable();
         body_blocks.dedup();
-        let follows_failed_read = self.monitor.trial_read_began();
-        Some(TrialRead { body_blocks, follows_failed_read, succeeded: OnceLock::new() })
+        let mut suspects = self.monitor.trial_read_began();
+        suspects.retain(|&generation, _| self.copies.get(generation).is_some());
+        Some(TrialRead { body_blocks, suspects, verdict: OnceLock::new() })
     }
 
     pub(super) fn finish_trial_read(&mut self, trial_read: TrialRead) {
-        match trial_read.succeeded.into_inner() {
-            Some(true) => self.monitor.trial_read_succeeded(trial_read.follows_failed_read),
-            Some(false) => self.monitor.trial_read_failed(),
-            None => {}
+        let Some(verdict) = trial_read.verdict.into_inner() else { return };
+        self.monitor.trial_read_ended(verdict.is_some());
+        for bad_copy in verdict.into_iter().flatten() {
+            self.found_corrupt(bad_copy);
         }
     }
 }

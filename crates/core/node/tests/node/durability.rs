@@ -125,11 +125,9 @@ fn a_bad_sector_loses_its_copy_though_nothing_else_is_read() {
     let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
     let sector = bad.grant.extents[0];
     rig.disk.set_unreadable_range(sector.offset..sector.end());
-    for _ in 0..3 {
-        assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-        rig.flush();
-        assert_eq!(rig.node.health(rig.now), Health::Good);
-    }
+    assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
+    rig.flush();
+    assert_eq!(rig.node.health(rig.now), Health::Good);
     assert_eq!(rig.report(), [good.grant.generation]);
 }
 
@@ -154,18 +152,21 @@ fn repeated_outages_lose_no_copy() {
 #[test]
 fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
     let mut rig = Rig::open(1 << 20);
-    let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
-    let fail_to_read = |rig: &mut Rig, write| {
-        let reader = rig.node.begin_read(&OWNER, &read_of(write)).unwrap();
-        let pin = rig.node.pin(rig.now, reader.access()).unwrap().unwrap();
-        assert_eq!(rig.node.unpin(rig.now, pin, false), Err(Refusal::DiskFailed));
-    };
-    (0..20).for_each(|_| fail_to_read(&mut rig, &bad));
-    assert_eq!(rig.get(&bad), Ok(()));
-    for _ in 0..2 {
+    let (bad, good) = (rig.put(0, 600_000), rig.put(200, 100));
+    // Each outage is over before its trial read.
+    for _ in 0..20 {
+        rig.disk.set_unreadable(true);
+        assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
+        rig.disk.set_unreadable(false);
+        rig.flush();
         rig.get(&good).unwrap();
-        fail_to_read(&mut rig, &bad);
     }
+    assert_eq!(rig.get(&bad), Ok(()));
+
+    let sector = bad.grant.extents[0].offset + 300_000;
+    rig.disk.set_unreadable_range(sector..sector + 1);
+    assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
+    rig.flush();
     assert_eq!(rig.report(), [good.grant.generation]);
 }
 
