@@ -108,8 +108,9 @@ impl Scene {
         // Any two of the three now hold every put.
         rig.back_up(0)?;
         rig.back_up(1)?;
-        rig.masters[2].kill();
+        // The node goes first. If master 2 is the primary, its successor's fence would make the node a witness.
         rig.nodes[0].kill();
+        rig.masters[2].kill();
         rig.wait_for("the node's silence", |status| status.namespaces.iter().any(|disk| disk.silent))?;
         change(&on_node_0, &rig.client)?;
         rig.kill_all();
