@@ -10,7 +10,7 @@ Our first cure ended that, but gave 88% at half the peak with no fault, and 6% a
 
 60 virtual machines, joined by tunnels in user space with a round trip of 2 to 3 ms: 3 masters of 8 cores, 400 nodes on 32 machines of 6,
 and 6,000 clients on 25 of 6. 60 million records of 512 bytes, TLS, numeric addresses, and clients already connected to the nodes.
-One run of `bench fleet load --steps`, 15 s a step, at "Pass over a replaced primary". A lost primary is away for 5 s.
+One run of `bench fleet load --steps`, 15 s a step, just before `524e452`. A lost primary is away for 5 s.
 
 | Step | On time | Worst second | Target | |
 |---|---|---|---|---|
@@ -28,21 +28,25 @@ No byte was wrong, and no client machine used over 4.4 of its cores. With 6 mill
 earlier, steps of 9 s gave 99.4% through a kill, 94.1% through a freeze, 84.5 and then 99.5% with lone keys, 99.6% at twice the
 peak with every save, 95.0% at three times, and 56% through a kill there. So machines differ by more than some of our changes.
 
+The last change, "Send no lookup to a master that is known to be behind", came after these runs. Our one try at it had 40 nodes on 10 machines of
+4 cores, which were nearly full: 52 to 64% were on time with no fault, 44 to 70% through one, and 8% with lone keys, when the client machines were full too.
+That says nothing of the change, so repeat the run above.
+
 ## The causes, in the order that we found them
 
-Each machine's CPU, packets and retransmissions were sampled every second. Half of the causes were not at the masters.
+Each machine's CPU, packets and retransmissions were sampled every second. Each run had several changes, so no gain is one change's alone. Half of the causes were not at the masters.
 
 | Seen | Cause | Change | Then |
 |---|---|---|---|
-| 1 to 8% on time at any load, and client machines full | 240 cold clients on a machine dial 400 nodes. Short of CPU, they find all silent, and dial and ping each every second. Their reports fill the primary's core thread | Eight probes at a time, and reports are shed in a backlog. The benchmark connects first | 77% at half the peak |
+| 1 to 8% on time at any load, and client machines full | 240 cold clients on a machine dial 400 nodes. Short of CPU, they find all silent, and dial and ping each every second. Their reports fill the primary's core thread | Eight probes at a time, and reports are shed in a backlog. The benchmark connects first | 77% at half the peak, which some workers joined too late for |
 | Client machines full at the peak, with every session open | A prefix of 32 tiny blocks lay on 20 nodes, where 0.2.0 used 2. Each is an exchange of packets | A stripe has at most one node for each 4 KiB of a block. Clients tick only busy sessions | 99.5% at the peak, on 1.7 cores a machine |
 | Loads of 0.4 s after a failover's pause of 0.1 s | One slow answer brought a rest, and retries counted as late lookups | A rest takes two slow answers. Early retries are timely. Patience is 40 ms | Worst second of a kill: 70%, then 98% |
 | After a burst, 7% at the peak. The primary had 103,000 packets a second and the standbys 25,000 | Puts that a slow primary kept for 1 s went straight to it. Its link filled, and the log slowed with it | They try the other standby first, and resend one at a time | Twice the peak: 27%, then 99.6%, also with larger client machines |
-| Lookups of 1.2 s after a freeze | A client whose two good masters were late tried the frozen one, with no budget left to leave it | A master that is replaced or starting is not asked | Not measured |
+| Lookups of 1.2 s after a freeze | A client whose two good masters were late tried the frozen one, with no budget left to leave it | A master that is replaced or starting is not asked | Not shown |
 
 The stripe matters only for blocks under 80 KiB. **So these runs have a tenth of the exchanges with nodes that real blocks would bring.**
 A real worker machine has 8 clients and many more cores, but we have not run that. We also found a crash: detaching a resolver's
-thread as it ended, once in some ten million dials.
+thread as it ended, once in millions of dials.
 
 ## The design
 
@@ -77,7 +81,7 @@ All lookups are on time from one second after a burst. With a core thread that i
   order, so one request from each of thousands of clients makes all of them late.
 - **That the clients' floors filled the links.** Pings, reports and heartbeats are perhaps half of a master's packets at the peak, and no harm there.
 - **That rests need memory.** Rests that grew slowed a cluster that was only noisy. But rests with no filter at all made each pause longer.
-- **That new puts should rest for the lookups' queue** ("Pass over a replaced primary"). With lone keys it lost up to a sixth of the saves, and we saw no gain.
+- **That new puts should rest for the lookups' queue** (`524e452`). With lone keys it lost up to a sixth of the saves, and we saw no gain.
 - **That each master's quickest answer shows its distance.** A master that is only asked in an overload has never been quick.
 - **That the primary should be spared** all lookups (`736afae`). It gave up a third of the capacity.
 - **That 4-core client machines would do.** They do at the peak, and are full at twice that.
