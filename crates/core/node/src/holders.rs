@@ -3,12 +3,11 @@
 //! It is all hearsay, from the workers themselves. A wrong entry costs its reader a round trip, and that reader then
 //! corrects it. A tenant hears only of what its own workers said.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use kvkeep_protocol::{
-    Address, ObjectId, TenantId,
+    Address, ObjectId, TenantId, Time,
     data::{HolderNews, MAX_PEERS},
-    mount::Load,
 };
 use rustc_hash::FxHashMap;
 
@@ -16,18 +15,9 @@ use rustc_hash::FxHashMap;
 /// 60 million objects, each of 400 nodes has 19,000 of them.
 const GENERATION: usize = 1 << 16;
 
-/// Whether a disk's reads are better left to peers. Below a quarter of a drive's or link's rate reads seldom meet a queue,
-/// and a referral would only add round trips. It can't wait until the node is full: peers keep what they are asked for, so
-/// they have more to give when they are asked steadily.
-pub fn is_busy(load: &Load) -> bool {
-    [load.read, load.send].iter().any(|gauge| gauge.fullness().is_some_and(|fullness| fullness > 0.25))
-}
-
-/// Whether one read is better left to peers, since other clients are waiting for at least as much. A link shows its rate only
-/// once it has been full, and by then it is too late for peers to start collecting what they will be asked for.
-pub fn is_contended(unread_for_others: u64, read_bytes: u64) -> bool {
-    unread_for_others >= read_bytes
-}
+/// A node counts as busy for this long after clients last had to share it. Peers keep what they are asked for, and take tens of
+/// seconds to collect it. So a node that referred reads only while it was full would find them empty at the start of each burst.
+const BUSY_FOR: Duration = Duration::from_secs(1);
 
 type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
 
@@ -36,9 +26,18 @@ type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
 pub struct Holders {
     recent: Table,
     older: Table,
+    busy_until: Time,
 }
 
 impl Holders {
+    /// Whether a read should go to peers. That needs no rate of the link, which is unknown until the link has been full.
+    pub fn is_busy(&mut self, now: Time, read_bytes: u64, unread_for_other_clients: u64) -> bool {
+        if unread_for_other_clients >= read_bytes {
+            self.busy_until = now + BUSY_FOR;
+        }
+        now < self.busy_until
+    }
+
     /// Those likeliest to hold the object still come first.
     pub fn of(&self, tenant: TenantId, object: ObjectId) -> &[Address] {
         let name = (tenant, object);
@@ -82,6 +81,13 @@ mod tests {
         holders.hear(tenant, news(7, &[], &["d:1"]));
         holders.hear(TenantId::of("rival"), news(7, &["z:1"], &["e:1"]));
         assert_eq!(holders.of(tenant, 7.into()), ["c:1", "e:1", "b:1"].map(Address::from));
+    }
+
+    #[test]
+    fn a_node_is_busy_for_a_while_after_clients_had_to_share_it() {
+        let mut holders = Holders::default();
+        let mut is_busy = |millis, for_others| holders.is_busy(Time(Duration::from_millis(millis)), 100, for_others);
+        assert_eq!([is_busy(0, 99), is_busy(10, 100), is_busy(1000, 0), is_busy(1010, 0)], [false, true, true, false]);
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub use cache::{Cache, ChunkKey};
 pub use disk::{Disk, MemoryDisk};
 pub use drive_queue::{Direction, DriveQueue, Issued};
 pub use flush::Flush;
-pub use holders::{Holders, is_busy, is_contended};
+pub use holders::Holders;
 pub use meter::LinkMeter;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
 pub use schedule::{Decision, Scheduler};

@@ -167,7 +167,7 @@ impl Session {
         }
     }
 
-    /// The answer to a read that workers' local caches should serve instead, as its drive or the link is busy.
+    /// The answer to a read that workers' local caches should serve instead, as the node is busy.
     fn referral(&self, begin: &Begin) -> Option<FromNode> {
         let (true, DataRequest::Read(read), &Principal::Tenant(tenant)) = (begin.may_refer, &begin.request, &self.peer)
         else {
@@ -175,12 +175,13 @@ impl Session {
         };
         let drive = self.shared.drive(read.namespace).ok()?;
         let for_others = self.turns.all_unread_bytes().saturating_sub(self.state().unread_bytes);
-        if !self.turns.is_busy(drive) && !kvkeep_node::is_contended(for_others, read.identity.size) {
+        let mut holders = self.shared.holders.lock().unwrap();
+        if !holders.is_busy(self.turns.now(), read.identity.size, for_others) {
             return None;
         }
+        let peers = holders.of(tenant, read.identity.object).to_vec();
         let backlog = self.turns.backlog(drive, read.identity.size).unwrap_or(Backlog { micros: 0, own_micros: 0 });
-        let holders = self.shared.holders.lock().unwrap().of(tenant, read.identity.object).to_vec();
-        (!holders.is_empty()).then_some(FromNode::Referred(begin.id, backlog, holders))
+        (!peers.is_empty()).then_some(FromNode::Referred(begin.id, backlog, peers))
     }
 
     pub fn begin(self: &Arc<Self>, begin: &Begin) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -36,8 +36,6 @@ pub(crate) struct Turns {
     /// Bytes a second as last measured, or zero: each drive's reads, and the link's sends.
     read_rates: Vec<AtomicU64>,
     send_rate: AtomicU64,
-    /// By drive, as last measured: whether its reads are better left to peers.
-    busy: Vec<AtomicBool>,
 }
 
 impl Turns {
@@ -51,11 +49,10 @@ impl Turns {
             unread_bytes: zeros(),
             read_rates: zeros(),
             send_rate: AtomicU64::new(0),
-            busy: (0..drives).map(|_| AtomicBool::new(false)).collect(),
         }
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         Time(self.origin.elapsed())
     }
 
@@ -119,10 +116,6 @@ impl Turns {
         self.unread_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum()
     }
 
-    pub fn is_busy(&self, drive: usize) -> bool {
-        self.busy[drive].load(Relaxed)
-    }
-
     /// Each drive's load since the last call. A backlog is its drive's if that was full, and otherwise the link's.
     pub fn measure(&self, shared: &Shared) -> Vec<Load> {
         let now = self.now();
@@ -148,8 +141,6 @@ impl Turns {
         let receive = shared.receiving.measure(now, link_backlogs[Direction::Write as usize]);
         self.send_rate.store(send.rate, Relaxed);
         self.read_rates.iter().zip(&drives).for_each(|(rate, [read, _])| rate.store(read.rate, Relaxed));
-        let loads: Vec<_> = drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect();
-        self.busy.iter().zip(&loads).for_each(|(busy, load)| busy.store(kvkeep_node::is_busy(load), Relaxed));
-        loads
+        drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect()
     }
 }
