@@ -13,10 +13,11 @@ use kvkeep_protocol::{
 
 use crate::{Effect, Failure, context::Context, load::ON_TIME, slot::TIE_MILLIS, timing::Terms};
 
-/// A peer with reads says something at every tick, so it has missed at least one.
-const SILENT_AFTER: Duration = TRANSFER_TICK.saturating_mul(3);
-/// With less time than this left, a call could not wait for a silent peer and still read from the node.
-pub(crate) const LEAST_TIME: Duration = SILENT_AFTER.saturating_mul(2);
+/// A peer whose reads wait says something at every other tick, so it has missed two. This matters only where nodes are slow,
+/// since a read otherwise gives a peer up as slow before that.
+const SILENT_AFTER: Duration = TRANSFER_TICK.saturating_mul(6);
+/// With less time than this left, a call could not wait for a peer that fails and still read from the node.
+pub(crate) const LEAST_TIME: Duration = ON_TIME.saturating_mul(3);
 
 pub(crate) struct Referral {
     node: Address,

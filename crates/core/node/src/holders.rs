@@ -17,7 +17,8 @@ const GENERATION: usize = 1 << 16;
 
 /// A node counts as busy for this long after clients last had to share it. Peers keep what they are asked for, and take tens of
 /// seconds to collect it. So a node that referred reads only while it was full would find them empty at the start of each burst.
-const BUSY_FOR: Duration = Duration::from_secs(1);
+/// A whole second made loads at an eighth of capacity a sixth slower.
+const BUSY_FOR: Duration = Duration::from_millis(200);
 
 type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
 
@@ -87,7 +88,7 @@ mod tests {
     fn a_node_is_busy_for_a_while_after_clients_had_to_share_it() {
         let mut holders = Holders::default();
         let mut is_busy = |millis, for_others| holders.is_busy(Time(Duration::from_millis(millis)), 100, for_others);
-        assert_eq!([is_busy(0, 99), is_busy(10, 100), is_busy(1000, 0), is_busy(1010, 0)], [false, true, true, false]);
+        assert_eq!([is_busy(0, 99), is_busy(10, 100), is_busy(200, 0), is_busy(210, 0)], [false, true, true, false]);
     }
 
     #[test]
