@@ -78,3 +78,6 @@ fixed part of so small a cache, so that twice the disks more than double what is
 
 A master reads its threads' CPU time from `/proc` once a second. Time spent waiting for a core would also show a starved master, but would call
 an idle one saturated on a crowded machine. So it is left out, and three masters that fill one core between them each show slack.
+
+A sole master on one core of a busy machine, flooded with lookups, showed 85 to 90%, and so never had the problem `master_saturated`. That problem
+has been raised only in tests. To go on, overload masters that have their own machines with `bench fleet`, and see whether 90% is the right line.
