@@ -23,7 +23,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Master I/O](master-io.md) | How do requests get to and from the primary's thread? |
 | | [The primary in parts](primary-in-parts.md) | Who owns which state, and how does the crux fail to compile? |
 | | [Master tuning](master-tuning.md) | What did each prefetch and thread earn? |
-| | [Put threads](put-threads.md) | What can leave the core thread, and why is apply still serial? |
+| | [Put threads](put-threads.md) | What can leave the core thread, and why are grants and apply still serial? |
+| | [Starts and pauses](starts-and-pauses.md) | How does a master of 60 million records start, take over and snapshot without a long wait? |
 | | [One master group](one-master-group.md) | Where does it run out, why not several, and what would ten times the fleet take? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
