@@ -99,3 +99,23 @@ fn local_copies_go_at_once_or_when_a_client_next_starts_and_only_once() -> Resul
     assert!(holds("running", "later")?);
     rig.finish()
 }
+
+#[test]
+fn loads_that_are_under_way_at_a_purge_leave_no_local_copy() -> Result<()> {
+    let rig = Rig::with(small_site())?;
+    // Too small for all the objects, so that there are always fetches.
+    let local_cache = Some(LocalCache::new(rig.path("near"), 5 << 20));
+    let config = Config { local_cache, timeout: kvkeep_cluster::PATIENCE, ..Config::new(rig.addresses(), "acme") };
+    let sharers = [Client::new(config.clone())?, Client::new(config)?];
+    let secrets = Objects::new("secret", 6, &[SIZE]);
+    secrets.put(&sharers[0])?;
+    let load = |reader: usize, _| secrets.try_get(&sharers[reader % 2]).map(drop);
+    beside(4, load, || Ok(rig.run(&["purge", "acme"]).succeeds()))?;
+
+    let data = rig.path("near").join("data-v1");
+    eventually(
+        "every local copy to go",
+        || Ok(fs::read(&data).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0))),
+    )?;
+    rig.finish()
+}

@@ -199,6 +199,11 @@ impl LocalCache {
         });
     }
 
+    /// Erases the cache, whatever has been done before.
+    pub fn erase(&self) {
+        self.shared.with(|state| state.log.erase());
+    }
+
     fn name(&self, identity: &Identity) -> Name {
         let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
         *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")

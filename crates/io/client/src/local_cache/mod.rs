@@ -160,7 +160,7 @@ impl Local {
     pub fn purge(&self, purge: ExtentGeneration) {
         *self.shared.purge.lock().unwrap() = Some(purge);
         if self.shared.cache.get().is_some() {
-            self.writer.after_backlog(move |cache| cache.purge(purge));
+            self.writer.purge(purge);
         }
     }
 

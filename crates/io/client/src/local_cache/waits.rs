@@ -11,7 +11,7 @@ use std::{
 pub(crate) struct Patience {
     /// The longest that the folder may take over one operation.
     pub longest_wait: Duration,
-    began: Instant,
+    pub began: Instant,
     timeout: Duration,
 }
 

@@ -16,7 +16,7 @@ use std::{
 };
 
 use kvkeep_local_cache::{Fill, LocalCache};
-use kvkeep_protocol::{Identity, data::ChunkHeader};
+use kvkeep_protocol::{ExtentGeneration, Identity, data::ChunkHeader};
 
 use super::{Patience, Shared};
 
@@ -28,7 +28,11 @@ const ADMITTING_BACKLOG_BYTES: usize = MOST_BACKLOG_BYTES / 4;
 const SPARE_BUFFERS: usize = 64;
 
 /// Names one [`Filler`].
-type FillerId = u64;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct FillerId {
+    number: u64,
+    call_began: Instant,
+}
 
 enum Order {
     /// A load has claimed the object.
@@ -40,6 +44,8 @@ enum Order {
     Write(FillerId, Chunk),
     /// Passes the duty on, if the object is not whole.
     End(FillerId),
+    /// With when the client heard of it.
+    Purge(ExtentGeneration, Instant),
     Run(Box<dyn FnOnce(&LocalCache) + Send>),
 }
 
@@ -85,7 +91,7 @@ impl Writer {
 
     fn filler(&self, identity: Identity, patience: Patience, stage: Stage) -> Arc<Filler> {
         Arc::new(Filler {
-            id: self.last_filler.fetch_add(1, Relaxed),
+            id: FillerId { number: self.last_filler.fetch_add(1, Relaxed), call_began: patience.began },
             identity,
             longest_wait: patience.longest_wait,
             stage: Mutex::new(stage),
@@ -98,6 +104,10 @@ impl Writer {
         self.backlog.bytes.load(Relaxed) == 0
     }
 
+    pub fn purge(&self, purge: ExtentGeneration) {
+        drop(self.orders.send(Order::Purge(purge, Instant::now())));
+    }
+
     pub fn after_backlog(&self, work: impl FnOnce(&LocalCache) + Send + 'static) {
         drop(self.orders.send(Order::Run(Box::new(work))));
     }
@@ -105,9 +115,14 @@ impl Writer {
 
 fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
     let mut fills = HashMap::new();
+    let mut last_purge: Option<(ExtentGeneration, Instant)> = None;
+    let mut has_written = false;
     for order in orders {
         let _wait = shared.waits.begin();
+        // A call that began before a purge may still be given what was purged.
+        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, heard_at)| id.call_began <= heard_at);
         match order {
+            Order::Adopt(id, _) | Order::Claim(id, _) if is_stale(id) => {}
             Order::Adopt(id, fill) => drop(fills.insert(id, fill)),
             Order::Claim(id, identity) => fills.extend(shared.cache().fill(&identity).map(|fill| (id, fill))),
             Order::Borrow(id) => fills.get(&id).into_iter().for_each(Fill::mark_borrowed),
@@ -116,10 +131,21 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
                     fills.remove(&id);
                 } else if let Some(fill) = fills.get(&id) {
                     fill.write(header.index, &stored, header.checksum);
+                    has_written = true;
                 }
                 backlog.release(stored);
             }
             Order::End(id) => drop(fills.remove(&id)),
+            Order::Purge(purge, _) if last_purge.is_some_and(|(last, _)| last == purge) => shared.cache().purge(purge),
+            Order::Purge(purge, heard_at) => {
+                last_purge = Some((purge, heard_at));
+                fills.clear();
+                shared.cache().purge(purge);
+                // Another sharer may have heard first, and erased the folder before this one's last writes.
+                if std::mem::take(&mut has_written) {
+                    shared.cache().erase();
+                }
+            }
             Order::Run(work) => work(shared.cache()),
         }
     }
