@@ -67,6 +67,7 @@ pub enum Claim {
 pub struct LocalCache {
     shared: Arc<Shared>,
     tenant: TenantId,
+    purge_at_opening: Option<ExtentGeneration>,
 }
 
 struct Shared {
@@ -106,7 +107,8 @@ impl LocalCache {
             writes: AtomicUsize::new(0),
             closed: AtomicBool::new(false),
         });
-        let cache = Self { shared: shared.clone(), tenant };
+        let purge_at_opening = Folder::new(folder).and_then(|folder| folder.last_purge(tenant)).unwrap_or_default();
+        let cache = Self { shared: shared.clone(), tenant, purge_at_opening };
         thread::Builder::new().name("kvkeep-local".into()).spawn(move || shared.keep_pulse())?;
         Ok(cache)
     }
@@ -197,6 +199,11 @@ impl LocalCache {
             }
             Ok(())
         });
+    }
+
+    /// Whether the folder had been erased for this purge before this handle was opened.
+    pub fn was_opened_after(&self, purge: ExtentGeneration) -> bool {
+        self.purge_at_opening == Some(purge)
     }
 
     /// Erases the cache, whatever has been done before.

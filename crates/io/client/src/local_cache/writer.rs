@@ -136,6 +136,8 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
                 backlog.release(stored);
             }
             Order::End(id) => drop(fills.remove(&id)),
+            // Every client hears of its tenant's last purge as it connects, however old that is.
+            Order::Purge(purge, _) if shared.cache().was_opened_after(purge) => {}
             Order::Purge(purge, _) if last_purge.is_some_and(|(last, _)| last == purge) => shared.cache().purge(purge),
             Order::Purge(purge, heard_at) => {
                 last_purge = Some((purge, heard_at));
