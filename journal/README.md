@@ -32,6 +32,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
 | | [Using every link](using-every-link.md) | How do stripes, spare copies and the readers' choice keep all links busy? |
+| | [Peers](peers.md) | Who tells a reader which workers hold a block? |
 | | [Large packets](large-packets.md) | How does a client tell a busy node from a path that drops its bodies? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
