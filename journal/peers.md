@@ -59,7 +59,7 @@ Peers keep what they are asked for, so it takes over 20 s of referrals before th
 | Always | 54% used, and 94 copies |
 | Other clients are waiting at this moment | Only a tenth of reads are referred before the links fill |
 | They were within a second | As good as always. But at 13 a second the median load takes 156 ms against 134, and the p99 641 against 585 |
-| **Within 200 ms** | 97% on time at 92 a second, with nodes' links 62% used. At 13 a second the median is 146 ms and the p99 642, so light loads still pay a little. At 100 a second 56% was on time, with links under 70% and the machine short of CPU |
+| **Within 200 ms** | 97% on time at 92 a second, with nodes' links 62% used. At 13 a second the median is 146 ms and the p99 642, so light loads still pay a little. At 100 a second 56% was on time, with links under 70% and the machine probably short of CPU |
 
 ## What serving costs
 
@@ -69,7 +69,9 @@ Meanwhile its own local loads of 128 MB took 25 to 30 ms, and 27 to 36 without r
 ## Failed workers
 
 A tenth of the machines, at quarter size and 85 a second, before silence was judged as it is now. Firewalled: 97% on time. Frozen: 85 and 89%.
-The others then take the frozen machines' requests, which is like 94 a second for their links.
+The others then take the frozen machines' requests, which is like 94 a second for their links. One later run with frozen machines collapsed to
+36%. It got a quarter less CPU than the others, but that is not shown to be the cause. It needs a run on an idle machine:
+`benchmarks/capacity.py measure kvkeep=85, -- --worker-fault=freeze`.
 
 ## Wrong guesses
 
