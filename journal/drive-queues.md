@@ -151,7 +151,7 @@ hangs, has its lease left to run out. Hiding, repair and the return are then tho
 
 - 12 GB/s to 6,000 sessions needs about 22 cores here, for the node, the readers and the loop devices together. Run `benchmarks/drives.sh wide`
   on an idle machine, or better with the readers on another.
-- Most cells of the figures have one or two runs, not three, and the machine was never idle. Repeat them on one that is. If gets still miss 90% of the raw
+- The figures for XFS and a raw device have one or two runs, not three, and the machine was never idle. Repeat them on one that is. If gets still miss 90% of the raw
   device, warm the clients up first: a run of 3 s includes their connections and their first touch of 640 MB.
 - Under four times the saves, a drive is under 80% used in the first seconds. The cutoff in `grants/admission.rs` falls for as long as the first backlog
   lasts. It could start from the share that the drives took.
