@@ -17,7 +17,8 @@ nothing else, under BBR. Mooncake is spared the failover. A percentage is the lo
 | System | Commit | Requests a second | Seed 1 | Seed 2 | Seed 3 | Nodes' mean link |
 |---|---|---|---|---|---|---|
 | **kvkeep** | 2d0a75b | **71** | 99.7% | 99.1% | 99.4% | 63 to 67% |
-| | | 92 | | 31.5% | | 79% |
+| | c6a45e3 | 82 | | 95.3% | | 72% |
+| | 2d0a75b | 92 | | 31.5% | | 79% |
 | **kvkeep without peers** | af18067 with b8da0f1; for seed 2, edf26e0 with it | **55** | 97.9% | 97.3% | 99.6% | 81 to 83% |
 | Mooncake with its hot cache | | 31 | 94.2% | 96.1%* | | 74 to 77% |
 | | | 29 | 86.2%* | | 89.8%* | 70% |
@@ -25,13 +26,13 @@ nothing else, under BBR. Mooncake is spared the failover. A percentage is the lo
 
 \* Two runs shared the machine, with Mooncake's spinning calls at the lowest priority.
 
-So the capacity lies between 71 and 92, and Mooncake's is under 31: at least 2.3 times. **The targets of 100 and three times are
+So the capacity lies between 71 and 92, and Mooncake's is under 31: at least 2.3 times, and 2.6 if seeds 1 and 3 pass at 82 too. **The targets of 100 and three times are
 missed.** Mooncake's result varies with where its hot blocks happen to lie, and its busiest link is at 84 to 92%.
 
-Nothing between 71 and 92 was run at full size. At 92 the nodes sent 60% of the bytes, against 53% at 71, and the run never recovered.
+At 82 the local caches gave 12% of the bytes, peers 38% and nodes 50%. At 92 the nodes sent 60% of the bytes, against 53% at 71, and the run never recovered.
 The clients, the servers and the checks of every byte took 25 of the 32 hardware threads. It was also the machine's first run, which has
 always been slower, perhaps for its untouched memory. Earlier builds gave 76% at 95 (af18067), and 55% at 90 (edf26e0), or 75% under CUBIC.
-In each the nodes' links were 77 to 84% used and the workers' inbound ones under 65%. To carry 100, nodes must send under 45% of the bytes.
+In each the nodes' links were 77 to 84% used and the workers' inbound ones under 65%. To carry 100, by these figures, nodes must send under 45% of the bytes.
 
 The other runs last 30 s, on seed 1 for kinds of traffic and on seed 2 otherwise. Most are at **half** or **quarter** size, which divides blocks,
 disks, caches, links, `--on-time-rate` and `--compute-rate` alike, so that two to four share the machine. kvkeep's rates below
@@ -167,7 +168,7 @@ an unknown node to be free, and the node corrects it: a read that must wait is t
 
 ## What is left
 
-- Search between 71 and 92 with peers, on a machine with more cores, and find why an overload there lowers the peers' share and lasts.
+- Run seeds 1 and 3 at 82, and 92 again on a machine with more cores. Find why an overload there lowers the peers' share and lasts.
 - Blocks of 40 MB. The one run with a mix of them failed, and runs of that size alone, or with peers, were not made.
 - Mooncake's limit for chat, and its pool for each kind of traffic.
 - Not measured again: prefixes lost with one node, and 48 nodes with peers.
