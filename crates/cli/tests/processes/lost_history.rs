@@ -151,7 +151,9 @@ fn with_two_old_disks_nothing_is_served_before_the_witness_speaks_nor_after() ->
         scene.two_disks_go_back()?;
         scene.rig.disk_of(0)?;
         none_hits_for(Duration::from_secs(2), &scene.old, &scene.client)?;
-        assert!(scene.rig.status()?.problems.iter().any(|problem| problem.kind == "history_unconfirmed"));
+        scene.rig.wait_for("the wait to show", |status| {
+            status.problems.iter().any(|problem| problem.kind == "history_unconfirmed")
+        })?;
         // What is put now needs no witness.
         scene.rig.all_hit(&scene.rig.put("new", 10, &[KB])?)?;
 

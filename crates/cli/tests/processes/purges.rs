@@ -97,6 +97,14 @@ fn local_copies_go_at_once_or_when_a_client_next_starts_and_only_once() -> Resul
         assert_eq!(client.exists_locally(&["later"])?, [true]);
     }
     assert!(holds("running", "later")?);
+
+    // Each new client is told of the purge, perhaps while its first put is under way.
+    for number in 0..4 {
+        let (newcomer, key) = (start("running")?, format!("newcomer-{number}"));
+        assert_eq!(newcomer.put(&key, b"small")?.status, Status::Saved);
+        eventually("its first put to be kept", || Ok(newcomer.exists_locally(&[&key])? == [true]))?;
+    }
+    assert!(holds("running", "later")?);
     rig.finish()
 }
 
