@@ -12,12 +12,12 @@
 ## Other tenants' writes held up a purge
 
 - **Symptom:** a disk was still not erased 6 s after the faults had stopped.
-- **Found by** the simulator, twice. The first fix was taken for the whole kind, and the second seed came 7,000 seeds later.
+- **Found by** the simulator, three times. The first fix was taken for the whole kind, and the second seed came 7,000 seeds later.
 - **Cause:** the primary waited until every earlier grant of any tenant had ended, which is up to a minute. Then the eraser waited
   for each write in its way, in turn.
-- **Fix:** the node refuses the purged tenant's earlier grants itself. The eraser passes over writes and comes back. One frozen writer
-  still holds up the end of a purge until its deadline, since its range may hold purged bytes.
-- **Guarded by** `a_purge_waits_for_no_grant_and_costs_other_tenants_none`, and the node's two tests named `an_erasure_…`.
+- **Fix:** the node refuses the purged tenant's earlier grants itself. The eraser passes over writes and comes back. A third seed
+  had a copy wait behind a full link, over a range that might hold purged bytes. So a write that is all that is left is now stopped.
+- **Guarded by** `a_purge_waits_for_no_grant_and_costs_other_tenants_none`, and the node's three tests named `an_erasure_…`.
 
 ## A clone neither served nor stopped
 

@@ -55,6 +55,19 @@ impl Node {
             self.send(NodeMessage::Erased(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
             self.eraser.walk = Some(Walk { below, purges, left: [self.geometry().data].into() });
+        } else if !self.can_erase() {
+            self.stop_writes_in_the_way();
+        }
+    }
+
+    /// The primary has asked again, and only writes under way keep the erasure from ending. A frozen writer, or one
+    /// behind a full link, could keep it for minutes. So they are stopped, and their clients start over.
+    fn stop_writes_in_the_way(&mut self) {
+        let left = Vec::from_iter(self.eraser.walk.iter().flat_map(|walk| &walk.left).copied());
+        for generation in self.copies.overlapping(&left) {
+            if self.copies.get(generation).is_some_and(|held| held.stage == Stage::Writing) {
+                self.release(generation);
+            }
         }
     }
 

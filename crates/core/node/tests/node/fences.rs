@@ -218,3 +218,28 @@ fn an_erasure_passes_over_writes_under_way_and_comes_back_for_those_that_are_giv
     assert_eq!((rig.sent(), rig.get(&finished)), (vec![NodeMessage::Erased(below)], Ok(())));
     assert!(is_zero(&rig, &given_up));
 }
+
+#[test]
+fn an_erasure_stops_a_write_that_is_all_that_it_still_waits_for() {
+    let mut rig = Rig::open(1 << 20);
+    let removed = rig.put(0, 100);
+    rig.order(NodeOrder::Release(Generations(vec![removed.grant.generation])));
+    let stalled = rig.grant(0, 100);
+    let mut stalled_writer = rig.begin(&stalled).unwrap();
+    let below = stalled.grant.generation;
+    let erase = NodeOrder::Erase { below, purges: vec![(TENANT, below)] };
+    rig.order(erase.clone());
+    rig.flush();
+    assert_eq!(rig.sent(), []);
+
+    // This one is behind the cursor, and so in nobody's way.
+    let later = rig.grant(1, 100);
+    let mut later_writer = rig.begin(&later).unwrap();
+    rig.order(erase);
+    rig.flush();
+    assert_eq!(rig.sent(), [NodeMessage::Erased(below)]);
+    let extent = removed.grant.extents[0];
+    assert!(rig.disk.image()[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0));
+    assert_eq!(rig.write_chunk(&mut stalled_writer, &stalled, 0), Err(Refusal::Fenced));
+    assert_eq!(rig.write_chunk(&mut later_writer, &later, 0), Ok(()));
+}
