@@ -127,11 +127,13 @@ impl Rig {
         assert!(self.orders.send(&FromMaster::Node(self.node.namespaces()[0], order)));
     }
 
-    /// The next that is not a heartbeat.
+    /// The next that is not one of those which a node sends from time to time.
     pub fn next_message(&self) -> NodeMessage {
         let deadline = Instant::now() + PATIENCE;
         let next = || self.messages.recv_timeout(deadline - Instant::now()).unwrap();
-        std::iter::repeat_with(next).find(|message| !matches!(message, NodeMessage::Heartbeat(..))).unwrap()
+        std::iter::repeat_with(next)
+            .find(|message| !matches!(message, NodeMessage::Heartbeat(..) | NodeMessage::WallClock(_)))
+            .unwrap()
     }
 
     pub fn connect(&self) -> Peer {
