@@ -177,6 +177,19 @@ def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server,
         miss_then_hit(cluster, server, prompt)
 
 
+def test_our_connector_shares_nothing_that_follows_a_workers_own_sleep(cluster, lmcache_server, tmp_path):
+    signal, prompt = tmp_path / "sleep", tokens(31, 600)
+    flags = ("--worker-extension-cls", "direct_sleep.Extension")
+    with vllm(tmp_path, lmcache_server[0], *flags, SLEEP_IF_EXISTS=str(signal)) as server:
+        miss_then_hit(cluster, server, tokens(30, 600))
+        signal.touch()
+        before = len(cluster.objects())
+        assert server.ask(prompt)[1] == 0
+        assert not signal.exists()
+        cluster.wait_for_objects(before + 2)
+        assert server.ask(prompt)[1] == 0
+
+
 def test_our_connector_knows_images_and_embeddings_by_their_contents(cluster, lmcache_server, tmp_path):
     with vllm(tmp_path, lmcache_server[0], "--enable-prompt-embeds", model=models.llava(tmp_path / "model")) as server:
         for seed in 0, 1:

@@ -30,6 +30,8 @@ from .salts import KEYSPACE_HINT, salt_for
 
 #: The name under which vLLM's worker has `_finish_copies`.
 _FINISH_METHOD = "kvkeep_finish_lmcache_copies"
+#: Tells a worker that the request's salt is this server's alone.
+_PRIVATE_HINT = "kvkeep.is_private"
 _HARMLESS_CALLS = {
     *HARMLESS_CALLS,
     *("add_lora", "remove_lora", "pin_lora", "get_supported_tasks", "get_kv_connector_handshake_metadata"),
@@ -48,12 +50,17 @@ def _describe_worker(worker: Any) -> tuple[str, str]:
     return worker.kvkeep_shard.digest.hex(), digest_modules(worker)
 
 
+def _is_private(request: Any) -> bool:
+    return bool((request.request_configs or {}).get(_PRIVATE_HINT))
+
+
 class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         require_causal(vllm_config, kv_cache_config)
         require_one_server(vllm_config.kv_transfer_config.kv_connector_extra_config)
         super().__init__(vllm_config, role, kv_cache_config)
         if role != KVConnectorRole.SCHEDULER:
+            self._has_lost_cache = False
             return
         model_id = vllm_config.kv_transfer_config.kv_connector_extra_config.get("kvkeep.model_id")
         executor = find_caller("EngineCore").model_executor
@@ -74,7 +81,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         worker = find_caller("WorkerBase")
         worker.kvkeep_shard = shard
         setattr(worker, _FINISH_METHOD, self._finish_copies)
-        before_cache_loss(worker, self._finish_copies)
+        before_cache_loss(worker, self._prepare_for_cache_loss)
         super().register_kv_caches(kv_caches)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
@@ -86,6 +93,12 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._barrier.next_step(starts_transfers=True)
         return plan
 
+    def wait_for_save(self) -> None:
+        for request in self._get_connector_metadata().requests:
+            if self._has_lost_cache and request.direction == "STORE" and not _is_private(request):
+                request.cache_salt = secrets.token_hex(16)
+        super().wait_for_save()
+
     def request_finished(self, request: Any, block_ids: Any) -> Any:
         self._clock.stop(request)
         return super().request_finished(request, block_ids)
@@ -94,13 +107,22 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         """Returns once LMCache has copied what earlier steps gave it out of the KV cache."""
         self.worker_adapter.handle_preemptions(need_flush_before_forward=True)
 
+    def _prepare_for_cache_loss(self) -> None:
+        """A program may have called the worker itself. Then vLLM goes on computing on top of the emptied blocks."""
+        self._finish_copies()
+        self._has_lost_cache = True
+
     def _get_or_create_request_tracker(self, request: Any) -> Any:
         known = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:
             tracker.cache_salt = self._salt(request) or secrets.token_hex(16)
             # Also when the rate is None, since callers too can put entries here.
-            hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: self._keyspace.digest.hex()}
+            hints = {
+                PREFILL_HINT: self._tokens_per_second.get(),
+                KEYSPACE_HINT: self._keyspace.digest.hex(),
+                _PRIVATE_HINT: self._keyspace is self._private,
+            }
             tracker.request_configs = (tracker.request_configs or {}) | hints
         return tracker
 
