@@ -35,6 +35,51 @@ one proves the loss, every get misses, as documented, and the checker had excuse
 Not checked: TLS, partitions, power cuts, a failing drive, a hung local cache, objects over 3 MB, the engine adapters, and
 overload at a fleet's scale. Promises 3 and 7 show only in their consequences, and overlap was left to `kvkeep check`.
 
+### With peers, partitions and increments, at 0cd53f5
+
+Another model that wrote none of the code extended that recorder. Six workers of two tenants use four local caches, and read from
+four nodes capped at 12 MB/s. A relay stands before every server and knows each caller, so it can hold, reset, slow, damage or
+redirect any link. Eight of the 14 runs used it, and eight used TLS. They ran on six cores of a shared machine.
+
+| Checked | Under these faults | Count |
+|---|---|---|
+| Right bytes, no earlier value, and a cause for every miss, with reads from peers | Peers killed, frozen, slow, firewalled, or with bits flipped on the way. Another worker, or another tenant's, at a peer's address. Caches shuffled, cut, deleted, rolled back or swapped | 63,990 hits were known to be a peer's. The relay saw 17 GB come from workers, a lender's disk included |
+| A failing peer leads back to the node | The same, with no fault of a node or master | None of 66,941 keys asked for with 2.5 s or more was unavailable. A frozen worker's own calls are left out |
+| The same order through partitions | A primary or a standby cut off with half of the clients, one-way cuts, random splits, and links that flap | 82 partitions |
+| A purge hides and erases | Loads under way, and a failover or a dead node | 25 purges in the record or the model, and 16 followed by a search of every disk and cache |
+| A start from increments loses and revives nothing | Every master killed, and increments deleted, cut or damaged on all at once | 113 starts with increments, and 816,000 keys read against an exact model |
+| TLS hides bodies | | The relay saw the values' marker 93,967 times without TLS, and never with it |
+
+With the earlier faults of masters, nodes and history, that made 3,279,280 results under 499 faults and recoveries, with **no violation**.
+Service returned within 2.9 s of each fault's end. One run was repeated, as the recorder's own script had failed, after 308,483
+results with no violation. The checker caught seven planted errors: the three above, a key missing from the exact model, and a peer's
+earlier value, foreign bytes and miss.
+
+| Found before that commit | Now |
+|---|---|
+| Loads under way at a purge wrote the tenant's bytes back into the local cache, in 7 of 15 purges. None was served | Fixed in 6dff02d |
+| That fix took an old purge for a new one. A new client's first put went uncached, and 4 of 40 new clients erased the shared folder | Fixed in 917a90c |
+| A test of lost history read `status` once, after a fixed wait, and failed in 1 of 20 runs on two busy cores | It waits. It still needs its witness back within a lease |
+| By reading, the tests of peers could fail on a starved node, a stall of 10 s, or a put that started over | Fixed in f76a303 |
+
+A purge under load can still log "the local cache failed" though nothing has. In a new folder, the first call of a tenant that was
+once purged may keep nothing, which was read and not run.
+
+| Changed test | Verdict |
+|---|---|
+| The consensus stories forgive only the lost entries; the oracle checks loaded catalogs and a sole master's clock; goodput floors; every frozen master loses its vote; bad sectors | Stricter |
+| Process tests use the shipped lease of 10 s | Slightly weaker: a healthy node may now go unheard for 3 to 10 s unnoticed |
+| The systemd test waits for alerts to clear | Slightly weaker: any alert may be pending for a while, where only one could |
+| The fixed seeds are 400, with the same floors | Sound. Each floor is easier to reach, and every old seed still runs |
+| The hot key's local cache serves no peers, and the aimed simulations have none | Sound. Neither had peers before, and peers have their own stale values and guards |
+| Clients spread over all masters, in the client's stories | Sound. They follow the design, and second asks are bounded more tightly |
+| vLLM's capacity is compared with the first server's | Sound. The second now has other sizes on purpose |
+| The slow disk's headline may go on "; loads are late" | Sound. The rest is matched exactly, and a node at 2 MB/s does make loads late |
+| The others since fc3205b | Sound. The Python, engine and deployment tests were read, and not run |
+
+Not checked: power cuts, a failing drive, a hung cache, objects over 3 MB, the engine adapters, how long a bad peer delays a read,
+and overload. Promises 2, 3 and 7 were checked no further than above.
+
 ## Version 0.2.0
 
 The recorder and its checker share nothing with `kvkeep chaos`, and are not in this repository. Four Python processes of two
