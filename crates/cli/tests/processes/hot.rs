@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use kvkeep::{Client, Config, LocalCache};
+use kvkeep::{Client, Config, LocalCache, Operation};
 use kvkeep_cluster::{PATIENCE, Value};
 
 use crate::support::*;
@@ -44,7 +44,8 @@ fn a_hot_prefix_spreads_over_every_node() -> Result<()> {
     assert_eq!(rig.status()?.namespaces.iter().filter(|disk| disk.objects > 0).count(), 2);
     let load = |reader: usize, _| {
         let mut buffers = vec![vec![0; MB / 4]; BLOCKS];
-        assert_eq!(clients[reader].load_prefix(&keys, &mut buffers)?, BLOCKS);
+        let loaded = clients[reader].run(Operation::load_prefix(&keys, buffers.iter_mut().map(Vec::as_mut_slice)))?;
+        assert_eq!(loaded.answers?.iter().find(|answer| !answer.is_hit()), None);
         assert!(buffers == bodies);
         Ok(())
     };
