@@ -26,7 +26,8 @@ nothing else, under BBR. Mooncake is spared the failover. A percentage is the lo
 
 \* Two runs shared the machine, with Mooncake's spinning calls at the lowest priority.
 
-So the capacity lies between 71 and 92, and Mooncake's is under 31: at least 2.3 times, and 2.6 if seeds 1 and 3 pass at 82 too. **The targets of 100 and three times are
+On another idle machine of 32 cores, 29c5254 then passed at 82 on all three seeds, with 97.6, 95.6 and 97.2%. So the capacity is at least 82, and Mooncake's
+is under 31: 2.6 times, though not on one machine. **The targets of 100 and three times are
 missed.** Mooncake's result varies with where its hot blocks happen to lie, and its busiest link is at 84 to 92%.
 
 At 82 the local caches gave 12% of the bytes, peers 38% and nodes 50%. At 92 the nodes sent 60% of the bytes, against 53% at 71, and the run never recovered.
@@ -168,7 +169,7 @@ an unknown node to be free, and the node corrects it: a read that must wait is t
 
 ## What is left
 
-- Run seeds 1 and 3 at 82, and 92 again on a machine with more cores. Find why an overload there lowers the peers' share and lasts.
+- Run 92 again, with the later peers and on a machine with more cores. Find why an overload there lowers the peers' share and lasts.
 - Blocks of 40 MB. The one run with a mix of them failed, and runs of that size alone, or with peers, were not made.
 - Mooncake's limit for chat, and its pool for each kind of traffic.
 - Not measured again: prefixes lost with one node, and 48 nodes with peers.
