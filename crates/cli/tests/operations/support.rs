@@ -159,14 +159,5 @@ pub fn reservation(identity: Identity, hold: Duration) -> Reserve {
         vec![Wanted { identity, footprint: kvkeep_protocol::footprint(identity.size.min(1 << 40)), link: None }],
         hold.as_millis() as u32,
     );
-    Reserve {
-        objects,
-        copies: 1,
-        own_disk: None,
-        avoid: Vec::new(),
-        given_up: Vec::new(),
-        hold_ms,
-        ttl_s: 0,
-        pin: false,
-    }
+    Reserve::new(objects, hold_ms)
 }

@@ -152,16 +152,7 @@ mod tests {
             inbox.take_turn(&mut events);
             events
         };
-        let reserve = Reserve {
-            objects: Vec::new(),
-            copies: 1,
-            own_disk: None,
-            avoid: Vec::new(),
-            given_up: Vec::new(),
-            hold_ms: 1,
-            ttl_s: 0,
-            pin: false,
-        };
+        let reserve = Reserve::new(Vec::new(), 1);
         let reserve = ToMaster::Request(RequestId(1), Request::Reserve(reserve));
         let reply = |inbox: &Inbox<_>, now| inbox.admit(now, &reserve).reply.map(|(_, reply)| reply);
         while reply(&inbox, start).is_none() {

@@ -149,6 +149,14 @@ pub struct Reserve {
     pub pin: bool,
 }
 
+impl Reserve {
+    /// A first try at one copy of each object, on any disk, with no time to live and no pin.
+    pub fn new(objects: Vec<Wanted>, hold_ms: u32) -> Self {
+        let (avoid, given_up) = (Vec::new(), Vec::new());
+        Self { objects, copies: 1, own_disk: None, avoid, given_up, hold_ms, ttl_s: 0, pin: false }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Wanted {
     pub identity: Identity,

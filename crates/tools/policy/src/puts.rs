@@ -256,16 +256,7 @@ impl Bench {
     fn reserve(&mut self, objects: Vec<Wanted>) {
         let id = RequestId(self.asked.len() as u64);
         self.asked.push(objects.clone());
-        let reserve = Reserve {
-            objects,
-            copies: 1,
-            own_disk: None,
-            avoid: Vec::new(),
-            given_up: Vec::new(),
-            hold_ms: 50,
-            ttl_s: 0,
-            pin: false,
-        };
+        let reserve = Reserve::new(objects, 50);
         self.inbox.push((CLIENT, ToMaster::Request(id, Request::Reserve(reserve))));
     }
 

@@ -352,16 +352,7 @@ impl Stage {
     pub fn wanted(&mut self, key: u128, size: u64) -> Reserve {
         let identity = Identity { key: key.into(), object: u128::from(self.fresh()).into(), size };
         let objects = vec![Wanted { identity, footprint: footprint(size), link: None }];
-        Reserve {
-            objects,
-            copies: 1,
-            own_disk: None,
-            avoid: Vec::new(),
-            given_up: Vec::new(),
-            hold_ms: 1000,
-            ttl_s: 0,
-            pin: false,
-        }
+        Reserve::new(objects, 1000)
     }
 
     pub fn reserve(&mut self, connection: ConnectionId, reserve: &Reserve) -> Reserved {

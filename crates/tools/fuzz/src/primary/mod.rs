@@ -169,16 +169,7 @@ fn check_a_drain_ends(world: &mut World) {
 fn check_a_put_is_saved(world: &mut World) {
     let identity = Identity { key: u128::MAX.into(), object: u128::MAX.into(), size: 100 };
     let objects = vec![Wanted { identity, footprint: footprint(identity.size), link: None }];
-    let reserve = Reserve {
-        objects,
-        copies: 1,
-        own_disk: None,
-        avoid: Vec::new(),
-        given_up: Vec::new(),
-        hold_ms: 1000,
-        ttl_s: 0,
-        pin: false,
-    };
+    let reserve = Reserve::new(objects, 1000);
     let client = HONEST_CLIENTS - 1;
     world.granted.clear();
     for _ in 0..10 {
