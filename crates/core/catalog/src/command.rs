@@ -13,7 +13,8 @@ use kvkeep_protocol::{
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
-pub const FORMAT_VERSION: u8 = 3;
+/// Version 3 has fewer commands.
+pub const FORMAT_VERSION: u8 = 4;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

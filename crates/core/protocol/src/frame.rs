@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::MAX_FRAME_BYTES;
 
 /// The version of every message in this crate. The handshake carries it.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 pub const PREFIX_BYTES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
