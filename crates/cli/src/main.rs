@@ -150,9 +150,14 @@ fn main() -> ExitCode {
     };
     meet_resource_limits();
     let _counters = kvkeep_telemetry::CounterLog::start();
+    let serves = matches!(cli.command, Command::Master(_) | Command::Node(_));
     let Err(error) = run(cli.command) else { return ExitCode::SUCCESS };
     let code = exit::code(&error);
-    if code != 0 {
+    if code != 0 && serves {
+        // A server that has failed must end, even if nobody reads why.
+        kvkeep_telemetry::log_line(format!("error: {error:#}\n").as_bytes());
+    } else if code != 0 {
+        kvkeep_telemetry::flush_logs();
         output::note(format_args!("error: {error:#}"));
     }
     ExitCode::from(code)

@@ -267,3 +267,16 @@ fn a_node_refuses_masters_that_all_went_back_in_time() -> Result<()> {
     rig.all_hit(&late.version(1))?;
     rig.finish()
 }
+
+#[test]
+fn a_master_whose_folder_is_deleted_confirms_nothing_more() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 1))?;
+    rig.put("old", 1, &[KB])?;
+    fs::remove_dir_all(&rig.masters[0].data)?;
+    let answers = Objects::new("new", 10, &[KB]).try_put(&rig.client.with_timeout(Duration::from_secs(2)))?;
+    assert_eq!(count(&answers, Status::Unavailable), 10);
+    eventually("the master to stop", || Ok(!rig.masters[0].is_running()))?;
+    assert!(rig.masters[0].log_tail(5).contains("has been deleted"));
+    rig.kill_all();
+    Ok(())
+}

@@ -16,6 +16,8 @@ pub(crate) struct Increments {
     /// `None` while a start could not use what it recorded.
     next: Option<Recording>,
     unwritten: usize,
+    /// The last one did. It is tried again each second, and an increment for each try would fill the disk.
+    pub has_snapshot_failed: bool,
 }
 
 struct Recording {

@@ -25,6 +25,7 @@ impl Master {
     }
 
     pub fn snapshot_written(&mut self, written: SnapshotWritten) {
+        self.increments.has_snapshot_failed = written.size_bytes.is_err();
         match written.size_bytes {
             Ok(size_bytes) => self.consensus.snapshot_taken(written.meta, size_bytes),
             Err(error) => {
@@ -48,7 +49,9 @@ impl Master {
         // A snapshot is of this very position, so it can't wait for a dump's image.
         self.freeze_some(usize::MAX);
         // Increments then lead on both from this snapshot and, in case it is never finished, from the one before.
-        self.write_increment(&meta);
+        if !self.increments.has_snapshot_failed {
+            self.write_increment(&meta);
+        }
         self.increments.begin(meta.index(), &self.lookups.read(), &self.ranking.view);
         self.begin_freezing(Purpose::Snapshot(meta));
     }

@@ -60,6 +60,8 @@ pub enum AdminReply {
     Refused(String),
     /// It was not done, or not finished, for a reason that should soon pass.
     Busy(String),
+    /// The next bytes of an encoded reply that is too large for one frame. An empty piece ends it.
+    Piece(Vec<u8>),
 }
 
 /// One master's view. Only the primary's is current.

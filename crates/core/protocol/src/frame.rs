@@ -2,8 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::MAX_FRAME_BYTES;
-
 /// The version of every message in this crate. The handshake carries it.
 pub const WIRE_VERSION: u16 = 4;
 pub const PREFIX_BYTES: usize = 4;
@@ -16,14 +14,15 @@ pub enum FrameError {
     Malformed(std::io::Error),
 }
 
-/// Appends one frame to `out`.
+/// Appends one frame to `out`. Its reader refuses one over [`MAX_FRAME_BYTES`], which ends that connection and no more.
+///
+/// [`MAX_FRAME_BYTES`]: crate::limits::MAX_FRAME_BYTES
 pub fn encode(message: &impl BorshSerialize, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_BYTES]);
     message.serialize(out).expect("writing to memory cannot fail");
-    let length = out.len() - start - PREFIX_BYTES;
-    assert!(length <= MAX_FRAME_BYTES, "built a frame of {length} bytes");
-    out[start..start + PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    let length = u32::try_from(out.len() - start - PREFIX_BYTES).unwrap_or(u32::MAX);
+    out[start..start + PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
 /// The length of the body that follows this prefix. Check it before reserving memory.

@@ -29,6 +29,7 @@ use tokio::{
 use crate::{
     dumps::{Dumps, UNREAD_LIMIT},
     event::{Event, Events, Received},
+    large_replies::LargeReplies,
     lookups::{Caller, LookupService},
     peers::{Frame, MAX_RELAYED_BYTES, Peers},
     relay::Relay,
@@ -52,6 +53,7 @@ struct Connection {
     window: Arc<Semaphore>,
     /// Held while a request is queued for the core thread, so that requests keep their order whichever way they come.
     route: Mutex<Route>,
+    large_replies: LargeReplies,
 }
 
 impl Connection {
@@ -76,7 +78,8 @@ impl Connections {
         }
         let Link { peer, mut reader, sender } = accepted.into_link()?;
         let window = Arc::new(Semaphore::new(MAX_MESSAGE_WORK as usize));
-        let connection = Arc::new(Connection { id, peer, sender, window, route: Mutex::default() });
+        let large_replies = LargeReplies::new();
+        let connection = Arc::new(Connection { id, peer, sender, window, route: Mutex::default(), large_replies });
         let open = metrics::gauge!("kvkeep_master_connections");
         open.increment(1);
         self.open.write().insert(id, connection.clone());
@@ -189,6 +192,7 @@ impl Connections {
             (FromMaster::Reply(id, reply), Some((frames, client))) if frames.len() < MAX_RELAYED_BYTES => {
                 frame::encode(&Frame::Reply(RelayedReply { client, id, reply }), frames);
             }
+            (FromMaster::Admin(id, reply), _) => connection.large_replies.send(&connection.sender, id, reply),
             (message, _) => _ = connection.sender.queue(&message),
         }
     }

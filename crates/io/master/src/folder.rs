@@ -5,7 +5,7 @@
 use std::{
     fs::{self, DirBuilder, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -22,13 +22,13 @@ struct Directory {
 /// Locks the directory, making it if need be, and reads what it holds. The lock lasts as long as the stores.
 pub fn open(path: &Path) -> anyhow::Result<Opened> {
     let open = || {
-        let is_new = !path.exists();
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = fs::File::open(path)?;
         if !kvkeep_host::lock_after_predecessor(&handle)? {
             bail!("another master is running on it");
         }
         let directory = Arc::new(Directory { path: path.to_owned(), handle });
+        let is_new = !directory.list()?.iter().any(|name| name.starts_with("log-"));
         let opened = kvkeep_consensus::open_with(directory.clone(), crate::background::run_all)?;
         // Only now is it known to be ours. A mounted volume may belong to another user, and its files are private anyway.
         if let Err(error) = directory.handle.set_permissions(Permissions::from_mode(0o700)) {
@@ -69,6 +69,11 @@ impl Folder for Directory {
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
+
+    fn room(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
 }
 
 struct DiskFile(fs::File);
@@ -79,7 +84,16 @@ impl File for DiskFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync_data()?;
+        // A deleted file takes writes as before, and no start will find them.
+        if self.0.metadata()?.nlink() == 0 {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "its file has been deleted"));
+        }
+        Ok(())
+    }
+
+    fn forget_cached(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed)?)
     }
 
     fn size(&self) -> io::Result<u64> {

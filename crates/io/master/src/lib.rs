@@ -16,6 +16,7 @@ mod dumps;
 mod event;
 mod folder;
 mod inbox;
+mod large_replies;
 mod listener;
 mod lookups;
 mod memory;
@@ -193,7 +194,8 @@ fn make_room_for_descriptors(connections: usize) {
 
 /// How many connections the limit on open files leaves room for.
 fn connection_limit(wanted: u32) -> anyhow::Result<usize> {
-    let (files, reserved) = (kvkeep_host::open_file_limit(), OWN_DESCRIPTORS + SPARE_CONNECTIONS);
+    let files = kvkeep_host::open_file_limit();
+    let reserved = OWN_DESCRIPTORS + SPARE_CONNECTIONS + kvkeep_telemetry::web_descriptors();
     anyhow::ensure!(files > reserved, "a master needs more than {reserved} open files: raise `ulimit -n`");
     Ok((files - reserved).min(wanted as usize))
 }

@@ -10,6 +10,7 @@ use kvkeep_protocol::{
     Address, ConnectionId, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
     control::{FromMaster, PrimaryFinder, ToMaster},
+    frame,
 };
 
 use crate::{Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, SecurityArgs};
@@ -163,10 +164,18 @@ impl Admin {
         }
         let mut deadline = Instant::now() + timeout;
         let mut begun = false;
+        let mut pieces = Vec::new();
         loop {
             match self.next(deadline).ok_or(AdminError::Interrupted)? {
                 LinkEvent::Down(closed) if closed == connection => return Err(AdminError::Interrupted),
                 LinkEvent::Message(_, FromMaster::Admin(answers, reply)) if answers == id => match reply {
+                    AdminReply::Piece(piece) if piece.is_empty() => {
+                        return frame::decode(&pieces).map_err(|_| AdminError::Interrupted);
+                    }
+                    AdminReply::Piece(piece) => {
+                        pieces.extend(piece);
+                        deadline = Instant::now() + timeout;
+                    }
                     AdminReply::NotPrimary if begun => return Err(AdminError::Interrupted),
                     AdminReply::NotPrimary => return Err(AdminError::NoPrimary),
                     AdminReply::Refused(why) => return Err(AdminError::Refused(why)),

@@ -12,6 +12,7 @@ const HELP: &[(&str, &str)] = &[
     ("consensus_elections_total", "Elections that this master began."),
     ("consensus_snapshots_failed_total", "Snapshots that could not be written."),
     ("consensus_snapshots_taken_total", "Snapshots written."),
+    ("log_dropped_lines_total", "Log lines dropped because standard error was not being read."),
     ("master_busy_ratio", "How busy the busiest thread was in the last second, or all the CPUs if they were busier."),
     ("master_busy_seconds_total", "Time that the core thread worked."),
     ("master_connections", "Open connections."),

@@ -8,6 +8,7 @@
 
 mod cluster_metrics;
 mod exposition;
+mod log_queue;
 mod logs;
 mod problems;
 mod recorder;
@@ -15,7 +16,8 @@ mod routes;
 mod saturation;
 mod server;
 
+pub use log_queue::{flush_logs, log_line};
 pub use logs::LogArgs;
 pub use problems::add_evident_problems;
 pub use recorder::{CounterLog, record_metrics};
-pub use server::{WebServer, serve_master, serve_node, serve_page};
+pub use server::{WebServer, serve_master, serve_node, serve_page, web_descriptors};

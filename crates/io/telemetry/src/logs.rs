@@ -5,6 +5,8 @@ use std::io::{self, IsTerminal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
 
+use crate::log_queue::LogQueue;
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct LogArgs {
@@ -42,8 +44,8 @@ impl LogArgs {
     /// `default` is the filter when the user gave none. Only a process's first call counts.
     pub fn init(&self, default: &str) {
         let filter = self.log.clone().unwrap_or_else(|| default.parse().expect("the default filter is valid"));
-        // Reporting a failed write would panic when standard error is itself full or closed.
-        let layer = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        // Reporting a failed write would block or panic when standard error is itself full or closed.
+        let layer = fmt::layer().with_writer(|| LogQueue).log_internal_errors(false);
         let layer = match self.log_format {
             Format::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => layer.json().flatten_event(true).boxed(),

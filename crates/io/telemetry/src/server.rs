@@ -18,10 +18,14 @@ use crate::{
     routes::{StatusSource, Subject},
 };
 
-const MAX_CONNECTIONS: usize = 64;
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const FOLD_HISTOGRAMS_EVERY: Duration = Duration::from_secs(1);
+
+/// The most sockets that a web server holds. Half are being answered, and half wait.
+pub fn web_descriptors() -> usize {
+    (kvkeep_host::open_file_limit() / 16).clamp(4, 128)
+}
 
 /// Serves until it is dropped.
 #[must_use]
@@ -70,7 +74,8 @@ fn serve(endpoint: &Endpoint, subject: Subject) -> io::Result<WebServer> {
 
 fn start(endpoint: Endpoint, subject: Subject) -> io::Result<(mpsc::Sender<net::TcpStream>, WebServer)> {
     let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build()?;
-    let (sockets, mut accepted) = mpsc::channel(MAX_CONNECTIONS);
+    let at_once = web_descriptors() / 2;
+    let (sockets, mut accepted) = mpsc::channel(at_once);
     let (stop, mut stopped) = oneshot::channel();
     let (subject, metrics) = (Arc::new(subject), recorder::handle());
     let serve = async move {
@@ -78,7 +83,7 @@ fn start(endpoint: Endpoint, subject: Subject) -> io::Result<(mpsc::Sender<net::
         let mut folds = interval(FOLD_HISTOGRAMS_EVERY);
         loop {
             tokio::select! {
-                Some(socket) = accepted.recv(), if connections.len() < MAX_CONNECTIONS => {
+                Some(socket) = accepted.recv(), if connections.len() < at_once => {
                     connections.spawn(timeout(CONNECTION_TIMEOUT, answer(endpoint.clone(), subject.clone(), socket)));
                 }
                 Some(ended) = connections.join_next() => if let Ok(Ok(Err(error))) = ended {

@@ -3,12 +3,15 @@
 //! A file gets its real name only once its beginning (a segment) or all of it (a snapshot) is durable. Opening returns
 //! the longest history that the files can vouch for, and says so when that is less than they once held.
 
+#[cfg(test)]
+mod faulty_tests;
 mod folder;
 mod frames;
 mod increment;
 mod memory;
 mod segment;
 mod snapshot;
+mod sparing;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -47,6 +50,11 @@ pub enum DiskError {
     Foreign(String),
     #[error("{file} has format version {version}, and this kvkeep reads only version {FORMAT_VERSION}")]
     UnknownVersion { file: String, version: u32 },
+    #[error(
+        "part of its history cannot be read ({0}), and the rest names no other master to catch up from: \
+         mend the drive, or empty the folder"
+    )]
+    Unreadable(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -100,21 +108,15 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     partials.iter().try_for_each(|name| folder.remove(name))?;
 
     let mut store = SnapshotStore::new(folder.clone());
-    let snapshot = store.newest_sound(snapshots, run_all)?;
-    let (mut log_store, replayed) = LogStore::replay(folder.clone(), &segments, run_all)?;
+    let (mut log_store, mut replayed) = LogStore::replay(folder.clone(), &segments, run_all)?;
+    let snapshot = store.newest_sound(snapshots, &mut replayed.unreadable, run_all)?;
     // A killed process may have left names that only the page cache knows.
     folder.sync()?;
 
     let start = snapshot.as_ref().map_or(Position::default(), |(meta, _)| meta.last);
     let mut hard = replayed.hard.unwrap_or_default();
     let mut runs = replayed.runs;
-    if used && runs.last().is_none_or(|run| run.log.base().index > start.index) {
-        probe::reached("consensus: history lost to damage");
-        tracing::error!(
-            "this master's files are damaged and part of its log is lost; it must catch up from the others"
-        );
-        hard.disk = DiskState::Damaged;
-    }
+    let has_gap = runs.last().is_none_or(|run| run.log.base().index > start.index);
     runs.retain(|run| run.log.base().index <= start.index);
     let store::Run { mut log, mut commit, frames } = runs.pop().unwrap_or_default();
     (store.frames, log_store.frames) = (frames.clone(), frames);
@@ -123,6 +125,18 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     }
     if let Some((meta, _)) = &snapshot {
         log.rebase(meta);
+    }
+    if used && (has_gap || replayed.ends_unreadable) {
+        // With no other master to catch up from, the only hope is that the fault passes.
+        let has_others = log.membership().is_some_and(|(_, membership)| membership.members().len() > 1);
+        if let Some(error) = replayed.unreadable.filter(|_| !has_others) {
+            return Err(DiskError::Unreadable(error));
+        }
+        probe::reached("consensus: history lost to damage");
+        tracing::error!(
+            "this master's files are damaged and part of its log is lost; it must catch up from the others"
+        );
+        hard.disk = DiskState::Damaged;
     }
     hard.commit = commit.clamp(start.index, log.last().index);
     if hard.term < log.last().term {
@@ -146,12 +160,13 @@ fn file_header(magic: &[u8; 8], version: u32) -> Vec<u8> {
     header
 }
 
-/// Refuses a sound header of another version. An unsound one is damage, which the checksums after it deal with.
+/// Refuses a sound header of another version. An unsound or unreadable one is damage, which is dealt with when the rest
+/// is read.
 fn check_version(folder: &dyn Folder, name: &str, magic: &[u8; 8]) -> Result<(), DiskError> {
     let file = folder.open(name)?;
     let mut header = [0; FILE_HEADER_BYTES];
-    if file.size()? >= header.len() as u64 {
-        file.read_at(0, &mut header)?;
+    if file.read_at(0, &mut header).is_err() {
+        return Ok(());
     }
     let version = u32::from_le_bytes(header[8..12].try_into().expect("four bytes"));
     if version != FORMAT_VERSION && header[..] == file_header(magic, version) {

@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 
 use super::{
     DAMAGED_SNAPSHOT, FILE_HEADER_BYTES, FORMAT_VERSION, File, Folder, PARTIAL, Span, file_header, frames::Frames,
-    le_u64,
+    le_u64, sparing::SparingFile,
 };
 use crate::entry::{Position, SnapshotMeta};
 
@@ -48,7 +48,7 @@ pub struct SnapshotStore {
     pub(super) folder: Arc<dyn Folder>,
     pub(super) frames: Frames,
     /// The file being received, which belongs to the clone that runs the transfers.
-    pub(super) incoming: Option<Box<dyn File>>,
+    pub(super) incoming: Option<SparingFile>,
 }
 
 impl Clone for SnapshotStore {
@@ -68,7 +68,7 @@ impl SnapshotStore {
 
     pub(super) fn create_file(&self, name: String, magic: &[u8; 8], meta: &SnapshotMeta) -> io::Result<SnapshotWriter> {
         let partial = name + PARTIAL;
-        let file = self.folder.create(&partial)?;
+        let file = SparingFile::create(&self.folder, &partial)?;
         let size = FILE_HEADER_BYTES as u64;
         let block = borsh::to_vec(meta)?;
         let mut writer = SnapshotWriter { store: self.clone(), last: meta.last, partial, file, size, block };
@@ -112,9 +112,11 @@ impl SnapshotStore {
         Ok((meta, reader.size))
     }
 
+    /// One that can't be read keeps its name, since the fault may pass. Its error is left in `unreadable`.
     pub(super) fn newest_sound(
         &self,
         mut found: Vec<Position>,
+        unreadable: &mut Option<io::Error>,
         run_all: RunAll,
     ) -> io::Result<Option<(SnapshotMeta, u64)>> {
         found.sort_unstable();
@@ -125,7 +127,11 @@ impl SnapshotStore {
                     tracing::error!(file = name(last), %error, "setting a snapshot aside and falling back");
                     self.folder.rename(&name(last), DAMAGED_SNAPSHOT)?;
                 }
-                other => return other.map(Some),
+                Err(error) => {
+                    tracing::error!(file = name(last), %error, "cannot read a snapshot, and falling back");
+                    *unreadable = Some(error);
+                }
+                Ok(sound) => return Ok(Some(sound)),
             }
         }
         Ok(None)
@@ -152,7 +158,7 @@ pub struct SnapshotWriter {
     store: SnapshotStore,
     last: Position,
     partial: String,
-    file: Box<dyn File>,
+    file: SparingFile,
     size: u64,
     block: Vec<u8>,
 }

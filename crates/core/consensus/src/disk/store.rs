@@ -6,6 +6,7 @@
 use std::{io, sync::Arc};
 
 use kvkeep_protocol::{
+    limits::BLOCK_BYTES,
     probe::{self, Guard},
     tasks::{RunAll, map_all},
 };
@@ -58,6 +59,10 @@ pub(super) struct Replayed {
     pub hard: Option<HardState>,
     /// The one that was written to last comes last.
     pub runs: Vec<Run>,
+    /// Why some bytes could not be read.
+    pub unreadable: Option<io::Error>,
+    /// No record follows those bytes, so they may have held the newest.
+    pub ends_unreadable: bool,
 }
 
 impl Replayed {
@@ -75,29 +80,56 @@ impl Replayed {
     }
 }
 
-fn read_segment(folder: &dyn Folder, number: u64) -> io::Result<Vec<(Record, FrameAddress)>> {
+struct Segment {
+    records: Vec<(Record, FrameAddress)>,
+    /// Where the last block that could not be read ends, and why.
+    unreadable: Option<(u64, io::Error)>,
+}
+
+/// Blocks that can't be read are left as zeros, which no checksum passes.
+fn read_around_faults(file: &dyn File, bytes: &mut [u8]) -> Option<(u64, io::Error)> {
+    file.read_at(0, bytes).err()?;
+    let read = |(offset, block): (u64, &mut [u8])| {
+        let error = file.read_at(offset, block).err()?;
+        block.fill(0);
+        Some((offset + block.len() as u64, error))
+    };
+    (0..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks_mut(BLOCK_BYTES as usize)).filter_map(read).last()
+}
+
+fn read_segment(folder: &dyn Folder, number: u64, is_last: bool) -> io::Result<Segment> {
     let name = segment::name(number);
     let mut file = folder.open(&name)?;
     // A killed process may have left frames that only the page cache holds, and we are about to vouch for them.
     file.sync()?;
+    // A process stops at its first failed sync, so only the last segment can have had one.
+    if is_last {
+        file.forget_cached()?;
+    }
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    let unreadable = read_around_faults(&*file, &mut bytes);
     let mut records = Vec::new();
     let skipped = segment::read(&bytes, number, |record, place| records.push((record, place)));
     if skipped > 0 {
         probe::reached("consensus: unreadable log bytes skipped");
         tracing::warn!(file = name, skipped, "skipped log bytes that a crash tore or the disk damaged");
     }
-    Ok(records)
+    Ok(Segment { records, unreadable })
 }
 
 impl LogStore {
     pub(super) fn replay(folder: Arc<dyn Folder>, numbers: &[u64], run_all: RunAll) -> io::Result<(Self, Replayed)> {
         let (mut replayed, mut segments) = (Replayed::default(), Vec::new());
+        let last = numbers.last();
         for numbers in numbers.chunks(SEGMENTS_AT_ONCE) {
-            let read = map_all(run_all, numbers, |&number| read_segment(&*folder, number));
-            for (&number, records) in numbers.iter().zip(read) {
-                let records = records?;
+            let read = map_all(run_all, numbers, |number| read_segment(&*folder, *number, Some(number) == last));
+            for (&number, segment) in numbers.iter().zip(read) {
+                let Segment { records, unreadable } = segment?;
+                replayed.ends_unreadable &= records.is_empty();
+                if let Some((end, error)) = unreadable {
+                    replayed.ends_unreadable = records.last().is_none_or(|(_, place)| place.offset < end);
+                    replayed.unreadable = Some(error);
+                }
                 segments.push((number, records.first().map_or(LogIndex::MAX, |(record, _)| record.after.index)));
                 records.into_iter().for_each(|(record, place)| replayed.add(record, place));
             }

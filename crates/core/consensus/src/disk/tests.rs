@@ -14,9 +14,9 @@ use crate::{
     membership::Membership,
 };
 
-type Files = BTreeMap<String, Vec<u8>>;
+pub(super) type Files = BTreeMap<String, Vec<u8>>;
 
-const LAST: u64 = 30;
+pub(super) const LAST: u64 = 30;
 
 fn membership() -> Membership {
     let set = |name: &str| [name.into()].into();
@@ -29,7 +29,7 @@ fn membership() -> Membership {
     }
 }
 
-fn entry(index: u64) -> Entry {
+pub(super) fn entry(index: u64) -> Entry {
     let payload = match index {
         1 | 27 => Payload::Membership(Box::new(membership())),
         24 => Payload::Blank,
@@ -44,11 +44,11 @@ fn position(index: u64) -> Position {
     Position { term: index.div_ceil(4) * 2, index }
 }
 
-fn meta(index: u64) -> SnapshotMeta {
+pub(super) fn meta(index: u64) -> SnapshotMeta {
     SnapshotMeta { last: position(index), membership_index: 1, membership: membership() }
 }
 
-fn batch(after: u64, entries: Vec<Entry>, discard_through: u64) -> StoreBatch {
+pub(super) fn batch(after: u64, entries: Vec<Entry>, discard_through: u64) -> StoreBatch {
     let hard = HardState { term: 99, vote: 3, commit: after, cluster: Some(7.into()), disk: DiskState::Intact };
     StoreBatch { number: 1, record: Record { hard, after: position(after), entries }, discard_through }
 }
@@ -75,14 +75,14 @@ fn fill(folder: &MemoryFolder, stored: &mut u64) -> io::Result<()> {
     log.write(&[batch(LAST, Vec::new(), discard)]).map(drop)
 }
 
-fn filled() -> Files {
+pub(super) fn filled() -> Files {
     let folder = MemoryFolder::default();
     fill(&folder, &mut 0).unwrap();
     folder.files()
 }
 
 /// Checks that all that was restored is right, and returns how far it goes.
-fn check(opened: &Opened) -> u64 {
+pub(super) fn check(opened: &Opened) -> u64 {
     let Restored { log, snapshot, hard, .. } = &opened.restored;
     if let Some((found, _)) = snapshot {
         let mut state = String::new();

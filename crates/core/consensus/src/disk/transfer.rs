@@ -7,7 +7,7 @@ use kvkeep_protocol::Address;
 
 use kvkeep_protocol::tasks::run_in_turn;
 
-use super::{PARTIAL, SnapshotStore, snapshot};
+use super::{PARTIAL, SnapshotStore, snapshot, sparing::SparingFile};
 use crate::{
     LogIndex,
     entry::{Entry, Position, SnapshotMeta},
@@ -77,7 +77,7 @@ impl SnapshotStore {
     fn write_chunk(&mut self, meta: &SnapshotMeta, offset: u64, bytes: &[u8], is_last: bool) -> io::Result<u64> {
         let partial = format!("{INCOMING}{PARTIAL}");
         let mut file = match self.incoming.take() {
-            _ if offset == 0 => self.folder.create(&partial)?,
+            _ if offset == 0 => SparingFile::create(&self.folder, &partial)?,
             Some(file) => file,
             None => return Err(io::Error::other("an earlier chunk was not written")),
         };
