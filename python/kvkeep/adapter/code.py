@@ -2,20 +2,34 @@
 
 from __future__ import annotations
 
+import dis
 import functools
 import hashlib
 import sys
 import types
-from typing import Any
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import torch
+
+_INSTALL_FOLDERS = {"site-packages", "dist-packages"}
+
+
+class Names(NamedTuple):
+    """What a function's code refers to, with that of the functions within it."""
+
+    globals: frozenset[str]
+    attributes: frozenset[str]
+    imports: frozenset[str]
 
 
 def _module_name(code: Any) -> str:
     # `functools.wraps` copies a function's `__module__`, but not its globals.
     if isinstance(code, types.FunctionType):
         return str(code.__globals__.get("__name__"))
-    return str(getattr(code, "__module__", ""))
+    if isinstance(code, types.ModuleType):
+        return code.__name__
+    return str(getattr(code, "__module__", None) or "builtins")
 
 
 def package_of(code: Any) -> str:
@@ -25,6 +39,8 @@ def package_of(code: Any) -> str:
 def name_of(code: Any) -> str:
     if isinstance(code, types.FunctionType):
         return f"{_module_name(code)}.{code.__code__.co_qualname}"
+    if isinstance(code, types.ModuleType):
+        return code.__name__
     return f"{_module_name(code)}.{getattr(code, '__qualname__', code.__name__)}"
 
 
@@ -34,10 +50,53 @@ def version_of(code: Any) -> str:
     return str(getattr(package, "__dict__", {}).get("__version__", ""))
 
 
-def plain_globals(function: types.FunctionType) -> dict[str, object]:
-    """The numbers, text and tensors that it names. Other globals would lead into all the rest of the program."""
-    named = {name: function.__globals__.get(name) for name in function.__code__.co_names}
-    return {name: value for name, value in named.items() if isinstance(value, (int, float, str, torch.Tensor))}
+@functools.cache
+def digest_package(name: str) -> str | None:
+    """Of its Python files, since a version need not change with them. None unless it is an installed package."""
+    package = getattr(sys.modules.get(name), "__dict__", {})
+    places = [Path(place) for place in package.get("__path__") or [package.get("__file__") or ""]]
+    if name == "__main__" or not all(_INSTALL_FOLDERS.intersection(place.parts) for place in places):
+        return None
+    files = [file for place in places for file in (sorted(place.rglob("*.py")) if place.is_dir() else [place])]
+    return hashlib.sha256(b"".join(hashlib.sha256(file.read_bytes()).digest() for file in files)).hexdigest()
+
+
+def wrapped_by(code: Any) -> list[Any]:
+    """What a decorator, a partial or a descriptor would call."""
+    inner: list[Any]
+    if isinstance(code, (functools.partial, functools.partialmethod, functools.cached_property)):
+        inner = [code.func]
+    elif isinstance(code, (types.MethodType, staticmethod, classmethod)):
+        inner = [code.__func__]
+    elif isinstance(code, property):
+        inner = [code.fget]
+    else:
+        inner = list(closure_of(code).values()) if isinstance(code, types.FunctionType) else []
+        inner.append(getattr(code, "__dict__", {}).get("__wrapped__"))
+    return [part for part in inner if is_code(part) and not isinstance(part, (type, torch.nn.Module))]
+
+
+def is_code(value: object) -> bool:
+    return callable(value) or isinstance(
+        value, (functools.partialmethod, functools.cached_property, classmethod, property)
+    )
+
+
+def definition_of(code: Any) -> Any:
+    """A function or class is its own. That of any other callable is its class."""
+    return code if isinstance(code, (types.FunctionType, types.BuiltinFunctionType, type)) else type(code)
+
+
+def plain_values(function: types.FunctionType) -> dict[str, object]:
+    """The numbers, text and tensors that it holds or names. A library's other globals are its caches."""
+    named = {name: function.__globals__.get(name) for name in names_in(function.__code__).globals}
+    values = named | held_by(function)
+    return {name: value for name, value in values.items() if isinstance(value, (int, float, str, torch.Tensor))}
+
+
+def held_by(function: types.FunctionType) -> dict[str, object]:
+    defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
+    return closure_of(function) | defaults | (function.__kwdefaults__ or {})
 
 
 def closure_of(function: types.FunctionType) -> dict[str, object]:
@@ -49,6 +108,17 @@ def _contents(cell: types.CellType) -> object:
         return cell.cell_contents
     except ValueError:
         return None
+
+
+@functools.lru_cache(4096)
+def names_in(code: types.CodeType) -> Names:
+    steps = list(dis.get_instructions(code))
+    inner = [names_in(constant) for constant in code.co_consts if isinstance(constant, types.CodeType)]
+    own = [
+        frozenset(step.argval for step in steps if step.opname in operations)
+        for operations in (("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD"), ("IMPORT_NAME",))
+    ]
+    return Names(*(frozenset().union(*parts) for parts in zip(own, *inner, strict=True)))
 
 
 @functools.lru_cache(4096)

@@ -3,6 +3,10 @@
 `Facts` walks configuration objects, the environment and module trees, and needs no knowledge of their fields. So a
 setting that nobody here has heard of keeps two servers apart. A value that it can't read is never passed over: it is
 named in `Facts.unknown`, and the adapter must then share nothing.
+
+Code is of three kinds. The engine's is known by its name and version, and an installed package's by its source files.
+The rest is the user's, which is followed into all that it names. Where that leads out of sight, only the user can say
+what the code does, with a `model_id`.
 """
 
 from __future__ import annotations
@@ -27,7 +31,9 @@ from typing import Any
 import torch
 from torch.nn.modules import module as torch_module
 
-from .code import closure_of, digest_code, name_of, package_of, plain_globals, version_of
+from . import code as codes
+from .causal import scales_with_length as scales_with_length
+from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
 from .tensors import digest_tensors, unpacked
@@ -45,6 +51,15 @@ _MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
 #: CPython's flag for most classes that are written in C.
 _IMMUTABLE_TYPE = 1 << 8
 _LIBRARIES = ("torch", "transformers", "kvkeep", *sys.stdlib_module_names)
+#: The parts of the standard library, and the built-in functions, by which code can't reach anything but its arguments.
+_PURE_MODULES = frozenset(
+    """abc bisect cmath collections contextlib copy dataclasses enum functools heapq inspect itertools json logging math
+    numbers operator re reprlib string struct textwrap types typing warnings weakref builtins _abc _bisect _collections
+    _functools _heapq _operator _struct _thread _warnings""".split()  # noqa: SIM905
+)
+_IMPURE_BUILT_INS = frozenset(("open", "input", "eval", "exec", "globals", "__import__"))
+#: They build or copy an object, and leave what they did in its attributes. torch's compiler replaces some as it runs.
+_CONSTRUCTORS = ("__init__", "__new__", "__setstate__", "__init_subclass__")
 #: The variables of the libraries that run an engine's kernels.
 _LIBRARY_VARIABLES = (
     *("TORCH", "PYTORCH_", "TRITON_", "CUBLAS", "CUDNN_", "NVIDIA_TF32_", "FLASHINFER_", "FLASH_ATTENTION_", "FLA_"),
@@ -53,9 +68,12 @@ _LIBRARY_VARIABLES = (
 
 
 class Facts:
-    """`engine` names the packages, besides torch and transformers, whose code is known by their version."""
+    """`engine` names the packages, besides torch and transformers, whose code is known by their version.
 
-    def __init__(self, harmless: Harmless, engine: Iterable[str] = ()) -> None:
+    `named` says that the keys hold a `model_id`, which stands for whatever the user's code reads out of sight.
+    """
+
+    def __init__(self, harmless: Harmless, engine: Iterable[str] = (), *, named: bool = False) -> None:
         #: The text of each value, by its path.
         self.values: dict[str, str] = {}
         #: The tensors that were met, which `digest` leaves to the caller.
@@ -65,6 +83,7 @@ class Facts:
         #: Those of them that are state, and not code which may have been added for one call.
         self.unreadable: list[str] = []
         self._harmless = harmless
+        self._named = named
         self._packages = frozenset((*_LIBRARIES, *engine))
         #: Holding each object keeps its id from being used again.
         self._seen: dict[int, tuple[str, object]] = {}
@@ -103,6 +122,13 @@ class Facts:
         if torch_module._global_forward_hooks or torch_module._global_forward_pre_hooks:
             self.unknown.append("a global forward hook")
         self.add(path, model)
+        self._add_functions_of(torch.nn.functional)
+        # torch replaces some of its own functions as its parts are imported.
+        for owner in torch, torch.Tensor:
+            for name, value in sorted(vars(owner).items()):
+                is_plain = isinstance(value, (type, *_BUILT_IN_CODE))
+                if not is_plain and is_code(value) and not all(map(self._is_known, self._parts(value))):
+                    self._add_code(f"{owner.__name__}.{name}", value)
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         for name in sorted(fields):
@@ -140,6 +166,20 @@ class Facts:
         self.unknown.append(what)
         self.unreadable.append(what)
 
+    def _needs_name(self, what: str) -> None:
+        if not self._named:
+            self.unknown.append(f'{what}, and no "model_id" to identify it')
+
+    def _is_known(self, code: Any) -> bool:
+        return package_of(code if isinstance(code, types.ModuleType) else definition_of(code)) in self._packages
+
+    def _is_users(self, code: Any) -> bool:
+        package = package_of(code if isinstance(code, types.ModuleType) else definition_of(code))
+        return package not in self._packages and digest_package(package) is None
+
+    def _release(self, code: Any) -> str:
+        return version_of(code) + ("" if self._is_known(code) else f" {digest_package(package_of(code))}")
+
     def _add_tensor(self, path: str, tensor: torch.Tensor) -> None:
         if not tensor.numel():
             self.values[path] = "an empty tensor"
@@ -174,7 +214,7 @@ class Facts:
         """All of `value` in one text, as for a member of a set, which has no place of its own to be known by."""
         if isinstance(value, _PRINTABLE):
             return repr(value)
-        inner = Facts(self._harmless, self._packages)
+        inner = Facts(self._harmless, self._packages, named=self._named)
         inner.unknown, inner.unreadable = self.unknown, self.unreadable
         inner._seen = {number: seen for number, seen in self._seen.items() if seen[1] is not value}
         inner.add(path, value)
@@ -201,13 +241,10 @@ class Facts:
         """Added code can read anything at any time, so only that of a known package can be identified."""
         if hook == types.MethodType(type(module).forward, module):
             return
-        code = hook.func if isinstance(hook, functools.partial) else hook
-        code = getattr(code, "__func__", code)
-        if not isinstance(code, types.FunctionType):
-            code = type(code).__call__
-        if package_of(code) not in self._packages:
-            self.unknown.append(f"a hook or patch on {path}, {name_of(code)}")
-        elif f"{name_of(code)}()" not in self._harmless:
+        parts = self._parts(hook)
+        if added := [part for part in parts if not self._is_known(part)]:
+            self.unknown.append(f"a hook or patch on {path}, {name_of(definition_of(added[0]))}")
+        elif not any(f"{name_of(definition_of(part))}()" in self._harmless for part in parts):
             self.add(f"{path} {place}", hook)
 
     def _add_class(self, path: str, kind: type) -> None:
@@ -221,30 +258,94 @@ class Facts:
             name += "'"
         self._seen[id(kind)] = name, kind
         self.values[path] = name
-        self.values[f"class {name}"] = version_of(kind)
+        self.values[f"class {name}"] = self._release(kind)
         for index, base in enumerate(kind.__bases__):
             self._add_class(f"class {name} base[{index}]", base)
-        members: dict[str, object] = {}
-        for member, value in vars(kind).items():
-            value = value.fget if isinstance(value, property) else value
-            value = value.__func__ if isinstance(value, (staticmethod, classmethod)) else value
-            if isinstance(value, types.FunctionType):
-                if package_of(value) not in self._packages:
-                    members[member] = value
+        is_module, is_users = issubclass(kind, torch.nn.Module), self._is_users(kind)
+        settings: dict[str, object] = {}
+        for member, value in sorted(vars(kind).items()):
+            if is_code(value) and not isinstance(value, (type, torch.nn.Module)):
+                if not (member in _CONSTRUCTORS and (is_module or not is_users)):
+                    self._add_code(f"class {name}.{member}", value)
+            elif is_users and not member.startswith(("__", "_abc_")) and not hasattr(value, "__get__"):
+                self._add_users_value(f"class {name}.{member}", value)
             elif isinstance(value, _SCALARS) and not member.startswith("_"):
-                members[member] = value
-        self._add_attributes(f"class {name}", kind, members)
-        if issubclass(kind, torch.nn.Module) and package_of(kind) in self._packages:
-            self._add_replaced_functions(sys.modules.get(kind.__module__))
+                settings[member] = value
+        self._add_attributes(f"class {name}", kind, settings)
+        if is_module and not is_users:
+            self._add_functions_of(sys.modules.get(kind.__module__))
 
-    def _add_replaced_functions(self, source: types.ModuleType | None) -> None:
+    def _add_functions_of(self, source: types.ModuleType | None) -> None:
         """Kernel libraries patch a model by replacing functions in the file that defines it."""
         if source is None or id(source) in self._seen:
             return
         self._seen[id(source)] = source.__name__, source
         for name, value in sorted(vars(source).items()):
-            if isinstance(value, types.FunctionType) and package_of(value) not in self._packages:
-                self.values[f"{source.__name__}.{name}"] = f"{name_of(value)} {digest_code(value.__code__)}"
+            # torch's compiler leaves its own functions there, under names such as `__compiled_fn_1`.
+            if is_code(value) and not isinstance(value, type) and not name.startswith("__"):
+                self._add_code(f"{source.__name__}.{name}", value)
+
+    def _parts(self, code: Any) -> list[Any]:
+        """`code` and all that it wraps, down to the user's own. kvkeep's wrappers change no state."""
+        parts = [code]
+        for part in parts:
+            if not self._is_users(part):
+                parts += {id(p): p for p in codes.wrapped_by(part) if not any(p is seen for seen in parts)}.values()
+        return [part for part in parts if package_of(definition_of(part)) != "kvkeep"]
+
+    def _add_code(self, path: str, code: Any) -> None:
+        """Any part may have been replaced, also by another of the engine's own functions."""
+        parts = self._parts(code)
+        self.values[path] = " around ".join(name_of(definition_of(part)) for part in parts)
+        for index, part in enumerate(parts):
+            place = f"{path} part[{index}]"
+            if isinstance(part, (functools.partial, functools.partialmethod)):
+                self.add(place, [part.args, part.keywords])
+            elif isinstance(part, types.MethodType) and self._is_users(part.__self__):
+                self._add_users_value(place, part.__self__)
+            elif self._is_users(part):
+                self._add_users_value(place, part)
+            elif not self._is_known(part):
+                self.values[place] = self._release(definition_of(part))
+                if isinstance(part, types.FunctionType):
+                    self.values[f"{place} code"] = digest_code(part.__code__)
+                    self._add_attributes(place, types.FunctionType, codes.plain_values(part))
+
+    def _add_users_value(self, path: str, value: object) -> None:
+        """All of it, even in a server's modules. What can't be read is the user's to name."""
+        inner = Facts(self._harmless, self._packages, named=self._named)
+        inner.values, inner.tensors, inner._seen = self.values, self.tensors, self._seen
+        inner.add(path, value)
+        self.unknown += [what for what in inner.unknown if what not in inner.unreadable]
+        for what in inner.unreadable:
+            self._needs_name(what)
+
+    def _add_globals(self, path: str, function: types.FunctionType) -> None:
+        names = codes.names_in(function.__code__)
+        outside = set(names.globals & _IMPURE_BUILT_INS)
+        outside |= {name for name in names.imports if not self._is_pure(name.partition(".")[0])}
+        named = [(name, function.__globals__[name]) for name in sorted(names.globals & function.__globals__.keys())]
+        followed = set()
+        for name, value in named:
+            is_module = isinstance(value, types.ModuleType)
+            package = package_of(value if is_module else definition_of(value))
+            if package in sys.stdlib_module_names and package not in _PURE_MODULES and (is_module or callable(value)):
+                outside.add(name)
+            elif is_module and not self._is_users(value):
+                self.values[f"{path} global {name}"] = f"{name_of(value)} {self._release(value)}"
+            elif is_module:
+                if value not in followed:
+                    named += [(f"{name}.{it}", vars(value)[it]) for it in sorted(names.attributes & vars(value).keys())]
+                followed.add(value)
+            elif is_code(value) and not isinstance(value, (type, torch.nn.Module)):
+                self._add_code(f"{path} global {name}", value)
+            else:
+                self._add_users_value(f"{path} global {name}", value)
+        if outside:
+            self._needs_name(f"code that reads from outside the model ({name_of(function)} uses {min(outside)!r})")
+
+    def _is_pure(self, package: str) -> bool:
+        return package in _PURE_MODULES or (package in self._packages and package not in sys.stdlib_module_names)
 
     def _add_object(self, path: str, value: Any) -> None:
         if isinstance(value, types.FunctionType):
@@ -262,13 +363,20 @@ class Facts:
 
     def _add_function(self, path: str, function: types.FunctionType) -> None:
         self._seen[id(function)] = path, function
-        self.values[path] = f"{name_of(function)} {version_of(function)}"
-        if package_of(function) not in self._packages:
+        self.values[path] = f"{name_of(function)} {self._release(function)}"
+        if not self._is_known(function):
             self.values[f"{path} code"] = digest_code(function.__code__)
-            self._add_attributes(f"{path} globals", types.FunctionType, plain_globals(function))
-        cells = closure_of(function)
-        defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
-        self._add_attributes(path, types.FunctionType, cells | defaults | (function.__kwdefaults__ or {}))
+        if self._is_users(function):
+            self._add_globals(path, function)
+        elif not self._is_known(function):
+            self._add_attributes(f"{path} globals", types.FunctionType, codes.plain_values(function))
+        held = codes.held_by(function)
+        if self._is_users(function):
+            # A decorator's wrapper holds the function, and a method that calls `super` its class.
+            for name, value in sorted(held.items()):
+                self._add_users_value(f"{path}.{name}", value)
+        else:
+            self._add_attributes(path, types.FunctionType, held)
 
     def _add_state(self, path: str, value: Any) -> None:
         if _is_written_in_python(type(value)):
@@ -289,6 +397,16 @@ class BuiltModelFacts(Facts):
     def _add_attributes(self, path: str, owner: type, attributes: Mapping[str, object]) -> None:
         kept = {name: value for name, value in attributes.items() if self._is_setting(name, value)}
         self.add_fields(path, owner, kept)
+        for name, value in sorted(attributes.items()):
+            # The engine picks its own kernels by its configuration, and some only at the first call.
+            is_added = is_code(value) and not all(map(self._is_known, self._parts(value)))
+            if is_added and not isinstance(value, type) and not self._harmless.covers_field(owner, name):
+                self._add_code(f"{path}.{name}", value)
+
+    def _add_module(self, path: str, module: torch.nn.Module) -> None:
+        if self._is_users(module):
+            self._needs_name(f"a module from outside the engine, {name_of(type(module))}")
+        super()._add_module(path, module)
 
     def _add_state(self, path: str, value: Any) -> None:
         pass
@@ -297,9 +415,6 @@ class BuiltModelFacts(Facts):
         pass
 
     def _is_setting(self, name: str, value: object) -> bool:
-        if isinstance(value, (types.FunctionType, types.MethodType)):
-            # The engine picks its own kernels by its configuration, and some only at the first call.
-            return package_of(getattr(value, "__func__", value)) not in self._packages
         # Private attributes are scratch space, but for numbers such as the scales of an 8-bit cache.
         if name.startswith("_"):
             return isinstance(value, float)
@@ -328,8 +443,3 @@ def _is_written_in_python(kind: type) -> bool:
         base.__flags__ & _IMMUTABLE_TYPE or isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
         for base in kind.__mro__[:-1]
     )
-
-
-def scales_with_length(hub_config: Any) -> bool:
-    """Whether the model's position encoding depends on the longest sequence that the server takes."""
-    return any(f"'{kind}'" in repr(hub_config.to_dict()) for kind in ("longrope", "su", "dynamic"))

@@ -10,10 +10,12 @@ import json
 import secrets
 from array import array
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, is_dataclass
+from enum import Enum
+from pathlib import PurePath
 
-#: Raised whenever an adapter changes how it lays out an object.
-FORMAT_VERSION = 2
+#: Raised whenever an adapter changes how it lays out an object, or may have saved one under the wrong key.
+FORMAT_VERSION = 3
 
 
 class Unsupported(ValueError):
@@ -34,7 +36,7 @@ class Keyspace:
         return self.digest.hex()[:12]
 
     def narrow(self, **facts: object) -> Keyspace:
-        """The keyspace in which `facts` also hold. Facts that aren't JSON count by their repr."""
+        """The keyspace in which `facts` also hold. A fact whose value can't be spelt out raises `TypeError`."""
         text = json.dumps(facts, sort_keys=True, default=_plain)
         return Keyspace(self._derive(b"facts", text.encode()))
 
@@ -58,5 +60,12 @@ class Keyspace:
 
 
 def _plain(value: object) -> object:
-    # A set's repr differs from one process to the next.
-    return sorted(map(repr, value)) if isinstance(value, (set, frozenset)) else repr(value)
+    """A repr may leave out anything, as that of a secret does, so only types whose repr says all count by it."""
+    kind = f"{type(value).__module__}.{type(value).__qualname__}"
+    if isinstance(value, (bytes, Enum, PurePath, range, type)) or kind == "torch.dtype":
+        return repr(value)
+    if isinstance(value, (set, frozenset)):
+        return sorted(json.dumps(item, sort_keys=True, default=_plain) for item in value)
+    if is_dataclass(value):
+        return [kind, {field.name: getattr(value, field.name) for field in fields(value)}]
+    raise TypeError(f"a {kind} can't be part of a key")

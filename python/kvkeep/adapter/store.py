@@ -211,6 +211,14 @@ class Store:
                 return self.client.get(key, timeout=self.settings.lookup_timeout) or b""
         return b""
 
+    def first_note(self, key: bytes, note: bytes) -> bytes:
+        """The note that is stored, which is this one if there was none. Empty if it can't be read."""
+        if not (first := self.read_note(key)) and self.available:
+            with self._surviving_refusal():
+                self.client.put(key, note, timeout=self.settings.lookup_timeout, ttl=self.settings.ttl)
+            return self.read_note(key)
+        return first
+
     def remove(self, key: bytes) -> None:
         with self._surviving_refusal():
             self.client.remove(key)
