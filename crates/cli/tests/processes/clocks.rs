@@ -1,6 +1,11 @@
 //! One master's wall clock is wrong. It needs libfaketime.
 
-use std::{env::consts::ARCH, path::Path, time::Duration};
+use std::{
+    env::consts::ARCH,
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use kvkeep::PutOptions;
 use kvkeep_cluster::{Process, Spec};
@@ -63,10 +68,42 @@ fn the_time_that_every_master_was_off_counts() -> Result<()> {
 }
 
 #[test]
-fn a_sole_master_counts_the_time_that_it_was_off_only_if_a_node_agrees() -> Result<()> {
+fn a_pause_of_every_master_is_counted_once() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let (objects, saved) = (put_for(&rig, "lasting", 24)?, Instant::now());
+    let [primary, first, second] = rig.roles()?;
+    rig.masters.iter_mut().for_each(Process::freeze);
+    sleep(Duration::from_secs(12));
+    rig.masters[primary].wake();
+    sleep(Duration::from_secs(1));
+    [first, second].into_iter().for_each(|standby| rig.masters[standby].wake());
+    expire(&rig, &objects)?;
+    assert!(saved.elapsed() >= Duration::from_secs(20), "they expired after {:?}", saved.elapsed());
+    rig.finish()
+}
+
+#[test]
+fn a_jump_of_every_clock_on_a_sole_masters_machine_expires_nothing() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let lasting = put_for(&rig, "lasting", 1800)?;
+    rig.kill_all();
+    rig.processes().for_each(|process| set_clock(process, "+2h"));
+    rig.revive()?;
+    expire(&rig, &put_for(&rig, "brief", 1)?)?;
+    rig.all_hit(&lasting)?;
+    rig.finish()
+}
+
+#[test]
+#[ignore = "needs root, to give the master another boot's id"]
+fn as_root_a_sole_master_counts_the_time_of_a_reboot_only_if_a_node_agrees() -> Result<()> {
     let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
     let (over, lasting) = (put_for(&rig, "over", 1800)?, put_for(&rig, "lasting", 7200)?);
     rig.kill_all();
+    let id = rig.path("boot_id");
+    std::fs::write(&id, "another")?;
+    let reboot = format!("mount --bind '{}' /proc/sys/kernel/random/boot_id && exec \"$@\"", id.display());
+    rig.masters[0].argv.splice(..0, ["unshare", "--mount", "sh", "-c", &reboot, "sh"].map(Into::into));
     set_clock(&mut rig.masters[0], "+1000d");
     set_clock(&mut rig.nodes[0], "+1h");
     rig.revive()?;

@@ -7,8 +7,9 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Allocation, Catalog, Cause, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace, NamespaceNumber,
-    PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Trust, Usage, command::well_formed, history::RECOVERY,
+    Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
+    NamespaceNumber, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Trust, Usage, command::well_formed,
+    history::RECOVERY,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -166,7 +167,8 @@ impl Catalog {
                 }
             }
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
-            Command::WallClockLead(seconds) => self.wall_clock_lead_s = seconds,
+            Command::WallClockLead(seconds) => self.clock_leads = ClockLeads::from_whole_seconds(seconds),
+            Command::ClockLeads(leads) => self.clock_leads = leads,
             Command::Purge { tenant, below } => {
                 if let Some(number) = self.tenant_number(tenant) {
                     self.last_purge = self.last_purge.max(below);

@@ -130,8 +130,25 @@ pub enum Command {
     },
     /// Makes a tenant known, so that a purge can name it.
     Enrol(TenantId),
-    /// The masters' wall clocks are at most this many seconds ahead of the catalog's clock.
+    /// What a version 3 log has for [`Command::ClockLeads`], in whole seconds.
     WallClockLead(i64),
+    ClockLeads(ClockLeads),
+}
+
+/// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ClockLeads {
+    /// At most.
+    pub wall_ms: i64,
+    /// A sole master's machine's uptime, with the id of that boot.
+    pub uptime_ms: Option<(u128, i64)>,
+}
+
+impl ClockLeads {
+    /// Rounding could leave such a lead two seconds short.
+    pub(crate) fn from_whole_seconds(wall_s: i64) -> Self {
+        Self { wall_ms: wall_s.saturating_add(2).saturating_mul(1000), uptime_ms: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

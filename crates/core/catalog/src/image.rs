@@ -1,7 +1,7 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
-//! of evictions and the wall clocks' lead since version 2, and for each namespace its [`Mounted`] and then its records
+//! of evictions and the [`ClockLeads`] since version 2, and for each namespace its [`Mounted`] and then its records
 //! in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Catalog, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
+    Catalog, ClockLeads, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
     history::History,
     pages::FrozenPage,
     run_in_turn,
@@ -89,7 +89,7 @@ pub struct Image {
     additions: Additions,
     doubts: Box<Doubts>,
     evicted: u64,
-    wall_clock_lead_s: i64,
+    clock_leads: ClockLeads,
     pub(crate) namespaces: Vec<Frozen>,
 }
 
@@ -145,8 +145,7 @@ impl Image {
 
     /// All that comes before the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.wall_clock_lead_s)
-            .serialize(out)
+        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -202,7 +201,7 @@ impl Catalog {
             additions,
             doubts: Box::new(self.doubts.clone()),
             evicted: self.evicted,
-            wall_clock_lead_s: self.wall_clock_lead_s,
+            clock_leads: self.clock_leads,
             namespaces,
         }
     }

@@ -147,7 +147,7 @@ pub struct Catalog {
     history: History,
     doubts: Doubts,
     clock_unix_s: u32,
-    wall_clock_lead_s: i64,
+    clock_leads: ClockLeads,
     times_forced: Option<u32>,
     last_purge: ExtentGeneration,
     /// By number. A forgotten namespace leaves a hole for the next.
@@ -176,7 +176,7 @@ impl Catalog {
             history: History::default(),
             doubts: Doubts::default(),
             clock_unix_s: 0,
-            wall_clock_lead_s: 0,
+            clock_leads: ClockLeads::default(),
             times_forced: None,
             last_purge: ExtentGeneration(0),
             namespaces: Vec::new(),
@@ -213,9 +213,9 @@ impl Catalog {
         self.clock_unix_s
     }
 
-    /// What the last [`Command::WallClockLead`] said.
-    pub fn wall_clock_lead_s(&self) -> i64 {
-        self.wall_clock_lead_s
+    /// What the last [`Command::ClockLeads`] said.
+    pub fn clock_leads(&self) -> ClockLeads {
+        self.clock_leads
     }
 
     /// What the last [`Command::Forced`] said.

@@ -16,7 +16,8 @@ use kvkeep_space::Occupied;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement, TenantNumber, Usage,
+    Catalog, ClockLeads, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement,
+    TenantNumber, Usage,
     command::{check_version, well_formed},
     image::{Additions, Header},
     increment::DiskChanges,
@@ -60,7 +61,7 @@ pub(crate) struct Preamble {
     additions: Additions,
     doubts: Doubts,
     evicted: u64,
-    wall_clock_lead_s: i64,
+    clock_leads: ClockLeads,
 }
 
 /// The part of a snapshot that follows its preamble.
@@ -103,14 +104,19 @@ impl Preamble {
         check_version(version, "the snapshot")?;
         let header = Header::deserialize_reader(input)?;
         let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
-        let (doubts, evicted, wall_clock_lead_s) =
+        let (doubts, evicted) =
             if version >= 3 { BorshDeserialize::deserialize_reader(input)? } else { Default::default() };
-        Ok(Self { version, header, additions, doubts, evicted, wall_clock_lead_s })
+        let clock_leads = match version {
+            ..=2 => ClockLeads::from_whole_seconds(0),
+            3 => ClockLeads::from_whole_seconds(i64::deserialize_reader(input)?),
+            _ => ClockLeads::deserialize_reader(input)?,
+        };
+        Ok(Self { version, header, additions, doubts, evicted, clock_leads })
     }
 
     /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
     fn into_catalog(self, hash_seed: u64) -> io::Result<(Catalog, Additions)> {
-        let Self { header, mut additions, doubts, evicted, wall_clock_lead_s, .. } = self;
+        let Self { header, mut additions, doubts, evicted, clock_leads, .. } = self;
         let mut catalog = Catalog {
             position: header.position,
             history: header.history,
@@ -120,7 +126,7 @@ impl Preamble {
             times_forced: additions.times_forced,
             doubts,
             evicted,
-            wall_clock_lead_s,
+            clock_leads,
             ..Catalog::new(hash_seed)
         };
         for (id, quota) in header.quotas {

@@ -35,4 +35,4 @@ pub use entry::SnapshotMeta;
 pub use limits::*;
 pub use message::PeerMessage;
 pub use polls::{LogEnd, PollReply, Polls, Round};
-pub use replica::Consensus;
+pub use replica::{Consensus, WallClock};

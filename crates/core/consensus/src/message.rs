@@ -9,6 +9,7 @@ use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES};
 use crate::{
     LogIndex, MAX_MASTERS,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
+    replica::Stamp,
 };
 
 /// Opaque to the driver, which encodes it with borsh.
@@ -20,8 +21,7 @@ pub struct PeerMessage {
     pub(crate) sender: Standing,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
-    /// The sender's wall clock. Consensus only passes it on.
-    pub(crate) unix_s: u32,
+    pub(crate) stamp: Stamp,
     pub(crate) body: Body,
 }
 

@@ -15,6 +15,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::{
     Config, Effect,
+    clock::Reading,
     job::{Job, JobId, Work},
     ranking::Ranking,
 };
@@ -32,6 +33,7 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     /// See [`Clock`](crate::clock::Clock).
     pub unix_s: u32,
+    pub time: Reading,
     pub config: &'a Config,
     pub catalog: &'a Catalog,
     pub ranking: &'a mut Ranking,

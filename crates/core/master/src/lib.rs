@@ -41,6 +41,7 @@ use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
 use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, Time, control::Announce};
 
+pub use clock::Boot;
 pub use config::Config;
 pub use effect::Effect;
 pub use increments::IncrementJob;
@@ -89,18 +90,20 @@ pub struct Master {
     seed: [u8; 32],
     forced_at_start: u32,
     clock: clock::Clock,
+    /// The wall clock, since 1970.
+    wall: Duration,
     /// The clock's reading at the last tick.
     time: clock::Reading,
 }
 
 impl Master {
     /// `seed` must be secret, and fresh at each start.
-    pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, wall_unix_s: u32) -> Self {
+    pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, wall: Duration) -> Self {
         let mut doubt = Vec::new();
         Command::Doubt.append_to(&mut doubt);
         let group = kvkeep_consensus::Config { doubt: Some(doubt.into()), ..config.consensus.clone() };
         let mut consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
-        consensus.set_wall_clock(wall_unix_s);
+        consensus.set_wall_clock(now, wall);
         let State { catalog, ranking } = State::new(&seed);
         let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
@@ -139,7 +142,8 @@ impl Master {
             tenant_names: Default::default(),
             seed,
             clock: Default::default(),
-            time: clock::Reading { unix_s: 0, wall_unix_s },
+            wall,
+            time: clock::Reading { wall_unix_s: wall.as_secs() as u32, ..Default::default() },
         }
     }
 
@@ -196,17 +200,32 @@ impl Master {
         }
     }
 
-    /// How long the machine has spent suspended in all. Times to live count that too.
-    pub fn set_time_suspended(&mut self, total: Duration) {
-        self.clock.suspended = total;
+    /// Lets a sole master tell how long it was down without any wall clock. Call it before the first tick.
+    pub fn set_boot(&mut self, boot: Boot) {
+        self.clock.boot = Some(boot);
     }
 
-    /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick). The wall clock only tells a new primary how long
-    /// there has been none.
-    pub fn tick(&mut self, now: Time, wall_unix_s: u32) {
-        self.consensus.set_wall_clock(wall_unix_s);
+    /// How long the machine has spent suspended in all. Times to live count that too.
+    pub fn set_time_suspended(&mut self, now: Time, total: Duration) {
+        // It is the difference of two clocks, which are not read at quite the same moment.
+        if total > self.clock.suspended + Duration::from_millis(100) {
+            self.consensus.resumed(now);
+            self.clock.suspended = total;
+        }
+    }
+
+    /// `wall` is the time since 1970. It only tells a new primary how long there has been none. If the machine may be
+    /// suspended, call this before each batch of events.
+    pub fn set_wall_clock(&mut self, now: Time, wall: Duration) {
+        self.consensus.set_wall_clock(now, wall);
+        self.wall = wall;
+    }
+
+    /// Call every [`Timings::tick`](kvkeep_consensus::Timings::tick).
+    pub fn tick(&mut self, now: Time, wall: Duration) {
+        self.set_wall_clock(now, wall);
         if let Role::Primary(_) = self.role {
-            let lead = self.clock.check(now, &self.lookups.read(), &self.consensus.wall_clocks());
+            let lead = self.clock.check(now, &self.lookups.read(), &self.consensus);
             lead.iter().for_each(|command| self.out.propose(command));
         } else {
             self.clock.follow(now, &self.lookups.read());
@@ -214,7 +233,7 @@ impl Master {
                 self.succession.follows(primary);
             }
         }
-        let time = clock::Reading { unix_s: self.clock.read(now), wall_unix_s };
+        let time = self.clock.read(now, wall);
         if mem::replace(&mut self.time, time).unix_s != time.unix_s {
             self.log_tenant_names();
         }

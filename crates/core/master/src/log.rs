@@ -134,7 +134,10 @@ impl Master {
                 (Change::Inserted { .. }, _) => {}
                 (change, Role::Primary(primary)) => {
                     let Self { time, config, ranking, out, .. } = self;
-                    primary.observe(&mut Context { now, unix_s: time.unix_s, config, catalog, ranking, out }, change);
+                    primary.observe(
+                        &mut Context { now, unix_s: time.unix_s, time: *time, config, catalog, ranking, out },
+                        change,
+                    );
                 }
                 _ => {}
             }

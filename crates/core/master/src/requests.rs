@@ -70,7 +70,7 @@ impl Master {
             }
             // A driver of several masters passes these on by itself.
             (ToMaster::Relay(_), _) => {}
-            (ToMaster::Node(_, NodeMessage::WallClock(unix_s)), _) => self.heard_node_clock(now, connection, unix_s),
+            (ToMaster::Node(_, NodeMessage::WallClock(unix_ms)), _) => self.heard_node_clock(now, connection, unix_ms),
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));

@@ -32,8 +32,11 @@ impl Master {
     pub(crate) fn as_primary<T>(&mut self, now: Time, act: impl FnOnce(&mut Primary, &mut Context) -> T) -> Option<T> {
         let Role::Primary(primary) = &mut self.role else { return None };
         let (catalog, ranking) = (&*self.lookups.read(), &mut self.ranking);
-        let unix_s = self.time.unix_s.max(catalog.clock_unix_s());
-        Some(act(primary, &mut Context { now, unix_s, config: &self.config, catalog, ranking, out: &mut self.out }))
+        let (unix_s, time) = (self.time.unix_s.max(catalog.clock_unix_s()), self.time);
+        Some(act(
+            primary,
+            &mut Context { now, unix_s, time, config: &self.config, catalog, ranking, out: &mut self.out },
+        ))
     }
 
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
@@ -54,18 +57,18 @@ impl Master {
         self.check_clock(now, catalog);
     }
 
-    pub(crate) fn heard_node_clock(&mut self, now: Time, link: ConnectionId, unix_s: u32) {
+    pub(crate) fn heard_node_clock(&mut self, now: Time, link: ConnectionId, unix_ms: i64) {
         if let Role::Primary(_) = self.role {
-            self.clock.heard_node(now, link, unix_s);
+            self.clock.heard_node(now, link, unix_ms);
             self.check_clock(now, &self.lookups.clone().read());
         }
     }
 
     fn check_clock(&mut self, now: Time, catalog: &Catalog) {
-        if let Some(command) = self.clock.check(now, catalog, &self.consensus.wall_clocks()) {
+        if let Some(command) = self.clock.check(now, catalog, &self.consensus) {
             self.out.propose(&command);
         }
-        self.time.unix_s = self.clock.read(now);
+        self.time = self.clock.read(now, self.wall);
     }
 
     pub(crate) fn resign(&mut self, now: Time) {

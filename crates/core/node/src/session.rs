@@ -32,7 +32,7 @@ pub(crate) struct Session {
     owes_fenced: bool,
     next_heartbeat: Time,
     next_afresh: Time,
-    wall_unix_s: Option<u32>,
+    wall_clock: Option<(Duration, Time)>,
     next_wall_clock: Time,
     copying: usize,
     problems: Vec<Problem>,
@@ -49,7 +49,7 @@ impl Session {
             owes_fenced: false,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
-            wall_unix_s: None,
+            wall_clock: None,
             next_wall_clock: Time::default(),
             copying: 0,
             problems: Vec::new(),
@@ -89,17 +89,17 @@ impl Node {
     }
 
     /// Call it before any master is heard from, and then at least once a second. Only the primary makes use of it.
-    pub fn set_wall_clock(&mut self, now: Time, unix_s: u32) {
-        self.session.wall_unix_s = Some(unix_s);
+    pub fn set_wall_clock(&mut self, now: Time, wall: Duration) {
+        self.session.wall_clock = Some((wall, now));
         if now >= self.session.next_wall_clock {
             self.send_wall_clock(now);
         }
     }
 
     fn send_wall_clock(&mut self, now: Time) {
-        if let Some(unix_s) = self.session.wall_unix_s {
+        if let Some((wall, read)) = self.session.wall_clock {
             self.session.next_wall_clock = now + WALL_CLOCK_EVERY;
-            self.send(NodeMessage::WallClock(unix_s));
+            self.send(NodeMessage::WallClock((wall + (now - read)).as_millis() as i64));
         }
     }
 

@@ -62,9 +62,9 @@ pub enum NodeMessage {
     Erased(ExtentGeneration),
     /// Answers a [`NodeOrder::Witness`] with the mark that is now durable.
     Witnessed(Mark),
-    /// The node's wall clock, in Unix seconds. It comes before each `Mount` and every ten seconds, as a sole master's
+    /// The node's wall clock, in Unix milliseconds. It comes before each `Mount` and every ten seconds, as a sole master's
     /// second opinion.
-    WallClock(u32),
+    WallClock(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

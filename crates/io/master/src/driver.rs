@@ -10,11 +10,9 @@ use std::{
 };
 
 use anyhow::Context;
-pub use kvkeep_host::unix_seconds;
 use kvkeep_master::{Effect, Master};
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{Address, ConnectionId, Time};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
@@ -23,6 +21,7 @@ use crate::{
     lookups::LookupService,
     peers::Peers,
     pulse::Progress,
+    uptime::time_suspended,
 };
 
 /// A batch costs a log entry, messages to the standbys and several wake-ups, however small it is. So when one has more
@@ -49,12 +48,6 @@ pub struct Driver {
     pub peer_connections: BTreeMap<Address, ConnectionId>,
 }
 
-/// Since the machine started.
-fn time_suspended() -> Duration {
-    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
-    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
-}
-
 impl Driver {
     /// Returns only with an error.
     pub fn run(mut self) -> anyhow::Result<()> {
@@ -63,13 +56,15 @@ impl Driver {
         loop {
             let has_more = self.events.take(next_tick, &mut events);
             let began = Instant::now();
-            let now = Time(began - self.started);
+            let (now, wall) = (Time(began - self.started), std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+            self.master.set_time_suspended(now, time_suspended());
+            self.master.set_wall_clock(now, wall);
             let count = events.len();
             events.drain(..).for_each(|event| self.handle(now, event));
             let is_tick_due = began >= next_tick;
             if is_tick_due {
                 next_tick = began + self.tick;
-                self.on_tick(now);
+                self.on_tick(now, wall);
             }
             self.flush(now)?;
             if is_tick_due {
@@ -125,9 +120,8 @@ impl Driver {
         }
     }
 
-    fn on_tick(&mut self, now: Time) {
-        self.master.set_time_suspended(time_suspended());
-        self.master.tick(now, unix_seconds());
+    fn on_tick(&mut self, now: Time, wall: Duration) {
+        self.master.tick(now, wall);
         self.peers.keep_only(self.master.consensus().peers());
         if let Some(cluster) = self.master.announced().cluster {
             self.endpoint.set_cluster(cluster);

@@ -24,6 +24,7 @@ mod peers;
 mod pulse;
 mod relay;
 mod threads;
+mod uptime;
 
 use std::{
     convert::Infallible,
@@ -54,7 +55,7 @@ use tokio::{
 use crate::{
     background::Background,
     connections::Connections,
-    driver::{Driver, unix_seconds},
+    driver::Driver,
     dumps::Dumps,
     event::{Event, Events},
     inbox::SharedInbox,
@@ -131,8 +132,15 @@ async fn serve(
     let progress = Progress::new(config.consensus.timings);
     let peers = Peers::new(endpoint.clone(), peer.clone(), progress.clone());
     let tick = config.consensus.timings.tick();
-    let master = Master::new(config, opened.restored, rand::random(), Time::default(), unix_seconds());
+    let mut master = Master::new(
+        config,
+        opened.restored,
+        rand::random(),
+        Time::default(),
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+    );
     let started = Instant::now();
+    uptime::boot().into_iter().for_each(|boot| master.set_boot(boot));
     let lookups = LookupService::new(master.lookups(), peers.clone(), started);
     let driver = Driver {
         tick,

@@ -24,10 +24,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{
-    driver::unix_seconds,
-    peers::{Frame, Peers},
-};
+use crate::peers::{Frame, Peers};
 
 /// How often lookups that wait are looked over when nothing happens.
 const RECHECK: Duration = Duration::from_millis(2);
@@ -108,7 +105,7 @@ impl LookupService {
             self.peers.send_now(&to, &Frame::Poll(round));
         }
         let mut replies = Replies::default();
-        let unix_s = unix_seconds();
+        let unix_s = kvkeep_host::unix_seconds();
         for waiting in cleared {
             let now = self.now();
             match self.state.answer(waiting.tenant, &waiting.lookup, now - waiting.arrived, unix_s) {

@@ -101,7 +101,7 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
         LinkEvent::Up(_) => {
             for volume in &shared.volumes {
                 drop(volume.links.set(links.clone()));
-                volume.step(|node, now| node.set_wall_clock(now, kvkeep_host::unix_seconds()));
+                volume.step(|node, now| node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default()));
             }
         }
         LinkEvent::Message(connection, message @ FromMaster::Node(namespace, _)) => {
@@ -142,7 +142,7 @@ fn keep_beating(connections: &Arc<Connections>) {
         }
         let waits = shared.volumes.iter().map(|volume| {
             volume.step(|node, now| {
-                node.set_wall_clock(now, kvkeep_host::unix_seconds());
+                node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
                 node.tick(now) - now
             })
         });

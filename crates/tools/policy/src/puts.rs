@@ -180,7 +180,7 @@ impl Bench {
         let folder = Discarding::default();
         let (opened, mut rng) = (kvkeep_consensus::open(Arc::new(folder.clone()))?, SmallRng::seed_from_u64(seed));
         let config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
-        let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), 1);
+        let mut master = Master::new(config, opened.restored, rng.random(), Time::default(), Duration::ZERO);
         master.connected(CLIENT, Principal::Tenant(TenantId::default()));
         master.connected(NODES, Principal::Node);
         let (now, inbox, asked, waiting, granted, busy) = Default::default();
@@ -274,7 +274,7 @@ impl Bench {
         }
         let began = cpu_time();
         if millis.is_multiple_of(10) {
-            self.master.tick(now, 1);
+            self.master.tick(now, now.0);
         }
         mem::take(&mut self.inbox).into_iter().for_each(|(from, message)| self.master.receive(now, from, message));
         self.policy.end().into_iter().for_each(|done| self.master.policy_ran(now, done));

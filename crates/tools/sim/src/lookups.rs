@@ -68,7 +68,7 @@ impl World {
     }
 
     fn take_lookup_turn(&mut self, host: HostId) {
-        let (now, unix_s) = (self.clock(host), self.wall_clock(host));
+        let (now, unix_s) = (self.clock(host), self.wall_clock(host).as_secs() as u32);
         let Turn { polls, cleared, dropped } = self.running(host).lookups.queue.take_turn(now);
         for (to, round) in polls {
             self.post(host, host_at(&to), Frame::Poll(round));

@@ -141,9 +141,9 @@ impl World {
     }
 
     fn tick_master(&mut self, host: HostId) {
-        let unix_s = self.wall_clock(host);
+        let wall = self.wall_clock(host);
         self.step(host, Timings::default().tick(), move |world| world.tick_master(host));
-        self.drive_master(host, |master, now| master.tick(now, unix_s));
+        self.drive_master(host, |master, now| master.tick(now, wall));
     }
 
     pub fn drive_master(&mut self, host: HostId, act: impl FnOnce(&mut Master, Time)) {

@@ -128,9 +128,9 @@ impl World {
             let load = if self.stormy { self.random_load() } else { Load::default() };
             self.drive_node(host, |node, _| node.set_load(load));
         }
-        let wall_unix_s = self.wall_clock(host);
+        let wall = self.wall_clock(host);
         self.drive_node(host, |node, now| {
-            node.set_wall_clock(now, wall_unix_s);
+            node.set_wall_clock(now, wall);
             node.tick(now);
         });
     }

@@ -216,8 +216,8 @@ impl World {
         Time(self.now + self.hosts[host].skew)
     }
 
-    pub fn wall_clock(&self, host: HostId) -> u32 {
-        (1_800_000_000 + self.now.as_secs() as u32).saturating_add_signed(self.hosts[host].wall_skew_s)
+    pub fn wall_clock(&self, host: HostId) -> Duration {
+        Duration::from_secs(1_800_000_000_u32.saturating_add_signed(self.hosts[host].wall_skew_s).into()) + self.now
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {

@@ -92,12 +92,13 @@ impl Consensus {
     pub(super) fn send(&mut self, to: &Address, body: Body) {
         let as_follower = self.lead.as_ref().and_then(|lead| lead.followers.get(to)?.boot);
         let to_boot = as_follower.or(self.peers.get(to).map(|peer| peer.standing.boot)).unwrap_or_default();
+        let heard = self.peers.get(to).filter(|peer| peer.heard.is_some() && peer.standing.boot == to_boot);
         let message = PeerMessage {
             cluster: self.cluster,
             term: self.raft.term,
             sender: self.me,
             to_boot,
-            unix_s: self.unix_s,
+            stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,
         };
         self.durable.fresh.push((to.clone(), message));

@@ -15,6 +15,7 @@ mod reads;
 mod snapshots;
 mod status;
 mod transfer;
+mod wall_clocks;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -28,7 +29,16 @@ use kvkeep_protocol::{
 use raft::Raft;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use self::{durable::Durable, election::Election, following::Release, leading::Leading, snapshots::Snapshots};
+pub(crate) use self::wall_clocks::Stamp;
+pub use self::wall_clocks::WallClock;
+use self::{
+    durable::Durable,
+    election::Election,
+    following::Release,
+    leading::Leading,
+    snapshots::Snapshots,
+    wall_clocks::{Heard, OwnClock},
+};
 use crate::{
     Config, LogIndex, Output, PeerMessage, Restored,
     entry::{BootId, DiskState, Payload, Position},
@@ -56,8 +66,7 @@ pub struct Consensus {
     /// How long this process has been awake. Every timer runs on it, so that a stall here is blamed on no peer.
     clock: Duration,
     last_now: Time,
-    /// The wall clock, which every message tells the peers.
-    unix_s: u32,
+    own_clock: OwnClock,
     next_hello: Duration,
     /// The last master of another cluster to speak, and when.
     foreigner: Option<(Address, Duration)>,
@@ -81,8 +90,7 @@ struct Peer {
     id: u64,
     standing: Standing,
     heard: Option<Duration>,
-    /// Its wall clock then.
-    unix_s: u32,
+    wall_clock: Heard,
     /// Its link closed, and nothing has come since.
     closed: bool,
     /// It was still answering when its link closed, as when a process ends. A link also closes after long silence.
@@ -101,7 +109,7 @@ impl Peer {
             id: raft_id(address),
             standing,
             heard: None,
-            unix_s: 0,
+            wall_clock: Heard::default(),
             closed: false,
             hung_up: false,
             unheard,
@@ -132,7 +140,7 @@ impl Consensus {
             peers: BTreeMap::new(),
             clock: Duration::ZERO,
             last_now: now,
-            unix_s: 0,
+            own_clock: OwnClock::default(),
             next_hello: Duration::ZERO,
             foreigner: None,
             applied: 0,
@@ -167,10 +175,6 @@ impl Consensus {
         }
         self.tick_leading();
         self.tick_transfers();
-    }
-
-    pub fn set_wall_clock(&mut self, unix_s: u32) {
-        self.unix_s = unix_s;
     }
 
     pub fn receive(&mut self, now: Time, from: &Address, message: PeerMessage) {
@@ -269,7 +273,8 @@ impl Consensus {
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
         peer.hung_up = false;
-        peer.unix_s = message.unix_s;
+        let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
+        peer.wall_clock = Heard { stamp, arrived: self.last_now };
         if restarted {
             self.leader_gone(from);
         }

@@ -39,17 +39,6 @@ impl Consensus {
         self.log().membership().map_or(0, |(_, membership)| membership.forced)
     }
 
-    /// Those of the members that can be heard, this one included, in order. None if it has peers and hears none of them.
-    pub fn wall_clocks(&self) -> Vec<u32> {
-        let heard = self.peers.iter().filter(|(who, _)| self.members.is_member(who) && self.is_reachable(who));
-        let mut clocks: Vec<_> = heard.map(|(_, peer)| peer.unix_s).collect();
-        if !clocks.is_empty() || self.members.has_quorum(|who| *who == self.config.me) {
-            clocks.push(self.unix_s);
-        }
-        clocks.sort_unstable();
-        clocks
-    }
-
     /// The masters to keep links to, in order and without this one.
     pub fn peers(&self) -> Vec<Address> {
         // While recovering, the membership on disk may be out of date.

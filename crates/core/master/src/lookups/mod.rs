@@ -158,12 +158,12 @@ mod tests {
     fn a_master_talks_to_its_peers_while_a_lookup_is_stuck() {
         let group = kvkeep_consensus::Config::new("a:1".into(), ["a:1", "b:1", "c:1"].map(Into::into).into());
         let restored = open(Arc::new(MemoryFolder::default())).unwrap().restored;
-        let mut master = Master::new(Config::new(group), restored, [0; 32], Time::default(), 1);
+        let mut master = Master::new(Config::new(group), restored, [0; 32], Time::default(), Duration::ZERO);
         let lookups = master.lookups();
         let _stuck = lookups.read();
         let speaks = |tick: u64| {
             let now = Time(Duration::from_millis(10 * tick));
-            master.tick(now, 1);
+            master.tick(now, now.0);
             master.flush(now).unwrap().any(|effect| matches!(effect, Effect::SendToPeer { .. }))
         };
         assert!((0..100).any(speaks));

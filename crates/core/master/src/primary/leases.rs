@@ -63,12 +63,13 @@ impl Leases {
 fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Command> {
     let &Mounted { id: namespace, mount, .. } = mounted;
     let Some(since) = mounted.dormant_since_unix_s else {
-        return (unheard > cx.config.lease).then_some(Command::Expire { namespace, mount, unix_s: cx.unix_s });
+        let unix_s = cx.unix_s.max(cx.time.latest_unix_s);
+        return (unheard > cx.config.lease).then_some(Command::Expire { namespace, mount, unix_s });
     };
     // The cluster's time includes outages, in which no disk could return, so part of the retention must also pass under
-    // this primary. All of it must if there is one master, since no other clock vouches for how long an outage was.
+    // this primary. All of it must if no other master's clock vouched for how long the last outage was.
     let retention = cx.config.retention;
-    let own_part = if cx.config.consensus.masters.len() > 1 { retention / 7 } else { retention };
+    let own_part = if cx.time.is_vouched_for { retention / 7 } else { retention };
     let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > own_part;
     (!mounted.forgetting && has_run_out).then_some(Command::Forget { namespace, mount })
 }

@@ -1,5 +1,6 @@
 //! Known failures, each told as a story against the real master.
 
+mod clocks;
 mod crowd;
 mod eviction;
 mod lagging_policy;

@@ -175,7 +175,7 @@ fn a_drain_keeps_a_tenant_within_its_quota_and_costs_it_nothing() {
     stage.master.receive(Time(stage.now), OPERATOR, control::ToMaster::Admin(RequestId(0), drain));
     for _ in 0..200 {
         stage.now += std::time::Duration::from_millis(4);
-        stage.master.tick(Time(stage.now), 1);
+        stage.master.tick(Time(stage.now), stage.wall());
         stage.turn();
         assert!(stage.master.status().tenants[0].used <= 40 * 4096);
     }

@@ -63,6 +63,8 @@ pub struct Stage {
     pub wall_skew_s: u32,
     /// The same for the nodes'.
     pub nodes_wall_skew_s: u32,
+    /// What the master is told at its next start.
+    pub boot: Option<kvkeep_master::Boot>,
     unstored: Vec<kvkeep_consensus::StoreBatch>,
     log: LogStore,
     snapshots: SnapshotStore,
@@ -79,7 +81,8 @@ fn open(
     let opened = kvkeep_consensus::open(Arc::new(folder.clone())).unwrap();
     let mut config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
     configure(&mut config);
-    let mut master = Master::new(config, opened.restored, *blake3::hash(&seed.to_le_bytes()).as_bytes(), Time(now), 1);
+    let mut master =
+        Master::new(config, opened.restored, *blake3::hash(&seed.to_le_bytes()).as_bytes(), Time(now), now);
     master.connected(CLIENT, Principal::Tenant(tenant()));
     master.connected(OPERATOR, Principal::Operator);
     (master, opened.log, opened.snapshots)
@@ -105,6 +108,7 @@ impl Stage {
             now,
             wall_skew_s: 0,
             nodes_wall_skew_s: 0,
+            boot: None,
             unstored,
             log,
             snapshots,
@@ -120,6 +124,10 @@ impl Stage {
         Self::new(nodes, |_| {})
     }
 
+    pub fn wall(&self) -> Duration {
+        Duration::from_secs(1 + u64::from(self.wall_skew_s)) + self.now
+    }
+
     pub fn fresh(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
@@ -129,6 +137,7 @@ impl Stage {
     pub fn restart(&mut self) {
         let seed = self.fresh();
         (self.master, self.log, self.snapshots) = open(&self.folder, self.configure, self.now, seed);
+        self.boot.into_iter().for_each(|boot| self.master.set_boot(boot));
         while self.master.announced().leads.is_none() {
             self.pass_ms(10);
         }
@@ -188,8 +197,8 @@ impl Stage {
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
         let mount = node.mount.clone();
-        let wall_unix_s = 1 + self.nodes_wall_skew_s + self.now.as_secs() as u32;
-        self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall_unix_s)));
+        let wall = Duration::from_secs(1 + u64::from(self.nodes_wall_skew_s)) + self.now;
+        self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall.as_millis() as i64)));
         self.send(link, ToMaster::Node(id, NodeMessage::Mount(mount)));
     }
 
@@ -201,7 +210,7 @@ impl Stage {
     pub fn pass_ms(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
             self.now += Duration::from_millis(10);
-            self.master.tick(Time(self.now), 1 + self.wall_skew_s + self.now.as_secs() as u32);
+            self.master.tick(Time(self.now), self.wall());
             if self.now.subsec_millis().is_multiple_of(200) {
                 for (&id, node) in self.nodes.iter().filter(|(_, node)| node.beating) {
                     self.master.receive(

@@ -92,7 +92,7 @@ fn setting_the_wall_clock_expires_nothing_even_after_a_restart_but_suspending_th
     stage.restart();
     stage.pass_ms(2000);
     assert_eq!(stage.hits(0..1), 1);
-    stage.master.set_time_suspended(std::time::Duration::from_secs(1800));
+    stage.master.set_time_suspended(kvkeep_protocol::Time(stage.now), std::time::Duration::from_secs(1800));
     stage.pass_ms(20);
     assert_eq!(stage.find(0), Found::Miss);
 }
@@ -139,7 +139,7 @@ fn an_object_that_a_fast_clock_expired_stays_gone_and_later_ones_get_their_whole
     };
     put(&mut stage, 0);
     // Until the log has the new time, no miss is given that another master could take back.
-    stage.master.set_time_suspended(std::time::Duration::from_secs(60));
+    stage.master.set_time_suspended(kvkeep_protocol::Time(stage.now), std::time::Duration::from_secs(60));
     stage.hold_log = true;
     stage.pass_ms(20);
     assert_eq!(stage.find(0), Found::Later);

@@ -27,8 +27,8 @@ pub struct Host {
     policy_turns: Vec<PolicyTurn>,
 }
 
-fn unix_s(now: Time) -> u32 {
-    1_800_000_000 + now.0.as_secs() as u32
+fn wall(now: Time) -> Duration {
+    Duration::from_secs(1_800_000_000) + now.0
 }
 
 impl Host {
@@ -38,7 +38,7 @@ impl Host {
         let mut seed = [0; 32];
         seed[..16].copy_from_slice(&now.0.as_nanos().to_le_bytes());
         Self {
-            master: Master::new(config.clone(), restored, seed, now, unix_s(now)),
+            master: Master::new(config.clone(), restored, seed, now, wall(now)),
             now,
             stuck: Stuck::default(),
             config,
@@ -58,7 +58,7 @@ impl Host {
 
     pub fn tick(&mut self, elapsed: Duration) {
         self.now = self.now + elapsed;
-        self.master.tick(self.now, unix_s(self.now));
+        self.master.tick(self.now, wall(self.now));
     }
 
     /// Lets each thread that is not stuck take a step, and then flushes. Gives what the master sent, or `None` if there
