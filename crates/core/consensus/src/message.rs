@@ -33,6 +33,8 @@ pub(crate) struct Standing {
     pub disk: DiskState,
     /// It has yet to load its snapshot, or to apply the log after it. Its log counts all the same.
     pub loading: bool,
+    /// A write to its log has stood still for too long. Its heartbeats go on, and it can acknowledge nothing.
+    pub stuck: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -45,6 +45,8 @@ pub(super) struct Follower {
     pub boot: Option<BootId>,
     pub counts: bool,
     pub heard: Duration,
+    /// Since when it has said that its log is stuck.
+    pub stuck_since: Option<Duration>,
     pub confirmed_round: u64,
     pub transfer: Option<Outgoing>,
     rejoin: Option<LogIndex>,
@@ -156,9 +158,11 @@ impl Consensus {
         *who == self.config.me || self.follower(who).is_some_and(|follower| follower.counts)
     }
 
-    /// Whether that master counts and is answering.
+    /// Whether that master counts, is answering, and can write its log.
     pub(super) fn is_live(&self, who: &Address) -> bool {
-        let answers = |follower: &Follower| self.clock - follower.heard < self.config.timings.election;
+        let answers = |follower: &Follower| {
+            follower.stuck_since.is_none() && self.clock - follower.heard < self.config.timings.election
+        };
         self.counts(who) && self.is_reachable(who) && self.follower(who).is_none_or(answers)
     }
 
@@ -219,13 +223,12 @@ impl Consensus {
         lead.next_heartbeat = self.clock + timings.heartbeat - timings.tick() / 2;
         lead.recent_commit = committed;
         let gave_up = lead.hand_over.take_if(|hand_over| self.clock >= hand_over.until).is_some();
-        let disk_stuck = self.durable.waiting_since().is_some_and(|since| self.clock - since > timings.stuck);
         let dropped = self.membership_index() <= committed && !self.members.is_voter(&self.config.me);
         if !self.can_commit() || (dropped && gave_up) {
             probe::reached("consensus: leader stepped down");
             return self.step_down();
         }
-        if (dropped || disk_stuck) && !gave_up && self.lead.as_ref().is_some_and(|lead| lead.hand_over.is_none()) {
+        if (dropped || self.me.stuck) && !gave_up && self.lead.as_ref().is_some_and(|lead| lead.hand_over.is_none()) {
             // With no one fit to take over, this master is still the best there is.
             let _ = self.hand_over(None);
         }
@@ -309,6 +312,7 @@ impl Consensus {
             *follower = Follower::default();
         }
         (follower.boot, follower.heard, follower.counts) = (Some(standing.boot), clock, !standing.recovering);
+        follower.stuck_since = standing.stuck.then(|| follower.stuck_since.unwrap_or(clock));
         if restarted {
             probe::reached("consensus: follower restarted");
             self.reset_progress(who);

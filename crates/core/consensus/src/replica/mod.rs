@@ -129,6 +129,7 @@ impl Consensus {
             recovering: !probe::broken(Guard::Recovering),
             disk: hard.disk,
             loading: false,
+            stuck: false,
         };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
@@ -169,6 +170,8 @@ impl Consensus {
 
     pub fn tick(&mut self, now: Time) {
         self.advance(now);
+        self.me.stuck =
+            self.durable.waiting_since().is_some_and(|since| self.clock - since > self.config.timings.stuck);
         if self.clock >= self.next_hello {
             self.next_hello = self.clock + self.config.timings.election / 4;
             self.greet();

@@ -94,6 +94,7 @@ impl Consensus {
                 .into_iter()
                 .filter_map(|(kind, message)| Some(Problem::new(kind, &self.config.me, message?)))
                 .chain(self.diverged_masters())
+                .chain(self.stuck_masters())
                 .collect(),
             waiting_for,
         }
@@ -107,6 +108,13 @@ impl Consensus {
         stuck.map(|(who, _)| {
             let message = format!("{who} holds history that the primary has lost. Empty its folder to bring it back.");
             Problem::new("master_diverged", who, message)
+        })
+    }
+
+    fn stuck_masters(&self) -> impl Iterator<Item = Problem> {
+        let stuck = self.members.members().into_iter().filter(|who| self.standing(who).is_some_and(|it| it.stuck));
+        stuck.map(|who| {
+            Problem::new("master_log_stuck", who, format!("{who} cannot finish a write to its log. Check its drive."))
         })
     }
 
@@ -139,7 +147,7 @@ impl Consensus {
             Some(_) if self.primary() == Some(who) => Role::Primary,
             Some(standing) if standing.recovering || !self.has_settled_as_voter(who) => Role::Recovering,
             // An operator goes on to the next master when this one says so.
-            Some(standing) if standing.loading => Role::Recovering,
+            Some(standing) if standing.loading || standing.stuck => Role::Recovering,
             Some(_) if *who == self.config.me && self.durable.is_storing_disk_state(self.me.disk) => Role::Recovering,
             Some(_) => Role::Standby,
         }
@@ -152,7 +160,7 @@ impl Consensus {
         let hears = |one: &Address, other: &Address| self.peers.get(one).is_some_and(|it| !it.unheard.contains(other));
         let backs = |candidate: &Address, who: &Address| {
             let linked = who == candidate || hears(candidate, who) && hears(who, candidate);
-            who != me && linked && self.standing(who).is_some_and(|standing| !standing.recovering)
+            who != me && linked && self.standing(who).is_some_and(|standing| !standing.recovering && !standing.stuck)
         };
         let could_win = |candidate: &&Address| self.members.has_quorum(|who| backs(candidate, who));
         if self.primary() != Some(me) || standbys.len() < 2 || standbys.iter().any(could_win) {
@@ -161,6 +169,7 @@ impl Consensus {
         let trouble = |who: &&Address| match self.standing(who) {
             None => Some(format!("{who} is unreachable")),
             Some(standing) if standing.recovering => Some(format!("{who} is recovering")),
+            Some(standing) if standing.stuck => Some(format!("{who} cannot write its log")),
             Some(_) => {
                 let unheard = standbys.iter().find(|other| self.is_reachable(other) && !hears(who, other))?;
                 Some(format!("{who} does not hear {unheard}"))

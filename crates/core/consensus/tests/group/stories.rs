@@ -130,6 +130,27 @@ fn a_primary_with_a_stuck_disk_hands_over() {
 }
 
 #[test]
+fn a_standby_with_a_stuck_disk_is_reported_and_demoted_and_the_other_can_then_restart() {
+    let mut world = World::healthy(3);
+    let (primary, stuck) = (world.primary().unwrap(), world.standby());
+    world.masters[stuck].sync_ms = 100_000;
+    world.run(6000);
+    let status = world.consensus(primary).status();
+    assert!(status.problems.iter().map(|problem| problem.kind.as_str()).eq(["no_failover", "master_log_stuck"]));
+    assert_eq!(status.masters[stuck].role, kvkeep_protocol::admin::Role::Recovering);
+
+    world.run(25_000);
+    assert_eq!(voters(&mut world).len(), 2);
+    world.kill(3 - primary - stuck);
+    world.start(3 - primary - stuck);
+    assert!(world.wait_for_progress() < 10_000);
+
+    world.masters[stuck].sync_ms = 1;
+    world.run(70_000);
+    world.wait_until_healthy();
+}
+
+#[test]
 fn an_old_disk_cannot_elect_a_master_that_missed_entries() {
     let mut world = World::healthy(3);
     let (primary, forgetful) = (world.primary().unwrap(), world.standby());
