@@ -1,8 +1,11 @@
 """A caller's mistake raises an exception that names it, and changes nothing."""
 
+import base64
 import mmap
+import os
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -161,3 +164,28 @@ def test_credentials(stack, folder):
 def test_the_package_imports_no_dependency():
     code = "import sys, kvkeep; assert not {'numpy', 'torch', 'typing_extensions'} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_no_error_or_help_quotes_a_private_key(folder):
+    subprocess.run([KVKEEP, "credentials", "create", "--dir", folder, "--tenant", "acme"], check=True)
+    file = Path(folder, "tenant-acme.pem")
+    text = file.read_text()
+    secret = text.partition("BEGIN PRIVATE KEY-----")[2].split()[1]
+
+    def complaint(credentials):
+        with dead_address() as address, pytest.raises(kvkeep.CredentialError) as raised:
+            Client([address], "acme", credentials=credentials)
+        return str(raised.value)
+
+    def output(*words, **variables):
+        ran = subprocess.run([KVKEEP, *words], capture_output=True, text=True, env=os.environ | variables)
+        return ran.stdout + ran.stderr
+
+    outputs = [complaint(text), output("node", "--help", KVKEEP_CREDENTIALS=text)]
+    encoded = base64.b64encode(text.encode()).decode()
+    assert encoded[100:140] not in complaint(encoded)
+    for line_break in " ", "\\n", "\r":
+        file.write_text(text.replace("\n", line_break))
+        assert "line breaks" in complaint(file)
+        outputs += [complaint(file), output("credentials", "fingerprint", file), output("node", "--config", file)]
+    assert all(outputs) and not any(secret in output for output in outputs)

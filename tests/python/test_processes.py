@@ -233,3 +233,51 @@ def test_a_put_that_waits_for_a_mount_goes_elsewhere_when_the_mount_is_refused(s
         assert lender.put("key", b"body") is Status.SAVED
     with cluster.client("second", **disk) as lender:
         assert lender.put("key", b"other") is Status.SAVED, kvkeep.last_cause()
+
+
+def sockets():
+    links = []
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            links.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return {link for link in links if link.startswith("socket:")}
+
+
+def test_a_forked_child_keeps_no_connection_of_its_parent(start, folder):
+    cluster, before = start(nodes=1), sockets()
+    lender, reader = cluster.client(disk=f"{folder}/lent.disk", disk_size=16 * MIB), cluster.client()
+    assert lender.put("lent", b"body") is reader.put("other", b"body") is Status.SAVED
+    assert reader.get("lent") == b"body"
+    inodes = {f"socket:[{line.split()[9]}]" for line in Path("/proc/net/tcp").read_text().splitlines()[1:]}
+    connections = (sockets() - before) & inodes
+    assert len(connections) >= 6
+    child = FORK.Process(target=lambda: sys.exit(len(sockets() & connections)))
+    child.start()
+    child.join(PATIENCE)
+    assert child.exitcode == 0
+    assert reader.get("lent") == lender.get("other") == b"body"
+
+
+def test_the_client_links_no_lock_that_a_fork_breaks():
+    """`parking_lot` keeps pointers to waiting threads in one table, which a child would follow into freed memory."""
+    assert Path(kvkeep._native.__file__).read_bytes().count(b"parking_lot_core") == 0
+
+
+def test_forked_children_have_local_caches_of_their_own(cluster, folder):
+    local = {"local_cache": f"{folder}/near", "local_cache_size": 16 * MIB}
+    for _ in range(4):
+        parent = cluster.client("forks", **local)
+        parent.put("key", body := value("key", MIB))
+        assert parent.get("key") == body
+
+    def child():
+        with Client(cluster.addresses, "forks", PATIENCE, **local) as own:
+            assert [own.get("key") for _ in range(3)] == [body] * 3
+            assert own.exists_locally(["key"]) == [True]
+
+    for _ in range(40):
+        process = FORK.Process(target=child)
+        process.start()
+        process.join(PATIENCE)
+        process.kill()
+        assert process.exitcode == 0

@@ -4,7 +4,7 @@ use std::{
     fmt::Display,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -23,7 +23,7 @@ pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr().lock(), "{text}");
 }
 
-/// Afterwards the file holds all of `bytes`, or else what it held before.
+/// Afterwards the file holds all of `bytes`, or else what it held before. New bytes never inherit setuid or setgid.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let replace = || -> io::Result<()> {
         let existing = fs::metadata(path).ok();
@@ -33,13 +33,21 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
             return File::options().append(true).open(path)?.write_all(bytes);
         }
         let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-        let permissions = existing.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+        let mode = existing.as_ref().map_or(0o666, |metadata| metadata.mode() & 0o777);
+        let folder = target.parent().unwrap_or(&target);
         let mut builder = tempfile::Builder::new();
-        let mut file =
-            builder.prefix(".kvkeep-").permissions(permissions).tempfile_in(target.parent().unwrap_or(&target))?;
+        let mut file = builder.prefix(".kvkeep-").permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+        if let Some(existing) = existing {
+            // Only root may give a file away. Where the owner or group changes, the umask narrows the old mode.
+            if fchown(file.as_file(), Some(existing.uid()), Some(existing.gid())).is_ok() {
+                file.as_file().set_permissions(Permissions::from_mode(mode))?;
+            }
+        }
         file.write_all(bytes)?;
         file.as_file().sync_data()?;
-        file.persist(target).map(drop).map_err(|error| error.error)
+        file.persist(&target).map_err(|error| error.error)?;
+        // A folder that may be written need not be readable.
+        File::open(folder).map_or(Ok(()), |folder| folder.sync_all())
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -3,7 +3,7 @@
 
 use std::{ffi::OsString, fs, path::PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Arg, ArgAction, ArgMatches, Command, parser::ValueSource, value_parser};
 use toml::{Table, Value};
 
@@ -71,7 +71,12 @@ fn check_environment(settings: &[&Arg]) -> anyhow::Result<()> {
 fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
     let names = || settings.iter().filter_map(|flag| flag.get_long()).filter(|&name| name != CONFIG);
     let mut flags = Vec::new();
-    for (key, value) in text.parse::<Table>()? {
+    // The parser's own message quotes the line, and the file may be a credential given by mistake.
+    let table = text.parse::<Table>().map_err(|error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        anyhow!("TOML parse error at line {}: {}", before.split(|byte| *byte == b'\n').count(), error.message())
+    })?;
+    for (key, value) in table {
         let name = key.to_lowercase().replace('_', "-");
         let Some(flag) = settings.iter().find(|flag| name != CONFIG && flag.get_long() == Some(&name)) else {
             bail!("unknown setting {key:?}: expected one of {}", names().collect::<Vec<_>>().join(", "));

@@ -45,6 +45,23 @@ fn put_get_and_remove_tell_their_outcomes_apart() -> Result<()> {
 }
 
 #[test]
+fn a_get_keeps_a_files_owner_and_mode_but_not_its_setuid_bit() -> Result<()> {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    let (rig, name) = (Rig::new(1)?, "file");
+    rig.put("key", 1, &[KB])?;
+    fs::write(rig.path(name), "earlier")?;
+    // Only root can.
+    _ = chown(rig.path(name), Some(1234), Some(1234));
+    fs::set_permissions(rig.path(name), fs::Permissions::from_mode(0o6775))?;
+    let before = fs::metadata(rig.path(name))?;
+    rig.run(&["get", "key-0", rig.path(name).to_str().unwrap()]).succeeds();
+    let after = fs::metadata(rig.path(name))?;
+    assert_eq!((after.len(), after.mode() & 0o7777), (KB as u64, 0o775));
+    assert_eq!((after.uid(), after.gid()), (before.uid(), before.gid()));
+    rig.finish()
+}
+
+#[test]
 fn a_get_that_fails_partway_leaves_no_file() -> Result<()> {
     let rig = Rig::new(1)?;
     rig.put("key", 1, &[8 * MB])?;

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench_io;
+mod callers;
 mod chaos;
 mod clocks;
 mod commands;

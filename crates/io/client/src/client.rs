@@ -21,6 +21,9 @@ use crate::{
 /// How often a blocked [`Client::run_while`] asks whether to go on.
 const ASK_PERIOD: Duration = Duration::from_millis(100);
 
+/// As good as no limit, and far from overflowing a clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
 /// A handle on a cluster, for any number of threads. Clones share its connections, which close with the last of them.
 #[derive(Clone)]
 pub struct Client {
@@ -258,7 +261,8 @@ impl Client {
     }
 
     /// Starts an operation without waiting. Unless this fails, `on_done` is called exactly once, on one of the
-    /// client's threads or on this one, so it must not block. [`Queue`](crate::Queue) offers polling instead.
+    /// client's threads or on this one, so it must not block. A panic in it ends only that callback.
+    /// [`Queue`](crate::Queue) offers polling instead.
     pub fn submit(
         &self,
         operation: Operation<'static>,
@@ -270,7 +274,7 @@ impl Client {
     /// The caller keeps the operation's borrows alive until it completes or is cancelled.
     fn start(&self, operation: Operation<'_>, on_done: OnDone) -> Result<Ticket, Error> {
         let driver = self.session.driver()?;
-        let timeout = operation.timeout(self.timeout);
+        let timeout = operation.timeout(self.timeout).min(LONGEST_TIMEOUT);
         let question = operation.question(timeout);
         let (call, buffers) = operation.into_call(self.session.tenant, self.options)?;
         Ok(driver.submit(call, question, buffers, timeout, on_done)?.into())

@@ -6,6 +6,7 @@
 use std::{
     collections::HashMap,
     mem,
+    panic::{self, AssertUnwindSafe},
     sync::{Arc, Condvar, Mutex, MutexGuard, atomic::AtomicU32},
     thread,
     time::{Duration, Instant},
@@ -543,10 +544,13 @@ impl Pending {
     }
 
     fn report(self, call: CallId, result: Result<Outcome, CallError>, origins: Vec<Origin>) {
-        let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
-            Owner::Vector(vector) => Some(vector),
-            Owner::Caller | Owner::Shared(_) => None,
-        });
-        (self.on_done)(Completion::new(call.into(), self.question, result, origins, vectors.collect()));
+        // The callback and a shared body's drop are the caller's code, and this thread serves every other call.
+        _ = panic::catch_unwind(AssertUnwindSafe(|| {
+            let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {
+                Owner::Vector(vector) => Some(vector),
+                Owner::Caller | Owner::Shared(_) => None,
+            });
+            (self.on_done)(Completion::new(call.into(), self.question, result, origins, vectors.collect()));
+        }));
     }
 }

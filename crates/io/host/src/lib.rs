@@ -1,11 +1,13 @@
-//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, and a
-//! predecessor's port and locks.
+//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, a
+//! predecessor's port and locks, and what a forked child must not keep.
 
+mod fork;
 mod huge_pages;
 mod predecessor;
 
 use std::time::SystemTime;
 
+pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};

@@ -23,7 +23,7 @@ use std::{
     io::{self, ErrorKind},
     path::Path,
     sync::{
-        Arc,
+        Arc, Condvar, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread,
@@ -31,7 +31,6 @@ use std::{
 };
 
 use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use files::Folder;
@@ -70,6 +69,7 @@ pub struct LocalCache {
     purge_at_opening: Option<ExtentGeneration>,
 }
 
+/// The locks are the standard library's, which keep no list of threads that a forked child would inherit.
 struct Shared {
     state: Mutex<State>,
     /// Wakes the thread that keeps the pulse.
@@ -227,7 +227,7 @@ impl Drop for LocalCache {
 impl Shared {
     /// A failure of the folder is logged, and is a miss to the caller.
     fn with<T>(&self, work: impl FnOnce(&mut State) -> io::Result<T>) -> Option<T> {
-        let mut state = self.state.lock();
+        let mut state = self.state.lock().unwrap();
         work(&mut state).map_err(|error| state.failed(&error)).ok()
     }
 
@@ -241,22 +241,21 @@ impl Shared {
     }
 
     fn keep_pulse(&self) {
-        let (mut state, mut tidied) = (self.state.lock(), Instant::now());
+        let mut tidied = Instant::now();
         while !self.closed.load(Relaxed) {
+            let state = self.state.lock().unwrap();
             let period = if state.filling.is_empty() { IDLE_PERIOD } else { PULSE_PERIOD };
-            self.changed.wait_for(&mut state, period);
+            drop(self.changed.wait_timeout(state, period));
             if self.closed.load(Relaxed) {
                 return;
             }
-            MutexGuard::unlocked(&mut state, || {
-                if self.writes.load(Relaxed) == 0 {
-                    self.with(State::pulse);
-                }
-                if tidied.elapsed() >= IDLE_PERIOD {
-                    self.with(State::tidy);
-                    tidied = Instant::now();
-                }
-            });
+            if self.writes.load(Relaxed) == 0 {
+                self.with(State::pulse);
+            }
+            if tidied.elapsed() >= IDLE_PERIOD {
+                self.with(State::tidy);
+                tidied = Instant::now();
+            }
         }
     }
 }

@@ -7,11 +7,10 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::FileExt,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use kvkeep_protocol::{Identity, chunk_count, limits::CHUNK_BYTES};
-use parking_lot::Mutex;
 
 use crate::{
     Shared,
@@ -177,7 +176,7 @@ impl Fill {
     pub fn write(&self, index: u32, stored: &[u8], checksum: u64) {
         assert!(stored.len() <= chunk_bytes(&self.place.identity, index), "a chunk is never stored longer than it is");
         if let Err(error) = self.try_write(index, stored, checksum) {
-            self.place.shared.state.lock().failed(&error);
+            self.place.shared.state.lock().unwrap().failed(&error);
             self.release();
         }
     }
@@ -194,7 +193,7 @@ impl Fill {
             return Ok(());
         }
         let offset = {
-            let mut progress = self.progress.lock();
+            let mut progress = self.progress.lock().unwrap();
             let offset = progress.end;
             let row @ None = &mut progress.rows[index as usize] else { return Ok(()) };
             *row = Some((offset as u32, stored.len() as u32, checksum));
@@ -203,7 +202,7 @@ impl Fill {
         };
         shared.without_pulse(|| self.place.write(offset, stored))?;
 
-        let mut progress = self.progress.lock();
+        let mut progress = self.progress.lock().unwrap();
         progress.unwritten -= 1;
         if progress.unwritten == 0 {
             let rows = progress.rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?;

@@ -1,6 +1,9 @@
 //! Errors, shaped by the caller's next move: try again, or fix the set-up.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
@@ -19,7 +22,7 @@ pub enum Error {
     /// Not a failure: the connection was for the web server, which now has it.
     #[error("the connection was passed to the web server")]
     Web,
-    #[error("can't use the credentials at {}: {problem}", path.display())]
+    #[error("can't use the credentials at {}: {problem}", unless_secret(path))]
     Credentials { path: PathBuf, problem: String },
     #[error("a tenant's name must be 1 to {MAX_TENANT_BYTES} bytes, not {0}")]
     TenantName(usize),
@@ -39,6 +42,17 @@ impl Error {
             Self::Rejected(rejection) => rejection.is_mistake(),
             _ => true,
         }
+    }
+}
+
+/// A file's contents are easily given in place of its path, as they are or encoded. No credential is this short.
+fn unless_secret(path: &Path) -> String {
+    const LONGEST_SHOWN: usize = 512;
+    let path = path.display().to_string();
+    if path.len() > LONGEST_SHOWN || path.contains("-----") {
+        "a path that looks like a file's contents, and is not shown".into()
+    } else {
+        path
     }
 }
 

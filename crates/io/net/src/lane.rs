@@ -14,6 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_host::ClosedInChild;
 use kvkeep_protocol::{
     Address, Principal, TenantId,
     frame::{self, PREFIX_BYTES},
@@ -38,6 +39,7 @@ use crate::{
     error::{bad_frame, timed_out},
     handshake::{self, Established, Service, Target},
     socket::{avoid_pacing, set_option},
+    stream::{Stream, send_vectored},
     trust::Trust,
 };
 
@@ -82,7 +84,7 @@ impl Endpoint {
 
 impl Lane {
     /// No TLS record can be in flight, since the listener speaks last in the handshake and then waits.
-    fn new(Established { transport, peer, plaintext_bodies, trust, .. }: Established<TcpStream>) -> io::Result<Self> {
+    fn new(Established { transport, peer, plaintext_bodies, trust, .. }: Established<Stream>) -> io::Result<Self> {
         let (socket, [sealing, opening]) = match transport {
             Either::Left(socket) => (socket, [None, None]),
             Either::Right(tls) => {
@@ -94,11 +96,19 @@ impl Lane {
             }
         };
         tune(&socket)?;
+        let (mark, socket) = socket.into_parts();
+        let mark = Arc::new(mark);
         let (reading, writing) = socket.into_split();
-        let input = Input { socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
+        let input = Input { _mark: mark.clone(), socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
         Ok(Self {
             peer,
-            sender: LaneSender { socket: writing, turn: Turn::default(), cipher: sealing, shared: Vec::new() },
+            sender: LaneSender {
+                _mark: mark,
+                socket: writing,
+                turn: Turn::default(),
+                cipher: sealing,
+                shared: Vec::new(),
+            },
             receiver: LaneReceiver {
                 input,
                 turn: Turn::default(),
@@ -140,6 +150,8 @@ impl Turn {
 }
 
 pub struct LaneSender {
+    // Dropped before the socket.
+    _mark: Arc<ClosedInChild>,
     socket: OwnedWriteHalf,
     turn: Turn,
     cipher: Option<Cipher>,
@@ -200,9 +212,7 @@ impl LaneSender {
 async fn write_all(socket: &OwnedWriteHalf, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
     let socket: &TcpStream = socket.as_ref();
     while !parts.is_empty() {
-        // Unlike `writev`, this raises no SIGPIPE, which a program that embeds the client may not be ignoring.
-        let send = || SockRef::from(socket).send_vectored_with_flags(parts, libc::MSG_NOSIGNAL);
-        let count = socket.async_io(Interest::WRITABLE, send).await?;
+        let count = socket.async_io(Interest::WRITABLE, || send_vectored(socket, parts)).await?;
         IoSlice::advance_slices(&mut parts, count);
     }
     Ok(())
@@ -284,6 +294,8 @@ impl LaneReceiver {
 }
 
 struct Input {
+    // Dropped before the socket.
+    _mark: Arc<ClosedInChild>,
     socket: OwnedReadHalf,
     /// Bytes that came with the last ones wanted, of which `used` have been handed out.
     ahead: Vec<u8>,

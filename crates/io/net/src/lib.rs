@@ -24,6 +24,7 @@ mod scratch;
 mod security;
 mod sender;
 mod socket;
+mod stream;
 mod threads;
 mod tls;
 mod trust;

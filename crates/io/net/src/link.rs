@@ -31,6 +31,7 @@ use crate::{
     error::{bad_frame, timed_out},
     handshake::{Established, Service, Target},
     sender::KEPT_BUFFER_BYTES,
+    stream::Stream,
     trust::Trust,
 };
 
@@ -72,7 +73,7 @@ pub struct Link {
 
 /// A connection that has passed the handshake, and belongs to no runtime yet.
 pub struct Accepted {
-    established: Established<TcpStream>,
+    established: Established<Stream>,
     budgets: Arc<Budgets>,
 }
 
@@ -91,7 +92,7 @@ impl Accepted {
             Either::Left(socket) => socket,
             Either::Right(tls) => tls.get_mut().0,
         };
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        *socket = Stream::new(TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?)?;
         Ok(Link::new(self.established, &self.budgets, false))
     }
 }
@@ -119,11 +120,7 @@ impl Endpoint {
 }
 
 impl Link {
-    fn new(
-        Established { transport, peer, trust, .. }: Established<TcpStream>,
-        budgets: &Budgets,
-        dialled: bool,
-    ) -> Self {
+    fn new(Established { transport, peer, trust, .. }: Established<Stream>, budgets: &Budgets, dialled: bool) -> Self {
         let sender = FrameSender::spawn(transport);
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

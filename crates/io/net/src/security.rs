@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SecurityArgs {
     /// A file made by `kvkeep credentials`, or a folder that holds one for this role. Needed off loopback.
-    #[arg(long, env = "KVKEEP_CREDENTIALS", value_name = "PATH")]
+    #[arg(long, env = "KVKEEP_CREDENTIALS", hide_env_values = true, value_name = "PATH")]
     pub credentials: Option<PathBuf>,
 }
 

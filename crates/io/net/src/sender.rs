@@ -13,11 +13,10 @@ use bytes::{Buf, BytesMut};
 use kvkeep_protocol::{frame, limits::MAX_FRAME_BYTES};
 use tokio::{
     io::{AsyncReadExt, AsyncWrite},
-    net::TcpStream,
     sync::Notify,
 };
 
-use crate::handshake::Transport;
+use crate::{handshake::Transport, stream::Stream};
 
 /// A peer that falls this far behind is cut off.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -38,7 +37,7 @@ struct Shared {
 
 struct Wire {
     /// `None` once closed.
-    socket: Option<Transport<TcpStream>>,
+    socket: Option<Transport<Stream>>,
     queued: BytesMut,
     /// Present while the writer task has nothing to do. Only then may another thread write to the socket, or it would
     /// displace the task's own wake-up.
@@ -66,7 +65,7 @@ impl Wire {
 }
 
 impl FrameSender {
-    pub(crate) fn spawn(socket: Transport<TcpStream>) -> Self {
+    pub(crate) fn spawn(socket: Transport<Stream>) -> Self {
         let wire =
             Wire { socket: Some(socket), queued: BytesMut::new(), idle_writer: None, reader: Waker::noop().clone() };
         let sender = Self(Arc::new(Shared { wire: Mutex::new(wire), drained: Notify::new(), closed: Notify::new() }));

@@ -9,9 +9,9 @@ use std::{
 };
 
 use kvkeep_protocol::{Address, Principal};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     sync::oneshot,
     time::{sleep, timeout},
 };
@@ -20,6 +20,7 @@ use crate::{
     Endpoint, Error, HANDSHAKE_TIMEOUT,
     error::timed_out,
     handshake::{self, Established, Service, Target},
+    stream::Stream,
 };
 
 /// Short, since the kernel's own retries back off, and would leave a healed partition unnoticed.
@@ -29,7 +30,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 impl Endpoint {
     /// Resolves the name afresh.
-    pub(crate) async fn dial(&self, address: &Address, target: Target) -> Result<Established<TcpStream>, Error> {
+    pub(crate) async fn dial(&self, address: &Address, target: Target) -> Result<Established<Stream>, Error> {
         in_time(async { handshake::dial(self, connect(address).await?, target).await }).await
     }
 
@@ -38,12 +39,14 @@ impl Endpoint {
         socket: TcpStream,
         service: Service,
         has_room: impl FnOnce(&Principal) -> bool,
-    ) -> Result<Established<TcpStream>, Error> {
+    ) -> Result<Established<Stream>, Error> {
+        let socket = Stream::new(socket)?;
         make_prompt(&socket)?;
         in_time(async {
             let mut first = [0];
             socket.peek(&mut first).await?;
             if let Some(server) = self.web_server(first[0]) {
+                let (_, socket) = socket.into_parts();
                 server(socket.into_std()?);
                 return Err(Error::Web);
             }
@@ -58,13 +61,13 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
     timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| timed_out("the handshake took too long"))?
 }
 
-async fn connect(address: &Address) -> io::Result<TcpStream> {
+async fn connect(address: &Address) -> io::Result<Stream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for candidate in resolve(address).await? {
         match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {
             // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
             Ok(Ok(socket)) if socket.local_addr()? == candidate => {
-                SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+                SockRef::from(&*socket).set_linger(Some(Duration::ZERO))?;
                 failure = io::ErrorKind::ConnectionRefused.into();
             }
             Ok(Ok(socket)) => return make_prompt(&socket).map(|()| socket),
@@ -93,7 +96,7 @@ async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
     resolved.await.map_err(io::Error::other)?
 }
 
-async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
+async fn first_to_connect(address: SocketAddr) -> io::Result<Stream> {
     let after = async |delay| {
         sleep(delay).await;
         connect_once(address).await
@@ -106,12 +109,20 @@ async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
     }
 }
 
-async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     if address.ip().to_canonical().is_loopback() {
-        avoid_pacing(&SockRef::from(&socket));
+        avoid_pacing(&socket);
     }
-    socket.connect(address).await
+    if let Err(error) = socket.connect(&address.into())
+        && error.raw_os_error() != Some(libc::EINPROGRESS)
+    {
+        return Err(error);
+    }
+    // Made before the wait, in which the program may fork.
+    let socket = Stream::new(TcpStream::from_std(socket.into())?)?;
+    socket.writable().await?;
+    socket.take_error()?.map_or(Ok(socket), Err)
 }
 
 /// With no network in between, a congestion control that paces only adds stalls and timers. Every user may choose Reno.

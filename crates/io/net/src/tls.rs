@@ -26,7 +26,7 @@ use crate::{Error, Holder, Role};
 
 /// The first line of every credential file, before its version.
 pub(crate) const FILE_HEADER: &str = "kvkeep credential version ";
-pub(crate) const FILE_VERSION: &str = "1";
+pub(crate) const FILE_VERSION: u16 = 1;
 /// Repeats the certificate's expiry in Unix seconds, for the metric alone.
 pub(crate) const EXPIRY_LINE: &str = "expires ";
 
@@ -40,9 +40,14 @@ pub(crate) fn read_file(path: &Path) -> Result<String, String> {
         return Err("it holds a private key, and is open to all users: chmod 600 it".into());
     }
     let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
-    match text.trim_start_matches('\u{feff}').lines().next().and_then(|line| line.strip_prefix(FILE_HEADER)) {
-        Some(FILE_VERSION) => Ok(text),
-        Some(version) => Err(format!("it has format version {version:?}, and this build reads only {FILE_VERSION}")),
+    let version = text.trim_start_matches('\u{feff}').lines().next().and_then(|line| line.strip_prefix(FILE_HEADER));
+    // Only a number is ever quoted: in a file that has lost its line breaks, the first line holds the key.
+    match version.map(|version| version.trim().parse::<u16>()) {
+        Some(Ok(FILE_VERSION)) => Ok(text),
+        Some(Ok(version)) => {
+            Err(format!("it has format version \"{version}\", and this build reads only {FILE_VERSION}"))
+        }
+        Some(Err(_)) => Err("its first line is damaged, as when a copy loses its line breaks".into()),
         None => Err("it is not a file made by `kvkeep credentials`".into()),
     }
 }

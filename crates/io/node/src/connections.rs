@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_host::open_file_limit;
+use kvkeep_host::{ParentOnly, open_file_limit};
 use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
 use kvkeep_node::Scheduler;
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
@@ -20,7 +20,6 @@ use tokio::{
 };
 
 use crate::{
-    fork::ParentOnly,
     lane::{self, malformed},
     lane_threads::Spawner,
     session::{Session, SessionName},

@@ -8,12 +8,13 @@ use std::{
     path::Path,
 };
 
+use kvkeep_host::ParentOnly;
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
 use kvkeep_protocol::Extent;
 use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 
-use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, fork::ParentOnly, system::random_id};
+use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -167,9 +168,10 @@ impl DiskFile {
             Ok(kind) if !kind.is_file() => return Err(DiskProblem::NotAFile),
             _ => options,
         };
-        let file = match kvkeep_host::after_predecessor(io::ErrorKind::ResourceBusy, || options.open(path)) {
+        let open = || ParentOnly::open(|| options.open(path));
+        let file = match kvkeep_host::after_predecessor(io::ErrorKind::ResourceBusy, open) {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Err(DiskProblem::DeviceInUse),
-            opened => ParentOnly::new(opened?)?,
+            opened => opened?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
             Ok(Self { file, direct: None })
