@@ -1,4 +1,9 @@
-"""No test passes by not running. One that skips itself fails, and those that need a GPU are left out by name."""
+"""No test passes by not running. One that skips itself fails, and those that need a GPU are left out by name.
+
+A test may be expected to fail only for an open bug, whose number is the reason: `xfail(reason="B27")`.
+"""
+
+import re
 
 import pytest
 
@@ -23,9 +28,9 @@ def pytest_terminal_summary(terminalreporter, config):
 
 
 def _fail_if_skipped(report):
-    if report.skipped:
+    if report.skipped and not re.fullmatch(r"B\d+", getattr(report, "wasxfail", "")):
         report.outcome = "failed"
-        report.longrepr = f"A test may not be skipped, or expected to fail: {report.longrepr}"
+        report.longrepr = f"A test may not be skipped, or expected to fail for no known bug: {report.longrepr}"
         vars(report).pop("wasxfail", None)
     return report
 

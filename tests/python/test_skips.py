@@ -28,6 +28,11 @@ def test_a_skip_fails_the_run(tmp_path, source):
     assert ran.returncode != 0 and "may not be skipped" in ran.stdout
 
 
+def test_a_failure_may_be_expected_for_a_known_bug(tmp_path):
+    ran = run_tests(tmp_path, "@pytest.mark.xfail(reason='B27')\ndef test_it(): assert False")
+    assert ran.returncode == 0 and "1 passed, 1 xfailed" in ran.stdout
+
+
 def test_one_that_needs_a_gpu_is_named_as_not_run(tmp_path):
     source = "@pytest.mark.gpu\ndef test_cuda(): assert False"
     ran = run_tests(tmp_path, source)

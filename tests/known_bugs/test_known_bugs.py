@@ -1,0 +1,68 @@
+"""Runs a script for each open bug in the README's known issues. Each is expected to fail until its bug is fixed.
+
+A script exits 1 if its bug shows, 0 if not, and 2 if it could not set its scene.
+With `--control` it leaves the trigger out. Some need root. `open.txt` lists them.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
+LONGEST_S = 300
+AT_ONCE = max(1, os.cpu_count() // 4)
+CASES = [line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")]
+
+
+class BugShows(Exception):
+    pass
+
+
+def run(case, log):
+    """Gives the script's exit code, or None if it took too long."""
+    _, kind, script, *flags = case.split()
+    python = [ROOT / "scripts/test-engines", "--run"] if kind == "engines" else [sys.executable]
+    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+    with log.open("w") as out:
+        command = [*python, HERE / script, *flags]
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, process_group=0)
+        try:
+            return child.wait(LONGEST_S)
+        except subprocess.TimeoutExpired:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+            return None
+
+
+@pytest.fixture(scope="module")
+def runs(request, tmp_path_factory):
+    """Starts all the selected scripts, several at a time."""
+    selected = [item.callspec.params["case"] for item in request.session.items if item.originalname == "test_bug"]
+    logs = {case: tmp_path_factory.mktemp("bug") / "log" for case in selected}
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        yield {case: (pool.submit(run, case, log), log) for case, log in logs.items()}
+
+
+def expected_to_fail(case):
+    return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows))
+
+
+@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
+def test_bug(case, runs):
+    ended, log = runs[case]
+    code, said = ended.result(), log.read_text(errors="replace").strip().splitlines()[-4:]
+    # A traceback exits 1 too.
+    assert code in (0, 1) and not any(line.startswith('  File "') for line in said), f"no scene: {said}"
+    if code == 1:
+        raise BugShows(said[-1])
+
+
+def test_the_readme_names_each_of_these_bugs():
+    known_issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert [case for case in CASES if f"| {case.split()[0]} |" not in known_issues] == []
