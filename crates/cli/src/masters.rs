@@ -71,6 +71,11 @@ pub fn change(change: Change) -> anyhow::Result<()> {
     let entry = |status: &ClusterStatus| status.masters.iter().find(|master| master.address == *address).cloned();
     let status = if let Change::Add(_) = change {
         if entry(&operator.status()?).is_none() {
+            if let Some(other) = operator.admin.other_cluster_at(address)? {
+                bail!(
+                    "{address} is a master of another cluster, {other}. Nothing was changed: a new master needs an empty folder and --join"
+                );
+            }
             operator.request(AdminRequest::AddMaster(address.clone()))?;
         }
         let votes = |status: &ClusterStatus| {

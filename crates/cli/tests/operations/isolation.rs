@@ -150,6 +150,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         instance: InstanceId::from(1),
         replaces: Some(before.generation),
         disk,
+        cluster: None,
         seen: None,
         path: String::new(),
         problems: Vec::new(),

@@ -29,4 +29,5 @@ mod replay;
 mod replicas;
 mod stalled_disk;
 mod support;
+mod two_clusters;
 mod up;

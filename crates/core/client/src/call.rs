@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use kvkeep_protocol::{
-    Identity, KeyDigest, ObjectId,
+    ClusterId, Identity, KeyDigest, ObjectId,
     data::Refusal,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES},
     objects::{CopyAt, NoRoom},
@@ -116,6 +116,8 @@ impl Default for PutOptions {
 /// Where one object was. It may be held for any time, and never reads as another object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
+    /// Only a client of this cluster can read it.
+    pub cluster: Option<ClusterId>,
     pub key: KeyDigest,
     pub object: ObjectId,
     pub size: u64,
@@ -211,6 +213,10 @@ pub enum Origin {
 pub enum Cause {
     #[error("no primary answered before the deadline")]
     NoPrimary,
+    #[error("the masters' addresses lead to different clusters, which the log names")]
+    Disputed,
+    #[error("it was found in another cluster than the one that is now at the masters' addresses")]
+    OtherCluster,
     #[error("no disk for it was open, or had room, before the deadline")]
     NotReady,
     #[error("it is held only on disks that are offline")]

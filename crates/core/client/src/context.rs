@@ -1,7 +1,7 @@
 //! What every kind of call has in common.
 
 use kvkeep_protocol::{
-    Address, NamespaceId, ObjectId, RequestId, Time,
+    Address, ClusterId, NamespaceId, ObjectId, RequestId, Time,
     data::{Backlog, DataRequest, TransferId},
     objects::Reply,
 };
@@ -14,6 +14,8 @@ use crate::{
 /// The parts of the machine that calls share.
 pub(crate) struct Context {
     pub now: Time,
+    /// The last that a master has named.
+    pub cluster: Option<ClusterId>,
     pub masters: Masters,
     pub transfers: Transfers,
     pub peers: Peers,

@@ -174,7 +174,7 @@ impl Load {
                 return Ok(());
             }
             Some(_) => slot.relist(copies),
-            None => slot.location = Some(Location { key: slot.key, object, size, copies }),
+            None => slot.location = Some(Location { cluster: cx.cluster, key: slot.key, object, size, copies }),
         }
         if self.goal == Goal::Prefetch {
             slot.capacity = size;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ConnectionId, NamespaceId, Time,
+    Address, ClusterId, ConnectionId, NamespaceId, Time,
     control::FromMaster,
     data::{Backlog, HolderNews, MAX_PEERS, Refusal, TransferId},
     limits::BULK_BYTES,
@@ -40,17 +40,20 @@ impl Default for Settings {
 
 /// One client. After any input, carry out [`Machine::take_effects`], and call [`Machine::tick`] at [`Machine::wake_at`].
 ///
-/// The driver keeps a connection to every master, those that announcements name included.
+/// The driver keeps a connection to every master of one cluster, as a [`Binding`](kvkeep_protocol::binding::Binding) directs.
 pub struct Machine {
     cx: Context,
     calls: BTreeMap<CallId, Active>,
     timers: BTreeSet<(Time, CallId)>,
     last_call: u64,
     refusal: Option<CallError>,
+    is_disputed: bool,
 }
 
 struct Active {
     task: Box<dyn Task>,
+    /// Whose answers or locations it holds.
+    cluster: Option<ClusterId>,
     deadline: Time,
     timer: Time,
 }
@@ -66,6 +69,7 @@ impl Machine {
             matches: Default::default(),
             tally: Default::default(),
             now: Time::default(),
+            cluster: None,
             masters: Masters::new(salt),
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
@@ -73,7 +77,7 @@ impl Machine {
             has_local_cache: false,
             random,
         };
-        Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None }
+        Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None, is_disputed: false }
     }
 
     /// Names the disk that this client lends, which then takes its puts.
@@ -100,6 +104,13 @@ impl Machine {
         let mut salt = [0; 8];
         self.cx.random.fill(&mut salt);
         let terms = Terms { id, began: now, deadline: now + timeout, salt: u64::from_le_bytes(salt) };
+        let locations = match &call {
+            Call::ReadPrefix { locations, .. } => &locations[..],
+            Call::Read { location, .. } => std::slice::from_ref(location),
+            _ => &[],
+        };
+        let clusters = locations.iter().filter_map(|location| location.cluster);
+        let cluster = clusters.max_by_key(|&cluster| Some(cluster) != self.cx.cluster);
         let task: Box<dyn Task> = match call {
             Call::Exists { keys, prefix } => Box::new(Load::new(terms, Goal::Existence, prefix, keys, &[])),
             Call::Identify { keys, prefix } => Box::new(Load::new(terms, Goal::Identity, prefix, keys, &[])),
@@ -117,7 +128,8 @@ impl Machine {
             }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };
-        self.calls.insert(id, Active { task, deadline: terms.deadline, timer: terms.deadline });
+        self.calls.insert(id, Active { task, cluster, deadline: terms.deadline, timer: terms.deadline });
+        self.end_if_foreign(id);
         self.advance(id);
         Ok(id)
     }
@@ -135,7 +147,25 @@ impl Machine {
         self.report();
     }
 
-    /// A master turned the client away. Until one lets it in, every call fails with this error.
+    /// The cluster that its masters have last named.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cx.cluster
+    }
+
+    /// While the masters' addresses don't settle on a cluster, that is why a call runs out of time.
+    pub fn set_disputed(&mut self, is_disputed: bool) {
+        self.is_disputed = is_disputed;
+    }
+
+    /// The nodes of a cluster that has been replaced may still serve what it held.
+    fn end_if_foreign(&mut self, call: CallId) {
+        let its_own = self.calls.get(&call).and_then(|active| active.cluster);
+        if its_own.zip(self.cx.cluster).is_some_and(|(its_own, ours)| its_own != ours) {
+            self.give_up(call, Some(Cause::OtherCluster), None);
+        }
+    }
+
+    /// No master has let the client in. Until one lets it in, every call fails with this error.
     pub fn turned_away(&mut self, now: Time, error: CallError) {
         self.cx.now = now;
         if !self.cx.masters.is_connected() {
@@ -151,11 +181,16 @@ impl Machine {
         self.refusal = None;
         match message {
             FromMaster::Announce(announce) => {
+                if announce.cluster.is_some() && announce.cluster != self.cx.cluster {
+                    self.cx.cluster = announce.cluster;
+                    Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end_if_foreign(call));
+                }
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
             FromMaster::Reply(sending, reply) => {
                 let Some(answered) = self.cx.masters.replied(now, connection, sending, reply) else { return };
                 let Some(active) = self.calls.get_mut(&answered.call) else { return };
+                active.cluster = self.cx.cluster;
                 let handled = match answered.reply {
                     Reply::Invalid(why) => Err(CallError::Refused(why)),
                     reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
@@ -287,7 +322,7 @@ impl Machine {
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {
             match self.calls[&call].deadline <= now {
-                true => self.give_up(call, None, None),
+                true => self.give_up(call, self.is_disputed.then_some(Cause::Disputed), None),
                 false => self.advance(call),
             }
         }

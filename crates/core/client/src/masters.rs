@@ -144,7 +144,7 @@ impl Masters {
     /// It is starting, or has not heard that it was replaced, and so is probably frozen or cut off.
     fn is_behind(&self, link: ConnectionId) -> bool {
         let mut its_word = self.finder.masters().filter(|&(it, _)| it == link);
-        !self.is_primary(link) && its_word.any(|(_, announce)| announce.is_starting || announce.leads.is_some())
+        !self.is_primary(link) && its_word.any(|(_, announce)| announce.abstains || announce.leads.is_some())
     }
 
     fn is_primary(&self, link: ConnectionId) -> bool {

@@ -89,7 +89,9 @@ impl<E> Inbox<E> {
         let is_full = self.behind.work > MAX_WORK;
         let priority = match message {
             ToMaster::Node(..) => Some(Priority::Urgent),
-            ToMaster::Admin(..) | ToMaster::Request(_, Request::Commit(_) | Request::Remove { .. }) => {
+            ToMaster::Admin(..)
+            | ToMaster::AdminOf(..)
+            | ToMaster::Request(_, Request::Commit(_) | Request::Remove { .. }) => {
                 Some(Priority::AheadOfPuts(work(message)))
             }
             ToMaster::Request(_, Request::Reserve(_)) if is_full => None,
@@ -132,7 +134,7 @@ pub fn work(message: &ToMaster) -> u32 {
         ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.0.len() / 256,
         ToMaster::Node(..) | ToMaster::Relay(_) => 0,
         // A status lists every namespace.
-        ToMaster::Admin(..) => 2 * TURN_WORK as usize,
+        ToMaster::Admin(..) | ToMaster::AdminOf(..) => 2 * TURN_WORK as usize,
     };
     keys.clamp(1, MAX_MESSAGE_WORK as usize) as u32
 }

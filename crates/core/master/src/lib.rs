@@ -70,6 +70,8 @@ pub struct Master {
     unannounced: Vec<ConnectionId>,
     /// Whether this master has sent its clients to the standbys.
     is_crowded: bool,
+    /// When it could last answer lookups, and reach a primary.
+    could_serve_at: Time,
     /// Whether what [`Announce`] says may have changed.
     news: bool,
     /// On a primary, the latest purge that the connections have been told of.
@@ -113,11 +115,13 @@ impl Master {
                 sender,
                 masters,
                 ticket: None,
-                is_starting: true,
+                voters: Vec::new(),
+                abstains: true,
             },
             forced_at_start: consensus.forced_recoveries(),
             unannounced: Vec::new(),
             is_crowded: false,
+            could_serve_at: now,
             news: true,
             notified_purge: None,
             lookups: Lookups::new(catalog),
@@ -280,7 +284,7 @@ impl Master {
         self.brief_standbys(now, false);
         self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
         if mem::take(&mut self.news) {
-            self.announce();
+            self.announce(now);
             self.notify_all_of_purges();
         }
         Ok(self.out.effects.drain(..))

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use kvkeep_catalog::Command;
 use kvkeep_consensus::Refused;
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Principal, RequestId, TenantId, Time,
+    ClusterId, ConnectionId, Epoch, Principal, RequestId, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     control::ToMaster,
     limits::MAX_BATCH,
@@ -71,6 +71,9 @@ impl Master {
             // A driver of several masters passes these on by itself.
             (ToMaster::Relay(_), _) => {}
             (ToMaster::Node(_, NodeMessage::WallClock(unix_ms)), _) => self.heard_node_clock(now, connection, unix_ms),
+            (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
+                self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
+            }
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
@@ -78,12 +81,22 @@ impl Master {
             (ToMaster::Node(namespace, _), _) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::NotAllowed));
             }
-            (ToMaster::Admin(request, body), Principal::Operator) => self.admin(now, connection, request, body),
-            (ToMaster::Admin(request, _), _) => {
+            (ToMaster::AdminOf(cluster, request, _), _) if self.is_other_cluster(Some(cluster)) => {
+                let refusal = AdminReply::Refused(format!("this master is not of cluster {cluster}"));
+                self.out.answer(Caller { connection, request }, refusal);
+            }
+            (ToMaster::Admin(request, body) | ToMaster::AdminOf(_, request, body), Principal::Operator) => {
+                self.admin(now, connection, request, body)
+            }
+            (ToMaster::Admin(request, _) | ToMaster::AdminOf(_, request, _), _) => {
                 let refusal = AdminReply::Refused("this needs an operator's credential".into());
                 self.out.answer(Caller { connection, request }, refusal);
             }
         }
+    }
+
+    fn is_other_cluster(&self, named: Option<ClusterId>) -> bool {
+        named.zip(self.consensus.cluster()).is_some_and(|(theirs, ours)| theirs != ours)
     }
 
     fn request(&mut self, now: Time, caller: Caller, tenant: TenantId, request: Request) {

@@ -1,8 +1,10 @@
 //! Promotion and stepping down. A master leads only from when its own `Promote` is applied, and tells every connection.
 
+use std::time::Duration;
+
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Principal, Time,
+    ConnectionId, Epoch, Principal, Time, admin,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
@@ -11,6 +13,8 @@ use crate::{Master, context::Context, lookups::Source, primary::Primary};
 
 /// Thousands at once, and the requests that they bring, would hold up the fences that end a promotion's quarantine.
 const ANNOUNCED_PER_TICK: usize = 128;
+/// Longer than an election or a change of voters takes, since each change of mind is a message to every client.
+const ABSTAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) enum Role {
     Standby,
@@ -78,16 +82,22 @@ impl Master {
         self.news = true;
     }
 
-    pub(crate) fn announce(&mut self) {
+    pub(crate) fn announce(&mut self, now: Time) {
         let status = self.consensus.status();
+        let hears_primary = status.masters.iter().any(|master| master.role == admin::Role::Primary);
+        let can_serve = self.lookups.can_answer() && hears_primary;
+        if can_serve {
+            self.could_serve_at = now;
+        }
         let is_primary = matches!(self.role, Role::Primary(_));
         let announce = Announce {
             cluster: status.cluster,
             leads: is_primary.then(|| self.catalog().epoch()),
             sender: self.config.consensus.me.clone(),
+            voters: status.masters.iter().filter(|master| master.voter).map(|master| master.address.clone()).collect(),
             masters: status.masters.into_iter().map(|master| master.address).collect(),
             ticket: None,
-            is_starting: self.announced.is_starting && !self.lookups.can_answer(),
+            abstains: !can_serve && (self.announced.abstains || now - self.could_serve_at >= ABSTAIN_AFTER),
         };
         // It stays so, since each change is a message to every client.
         let is_crowded = is_primary && (self.is_crowded || self.connections.len() > self.config.direct_connections);

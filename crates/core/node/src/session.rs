@@ -30,6 +30,7 @@ pub(crate) struct Session {
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
     settled: bool,
     owes_fenced: bool,
+    is_displaced: bool,
     next_heartbeat: Time,
     next_afresh: Time,
     wall_clock: Option<(Duration, Time)>,
@@ -47,6 +48,7 @@ impl Session {
             replaces,
             settled: false,
             owes_fenced: false,
+            is_displaced: false,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             wall_clock: None,
@@ -122,25 +124,35 @@ impl Node {
         self.send(NodeMessage::Copied { tenant: order.tenant, key: identity.key, copy, durable });
     }
 
-    /// Notes that a master belongs to another cluster. A disk that has been mounted here goes on waiting for its own.
-    pub fn met_foreign_cluster(&mut self, theirs: ClusterId) {
-        let Some(ours) = self.cluster().filter(|ours| *ours != theirs) else { return };
-        if self.fence.is_none() {
-            self.stop(Stopped::Foreign { ours, theirs });
-        } else {
-            tracing::error!(namespace = %self.namespace(), %ours, %theirs, "ignoring a master of another cluster");
-        }
+    /// Whether another cluster has taken the place of the one that this disk is mounted in, and still waits for.
+    pub fn is_displaced(&self) -> bool {
+        self.session.is_displaced
     }
 
+    /// The driver passes on only the cluster that the masters' addresses have settled on. Even so, only its primary's
+    /// word counts against a disk.
     fn on_announce(&mut self, now: Time, connection: ConnectionId, announce: Announce) {
         match (self.cluster(), announce.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
-                self.met_foreign_cluster(theirs);
+                if announce.leads.is_some() {
+                    self.met_foreign_primary(ours, theirs);
+                }
                 self.session.finder.closed(connection);
             }
-            _ => self.session.finder.announced(connection, announce),
+            _ => {
+                self.session.is_displaced &= announce.cluster.is_none();
+                self.session.finder.announced(connection, announce);
+            }
         }
         self.follow_primary(now);
+    }
+
+    fn met_foreign_primary(&mut self, ours: ClusterId, theirs: ClusterId) {
+        if self.fence.is_none() {
+            self.stop(Stopped::Foreign { ours, theirs });
+        } else if !std::mem::replace(&mut self.session.is_displaced, true) {
+            tracing::error!(namespace = %self.namespace(), %ours, %theirs, "the masters are now another cluster's, so this disk waits for its own");
+        }
     }
 
     fn follow_primary(&mut self, now: Time) {
@@ -167,6 +179,7 @@ impl Node {
             instance,
             replaces,
             disk,
+            cluster: self.cluster(),
             seen,
             path,
             problems,
@@ -239,9 +252,8 @@ impl Node {
     fn on_fence(&mut self, connection: ConnectionId, mark: Mark, mount: MountGeneration, key: GrantKey) {
         let announced = self.session.finder.masters().find(|(from, _)| *from == connection);
         let Some(cluster) = announced.and_then(|(_, announce)| announce.cluster) else { return };
-        if self.cluster().is_some_and(|ours| ours != cluster) {
-            return self.met_foreign_cluster(cluster);
-        }
+        // A new disk has listened to any cluster until now.
+        self.session.finder.keep_only(cluster);
         if self.superblock.mark.is_some_and(|seen| mark.epoch < seen.epoch) {
             probe::reached("node: refused a deposed primary's fence");
             return;
@@ -295,6 +307,9 @@ impl Node {
             }
             // It was sent before our own mount, or by a deposed primary.
             (MountRefusal::Held { .. }, Some(_)) => probe::reached("node: a stale refusal"),
+            (MountRefusal::OtherCluster, _) => {
+                self.session.primary.into_iter().for_each(|(connection, _)| self.on_closed(now, connection));
+            }
             (MountRefusal::HistoryLost, _) => {
                 probe::reached("node: the masters lost history");
                 tracing::error!(namespace = %self.namespace(), "{refusal}");

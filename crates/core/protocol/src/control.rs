@@ -18,6 +18,8 @@ pub enum ToMaster {
     Admin(RequestId, AdminRequest),
     /// To a standby, for the primary. The reply may come from either.
     Relay(Relay),
+    /// As `Admin`, from an operator who knows its cluster. A master of another refuses it.
+    AdminOf(ClusterId, RequestId, AdminRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,10 +44,12 @@ pub struct Announce {
     /// The sender's advertised address, which may differ from the one that was dialled.
     pub sender: Address,
     pub masters: Vec<Address>,
+    /// Those of them that vote.
+    pub voters: Vec<Address>,
     /// Given by a primary with so many clients that they should use the standbys. It is this connection's id there.
     pub ticket: Option<ConnectionId>,
-    /// The sender has yet to catch up since it started, and would only hold lookups.
-    pub is_starting: bool,
+    /// The sender would only hold lookups: it has yet to catch up, has no vote, or is cut off from the other masters.
+    pub abstains: bool,
 }
 
 /// Follows announcements to tell which connection leads to the primary.
@@ -64,6 +68,11 @@ impl PrimaryFinder {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         self.heard.retain(|(heard, _)| *heard != connection);
+    }
+
+    /// Forgets the masters of every other cluster.
+    pub fn keep_only(&mut self, cluster: ClusterId) {
+        self.heard.retain(|(_, announce)| announce.cluster.is_none_or(|theirs| theirs == cluster));
     }
 
     /// The connection that claims the highest epoch.

@@ -1,6 +1,7 @@
 //! The names, messages and checksums that every part of kvkeep shares.
 
 pub mod admin;
+pub mod binding;
 mod checksum;
 pub mod control;
 pub mod data;

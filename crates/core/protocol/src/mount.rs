@@ -13,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Epoch, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest, MountGeneration,
-    ObjectId, TenantId,
+    Address, ClusterId, Epoch, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest,
+    MountGeneration, ObjectId, TenantId,
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
@@ -133,6 +133,8 @@ pub struct Mount {
     pub instance: InstanceId,
     pub replaces: Option<MountGeneration>,
     pub disk: Disk,
+    /// The cluster that the disk belongs to, unless it is new. To any other, its mark means nothing.
+    pub cluster: Option<ClusterId>,
     /// The latest mark that the node has seen.
     pub seen: Option<Mark>,
     /// The disk file's absolute path, which marks its mount point. It proves nothing, and serves only the status.
@@ -186,6 +188,9 @@ pub enum MountRefusal {
     /// Stop for good.
     #[error("it is a copy of a disk that another process is serving; delete it, or stop that process first")]
     InUse,
+    /// Look for another master.
+    #[error("this disk belongs to another cluster")]
+    OtherCluster,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

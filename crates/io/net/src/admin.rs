@@ -1,19 +1,18 @@
 //! An operator's blocking client. A request that changes something is never sent twice unless it was refused.
 
 use std::{
-    collections::BTreeMap,
     sync::mpsc::{self, Receiver},
     time::{Duration, Instant},
 };
 
 use kvkeep_protocol::{
-    Address, ConnectionId, RequestId,
+    Address, ClusterId, ConnectionId, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
     control::{FromMaster, PrimaryFinder, ToMaster},
     frame,
 };
 
-use crate::{Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, SecurityArgs};
+use crate::{Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, SecurityArgs, handshake::Target};
 
 /// Pages of a dump that may wait in memory.
 const QUEUED_EVENTS: usize = 64;
@@ -25,6 +24,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum AdminError {
     #[error("{0}: {1}")]
     Rejected(Address, Rejection),
+    #[error("the masters' addresses lead to different clusters, and none has most of them: {0}")]
+    Disputed(String),
     #[error("no master can be reached")]
     Unreachable,
     #[error("there is no primary")]
@@ -56,8 +57,10 @@ pub struct Admin {
     events: Receiver<LinkEvent>,
     links: MasterLinks,
     finder: PrimaryFinder,
-    seeds: Vec<Address>,
-    rejections: BTreeMap<Address, Rejection>,
+    endpoint: Endpoint,
+    cluster: Option<ClusterId>,
+    dispute: Option<String>,
+    rejection: Option<(Address, Rejection)>,
     last_request: u64,
 }
 
@@ -66,9 +69,18 @@ impl Admin {
     pub fn connect(security: &Security, masters: &[Address]) -> Result<Self, Error> {
         let (sender, events) = mpsc::sync_channel(QUEUED_EVENTS);
         let endpoint = Endpoint::new(security, Role::Operator)?;
-        let links = MasterLinks::start(endpoint, masters, move |_, event| drop(sender.send(event)))?;
-        let (finder, rejections) = Default::default();
-        Ok(Self { events, links, finder, seeds: masters.to_vec(), rejections, last_request: 0 })
+        let links = MasterLinks::start(endpoint.clone(), masters, move |_, event| drop(sender.send(event)))?;
+        let (finder, cluster, dispute, rejection) = Default::default();
+        Ok(Self { events, links, finder, endpoint, cluster, dispute, rejection, last_request: 0 })
+    }
+
+    /// The cluster of the master at this address, if it answers and that is not the one that has been asked so far.
+    pub fn other_cluster_at(&self, master: &Address) -> Result<Option<ClusterId>, Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        match runtime.block_on(self.endpoint.in_cluster(self.cluster).dial(master, Target::Master)) {
+            Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Ok(Some(listener)),
+            _ => Ok(None),
+        }
     }
 
     /// The primary's view. If there is none within `timeout`, another master's, with `primary` set to `None`.
@@ -77,7 +89,9 @@ impl Admin {
         loop {
             match self.request(AdminRequest::Status, deadline.saturating_duration_since(Instant::now())) {
                 Ok(AdminReply::Status(status)) if status.primary.is_some() => return Ok(*status),
-                Err(error @ (AdminError::Rejected(..) | AdminError::Refused(_))) => return Err(error),
+                Err(error @ (AdminError::Rejected(..) | AdminError::Disputed(_) | AdminError::Refused(_))) => {
+                    return Err(error);
+                }
                 _ if Instant::now() >= deadline => break,
                 _ => self.pause(deadline),
             }
@@ -142,8 +156,8 @@ impl Admin {
             if let Some(connection) = choose(&self.finder) {
                 return Ok(connection);
             }
-            let alone = self.finder.masters().next().is_none();
-            let hopeless = alone && self.seeds.iter().all(|seed| self.rejections.contains_key(seed));
+            let alone = self.finder.masters().next().is_none() || self.dispute.is_some();
+            let hopeless = self.rejection.is_some() || self.dispute.is_some();
             if hopeless || self.next(deadline).is_none() {
                 return Err(if alone { self.why_unreachable() } else { AdminError::NoPrimary });
             }
@@ -159,7 +173,11 @@ impl Admin {
     ) -> Result<AdminReply, AdminError> {
         self.last_request += 1;
         let id = RequestId(self.last_request);
-        if !self.links.send(connection, &ToMaster::Admin(id, request.clone())) {
+        let message = match self.cluster {
+            Some(cluster) => ToMaster::AdminOf(cluster, id, request.clone()),
+            None => ToMaster::Admin(id, request.clone()),
+        };
+        if !self.links.send(connection, &message) {
             return Err(AdminError::NoPrimary);
         }
         let mut deadline = Instant::now() + timeout;
@@ -198,18 +216,23 @@ impl Admin {
         let event = self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?;
         match &event {
             LinkEvent::Message(connection, FromMaster::Announce(announce)) => {
-                self.rejections.clear();
+                self.cluster = announce.cluster.or(self.cluster);
                 self.finder.announced(*connection, announce.clone());
             }
             LinkEvent::Down(connection) => self.finder.closed(*connection),
-            LinkEvent::Rejected(address, why) => drop(self.rejections.insert(address.clone(), why.clone())),
+            LinkEvent::Up(_) => self.rejection = None,
+            LinkEvent::Rejected(address, why) => self.rejection = Some((address.clone(), why.clone())),
+            LinkEvent::Disputed(dispute) => self.dispute.clone_from(dispute),
             _ => {}
         }
         Some(event)
     }
 
     fn why_unreachable(&self) -> AdminError {
-        let first = self.rejections.first_key_value();
-        first.map_or(AdminError::Unreachable, |(address, why)| AdminError::Rejected(address.clone(), why.clone()))
+        match (self.dispute.clone(), self.rejection.clone()) {
+            (Some(dispute), _) => AdminError::Disputed(dispute),
+            (None, Some((address, why))) => AdminError::Rejected(address, why),
+            (None, None) => AdminError::Unreachable,
+        }
     }
 }

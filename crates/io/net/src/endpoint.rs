@@ -96,6 +96,11 @@ impl Endpoint {
         self.cluster.get_or_init(|| cluster);
     }
 
+    /// The same holder, with a cluster id that it does not share with this one.
+    pub fn in_cluster(&self, cluster: Option<ClusterId>) -> Self {
+        Self { cluster: Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from)), ..self.clone() }
+    }
+
     /// A blocking listener on `host:port`. Refused off loopback without credentials.
     pub fn bind(&self, address: &str) -> Result<TcpListener, Error> {
         let failed = |problem: io::Error| match problem.kind() {

@@ -117,7 +117,9 @@ impl Node {
 
     /// Whether no disk can take a put, and waiting for a mount will not change that.
     pub fn has_failed(&self) -> bool {
-        self.disks().iter().all(|disk| matches!(disk.state, DiskState::Failing | DiskState::Stopped(_)))
+        self.disks()
+            .iter()
+            .all(|disk| matches!(disk.state, DiskState::Failing | DiskState::Displaced | DiskState::Stopped(_)))
     }
 
     /// Never waits for a disk.
@@ -194,7 +196,7 @@ fn unusable(host: &str, error: &Error) -> Problem {
     Problem::new("disk_unusable", subject, format!("The node on {host} {error}."))
 }
 
-/// The cluster that the masters belong to, if one of them says so soon.
+/// The cluster that the masters belong to, if that is settled soon.
 fn masters_cluster(config: &Config) -> Option<ClusterId> {
     let (sender, announced) = mpsc::channel();
     let sink = move |_: &LinkSender, event| {

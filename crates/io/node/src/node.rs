@@ -1,6 +1,7 @@
 //! A running node, and the threads that it always has: master links, heartbeats, lanes, and a flusher for each disk.
 
 use std::{
+    collections::BTreeSet,
     mem,
     net::TcpListener,
     process,
@@ -9,8 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Rejection};
-use kvkeep_protocol::{control::FromMaster, limits::HEARTBEAT};
+use kvkeep_net::{LinkEvent, LinkSender, MasterLinks};
+use kvkeep_protocol::{ClusterId, control::FromMaster, limits::HEARTBEAT};
 use metrics::gauge;
 
 use crate::{
@@ -38,11 +39,13 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn start(
-        config: Config,
+        mut config: Config,
         listener: TcpListener,
         volumes: Vec<Arc<Volume>>,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
+        // A lender's disk keeps to its cluster, even if its client follows a new one.
+        config.endpoint = config.endpoint.in_cluster(config.endpoint.cluster());
         let shared = Arc::new(Shared::new(&config, volumes)?);
         let connections = Arc::new(Connections::new(shared.clone()));
         // With no disk it only serves a local cache, which the masters know nothing of.
@@ -56,9 +59,11 @@ impl Server {
         tokio::spawn(copier::keep_copying(shared.clone(), copy_orders, spawner.clone()));
         drop(inside);
 
-        let for_links = shared.clone();
+        let (for_links, for_binding) = (shared.clone(), shared.clone());
+        let own = move || own_clusters(&for_binding);
         let sink = move |links: &LinkSender, event| on_link_event(&for_links, links, event);
-        let links = has_disks.then(|| MasterLinks::start(config.endpoint, &config.masters, sink)).transpose()?;
+        let links =
+            has_disks.then(|| MasterLinks::start_for_disks(config.endpoint, &config.masters, own, sink)).transpose()?;
         let heartbeat = spawn("kvkeep-beat", &connections, keep_beating)?;
         // From here on, a failure stops what has been started.
         let running = Some((shared, links, heartbeat, threads));
@@ -96,6 +101,11 @@ impl Drop for Server {
     }
 }
 
+fn own_clusters(shared: &Shared) -> BTreeSet<ClusterId> {
+    let in_use = |volume: &Arc<Volume>| volume.step(|node, _| node.cluster().filter(|_| node.stopped().is_none()));
+    shared.volumes.iter().filter_map(in_use).collect()
+}
+
 fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
     match event {
         LinkEvent::Up(_) => {
@@ -122,10 +132,8 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
         LinkEvent::Down(connection) => {
             shared.volumes.iter().for_each(|volume| volume.step(|node, now| node.on_closed(now, connection)));
         }
-        LinkEvent::Rejected(_, Rejection::Cluster { listener, .. }) => {
-            shared.volumes.iter().for_each(|volume| volume.step(|node, _| node.met_foreign_cluster(listener)));
-        }
-        LinkEvent::Rejected(master, rejection) => tracing::error!(%master, "can't join a master: {rejection}"),
+        // The links have logged these.
+        LinkEvent::Rejected(..) | LinkEvent::Disputed(_) => {}
     }
 }
 

@@ -277,8 +277,16 @@ impl Disk {
         let host = format!("ballast-{}.invalid", number % HOSTS);
         let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
         let (instance, path) = (rand::random::<u128>().into(), number.to_string());
-        let mount =
-            Mount { instance, replaces: None, disk, seen: None, path, problems: Vec::new(), version: String::new() };
+        let mount = Mount {
+            instance,
+            replaces: None,
+            disk,
+            cluster: None,
+            seen: None,
+            path,
+            problems: Vec::new(),
+            version: String::new(),
+        };
         Ok(Self { id: rand::random::<u128>().into(), mount, copies: BTreeSet::new() })
     }
 

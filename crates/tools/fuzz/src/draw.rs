@@ -101,6 +101,7 @@ impl Draw {
             instance: self.id(3),
             replaces,
             disk,
+            cluster: None,
             seen,
             path: self.of(&["", "/disk"]).into(),
             problems,

@@ -215,6 +215,7 @@ impl Bench {
                 instance: id.into(),
                 replaces: None,
                 disk,
+                cluster: None,
                 seen: None,
                 path: "disk".into(),
                 problems: Vec::new(),

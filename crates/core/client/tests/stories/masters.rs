@@ -37,7 +37,8 @@ fn announcement(master: u64, crowded: bool) -> Announce {
         sender: address(master),
         masters: (0..3).map(address).collect(),
         ticket: (crowded && master == 0).then_some(ConnectionId(77)),
-        is_starting: false,
+        voters: Vec::new(),
+        abstains: false,
     }
 }
 
@@ -105,11 +106,11 @@ fn a_master_that_is_starting_is_not_asked_until_it_has_caught_up() {
     exists(&mut stage);
     let home = asked(&stage)[0];
     stage.answer(miss());
-    for is_starting in [true, false] {
-        let announce = Announce { is_starting, ..announcement(home, true) };
+    for abstains in [true, false] {
+        let announce = Announce { abstains, ..announcement(home, true) };
         stage.machine.received(stage.now, ConnectionId(home), FromMaster::Announce(announce));
         exists(&mut stage);
-        assert_eq!(asked(&stage) != [home], is_starting);
+        assert_eq!(asked(&stage) != [home], abstains);
         stage.answer(miss());
     }
 }

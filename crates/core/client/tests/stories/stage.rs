@@ -117,7 +117,8 @@ impl Stage {
             sender,
             masters: Vec::new(),
             ticket: None,
-            is_starting: false,
+            voters: Vec::new(),
+            abstains: false,
         };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));
         self.collect();

@@ -247,7 +247,7 @@ fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {
     known.is_some_and(|number| catalog.namespace(number).mounted.owner != request.owner)
 }
 
-fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
+pub(super) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
     let (Mount { disk, seen, path, problems, .. }, epoch) = (&request.mount, catalog.epoch());
     if is_anothers(catalog, request) {
         return Err(MountRefusal::NotAllowed);

@@ -13,7 +13,10 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use super::{ROUND, mounts::MountRequest};
+use super::{
+    ROUND,
+    mounts::{self, MountRequest},
+};
 use crate::context::Context;
 
 pub(super) struct RollCall {
@@ -37,6 +40,10 @@ impl RollCall {
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
     pub fn shown(&mut self, cx: &mut Context, request: &MountRequest) {
+        // A mount that will be refused is no witness, for or against.
+        if mounts::check(cx.catalog, request).is_err() {
+            return;
+        }
         let &MountRequest { owner, namespace, .. } = request;
         if request.has_seen_lost_history(cx.catalog) {
             // A tenant that the log does not know has no record to bring back.

@@ -156,6 +156,7 @@ impl Stage {
             instance: InstanceId::default(),
             replaces: None,
             disk,
+            cluster: None,
             seen: None,
             path: "disk".into(),
             problems: Vec::new(),

@@ -118,3 +118,34 @@ fn a_disk_that_sends_heartbeats_but_no_mark_is_not_silent() {
     stage.pass_ms(1000);
     assert_eq!(stage.hits(0..1), 1);
 }
+
+#[test]
+fn a_mount_that_is_refused_proves_no_lost_history() {
+    const OTHER: ConnectionId = ConnectionId(3);
+    let mut stage = Stage::with_nodes(1);
+    stage.master.connected(OTHER, Principal::Node);
+    stage.put(0);
+    let ahead = |epoch| Some(Mark { epoch: Epoch(epoch), position: 9, nonce: 9 });
+    let sound = Mount { seen: ahead(9), ..stage.node(0).mount.clone() };
+    for mount in [
+        Mount { cluster: Some(1.into()), ..sound.clone() },
+        Mount { version: "x".repeat(1000), ..sound.clone() },
+        Mount { seen: ahead(1 << 20), ..sound.clone() },
+    ] {
+        stage.send(OTHER, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
+        assert_eq!(stage.hits(0..1), 1);
+    }
+    stage.send(OTHER, ToMaster::Node(7.into(), NodeMessage::Mount(sound)));
+    assert_eq!(stage.hits(0..1), 0);
+}
+
+#[test]
+fn an_operator_of_another_cluster_changes_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    for (cluster, hits) in [(1.into(), 1), (stage.master.announced().cluster.unwrap(), 0)] {
+        stage.send(OPERATOR, ToMaster::AdminOf(cluster, RequestId(0), AdminRequest::Purge(tenant())));
+        stage.pass_ms(100);
+        assert_eq!(stage.hits(0..1), hits);
+    }
+}

@@ -97,15 +97,20 @@ impl Rig {
     }
 
     pub fn announce_cluster(&mut self, cluster: ClusterId) {
+        self.hear(self.connection().0, cluster, Some(self.epoch));
+    }
+
+    pub fn hear(&mut self, connection: u64, cluster: ClusterId, leads: Option<Epoch>) {
         let announce = Announce {
             cluster: Some(cluster),
-            leads: Some(self.epoch),
+            leads,
             sender: "m:1".into(),
             masters: vec![],
             ticket: None,
-            is_starting: false,
+            voters: Vec::new(),
+            abstains: false,
         };
-        self.node.on_master(self.now, self.connection(), FromMaster::Announce(announce));
+        self.node.on_master(self.now, ConnectionId(connection), FromMaster::Announce(announce));
     }
 
     pub fn mark(&self) -> Mark {

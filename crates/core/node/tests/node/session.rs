@@ -175,3 +175,24 @@ fn an_index_full_of_unreleased_copies_asks_to_report_again() {
     rig.order(NodeOrder::Release(Generations(unknown)));
     rig.put(900, 1);
 }
+
+#[test]
+fn only_another_clusters_primary_stops_a_disk() {
+    let mut rig = Rig::unmounted(Rig::open(1 << 20).disk);
+    rig.hear(90, 1.into(), None);
+    rig.announce();
+    assert_eq!((rig.node.stopped(), only_mount(&mut rig).cluster), (None, Some(CLUSTER)));
+}
+
+#[test]
+fn a_new_disk_that_has_joined_a_cluster_shows_its_mark_to_no_other() {
+    let mut rig = Rig::unmounted(formatted(1 << 20));
+    rig.hear(90, 1.into(), Some(Epoch(0)));
+    rig.node.take_effects();
+    rig.announce();
+    rig.fence();
+    rig.flush();
+    rig.sent();
+    rig.node.on_closed(rig.now, rig.connection());
+    assert!(rig.node.take_effects().is_empty());
+}

@@ -39,12 +39,13 @@ impl Master {
     fn announce(&self, link: &Link, epoch: u32, masters: &[&Master]) {
         let masters = masters.iter().map(|master| master.address.clone()).collect();
         let announce = Announce {
-            cluster: None,
+            cluster: Some(1.into()),
             leads: Some(Epoch(epoch)),
             sender: self.address.clone(),
             masters,
             ticket: None,
-            is_starting: false,
+            voters: Vec::new(),
+            abstains: false,
         };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
     }

@@ -108,7 +108,8 @@ impl Rig {
             sender: address,
             masters: vec![],
             ticket: None,
-            is_starting: false,
+            voters: Vec::new(),
+            abstains: false,
         };
         orders.send(&FromMaster::Announce(announce));
 

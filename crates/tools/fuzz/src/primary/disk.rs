@@ -30,6 +30,7 @@ impl Disk {
             instance,
             replaces: None,
             disk,
+            cluster: None,
             seen: None,
             path: "/disk".into(),
             problems: Vec::new(),

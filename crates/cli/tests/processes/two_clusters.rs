@@ -1,0 +1,118 @@
+//! An address or a folder of one cluster turns up in another.
+
+use kvkeep::{Cause, Client, Config, Disk};
+use kvkeep_protocol::Address;
+
+use crate::support::*;
+
+/// Two clusters with other bytes under the same keys. Theirs has the higher epoch.
+fn pair() -> Result<(Rig, Rig, Objects)> {
+    let (ours, mut theirs) = (Rig::new(1)?, Rig::with(Spec { masters: 1, ..spec(1) })?);
+    let objects = ours.put("shared", 20, &[KB])?;
+    objects.version(7).put(&theirs.client)?;
+    let epoch = ours.wait_for("a primary", |_| true)?.epoch;
+    while theirs.wait_for("a primary", |_| true)?.epoch.0 <= epoch.0 + 1 {
+        theirs.masters[0].restart()?;
+    }
+    theirs.wait_ready()?;
+    Ok((ours, theirs, objects))
+}
+
+fn flag(addresses: &[Address]) -> String {
+    Vec::from_iter(addresses.iter().map(Address::as_str)).join(",")
+}
+
+#[test]
+fn one_address_of_another_cluster_misleads_no_client_command_or_new_node() -> Result<()> {
+    let (mut ours, theirs, objects) = pair()?;
+    let mixed = [&ours.addresses()[..2], &theirs.addresses()].concat();
+    for _ in 0..5 {
+        assert_eq!(objects.hits(&Client::new(Config::new(mixed.clone(), TENANT))?)?.len(), objects.len());
+    }
+
+    let node = ours.plan_node()?;
+    let listed = ours.nodes[node].argv.iter().position(|word| word == "--masters").unwrap() + 1;
+    ours.nodes[node].argv[listed] = flag(&mixed).into();
+    ours.nodes[node].start()?;
+    ours.disk_of(node)?;
+    ours.run(&["handover"]).succeeds();
+    ours.wait_ready()?;
+
+    ours.run(&["masters", "add", theirs.masters[0].address.as_str()]).fails(1, "another cluster");
+    assert_eq!(ours.wait_for("a primary", |_| true)?.masters.len(), 3);
+    kvkeep(["purge", TENANT, "--masters", &flag(&mixed), "--timeout", "60s"]).succeeds();
+    ours.all_miss(&objects)?;
+    theirs.all_hit(&objects.version(7))?;
+    assert_eq!(theirs.wait_for("a primary", |_| true)?.namespaces.len(), 1);
+    theirs.finish()?;
+    ours.finish()
+}
+
+#[test]
+fn addresses_that_disagree_with_no_majority_are_refused_by_name() -> Result<()> {
+    let (ours, theirs, objects) = pair()?;
+    let torn = [ours.masters[0].address.clone(), theirs.masters[0].address.clone()];
+    let ran = kvkeep(["purge", TENANT, "--masters", &flag(&torn), "--timeout", "60s"]);
+    assert!(ran.code != Some(0) && torn.iter().all(|address| ran.error.contains(address.as_str())), "{ran:?}");
+
+    let client = Client::new(Config::new(torn, TENANT))?.with_timeout(BRIEFLY);
+    eventually("the cause to be named", || {
+        let answers = objects.try_get(&client)?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(answers[0].cause == Some(Cause::Disputed))
+    })?;
+    ours.all_hit(&objects)?;
+    theirs.all_hit(&objects.version(7))?;
+    theirs.finish()?;
+    ours.finish()
+}
+
+#[test]
+fn a_master_on_another_clusters_folder_takes_no_client_and_stops_no_node() -> Result<()> {
+    let (mut ours, mut theirs, objects) = pair()?;
+    let [_, standby, _] = ours.roles()?;
+    ours.masters[standby].kill();
+    theirs.masters[0].freeze();
+    ours.masters[standby].restore_copy(&theirs.masters[0].data)?;
+    theirs.masters[0].wake();
+    ours.masters[standby].start()?;
+    eventually("that master to listen", || {
+        Ok(std::net::TcpStream::connect(ours.masters[standby].address.as_str()).is_ok())
+    })?;
+
+    for _ in 0..3 {
+        let before = ours.disk_of(0)?;
+        ours.nodes[0].restart()?;
+        ours.wait_for("a new mount", |status| status.namespaces[0].generation > before.generation)?;
+        ours.all_hit(&objects)?;
+        assert_eq!(objects.hits(&ours.new_client()?)?.len(), objects.len());
+    }
+    theirs.all_miss(&ours.put("later", 5, &[KB])?)?;
+    theirs.finish()?;
+    ours.finish()
+}
+
+#[test]
+fn running_clients_follow_a_cluster_that_is_made_anew_and_read_nothing_of_the_old() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let old = rig.put("old", 5, &[KB])?;
+    let location = rig.locate(&old.keys()[0])?;
+    let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));
+    let lender = Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })?;
+    rig.wait_for("the lent disk", |status| status.namespaces.iter().filter(|disk| disk.state == Open).count() == 2)?;
+
+    // The old node runs on, and would still serve the location.
+    rig.masters.iter_mut().for_each(|master| master.kill());
+    rig.masters.iter().try_for_each(|master| master.wipe())?;
+    rig.masters.iter_mut().try_for_each(|master| master.start())?;
+    let node = rig.plan_node()?;
+    rig.nodes[node].start()?;
+    rig.disk_of(node)?;
+
+    rig.all_miss(&old)?;
+    assert_eq!(rig.client.read_into(&location, &mut [0; KB][..])?.cause, Some(Cause::OtherCluster));
+    let new = Objects::new("new", 5, &[KB]);
+    new.put(&lender)?;
+    rig.all_hit(&new)?;
+    rig.finish()
+}

@@ -1,0 +1,140 @@
+//! Which cluster a process settles on. Addresses are single letters.
+
+use std::collections::BTreeSet;
+
+use kvkeep_protocol::{
+    Address, ClusterId, Epoch,
+    binding::{Binding, Word},
+    control::Announce,
+};
+
+const OURS: u128 = 1;
+const THEIRS: u128 = 2;
+
+struct Process {
+    binding: Binding,
+    disks: BTreeSet<ClusterId>,
+}
+
+fn addresses(letters: &str) -> Vec<Address> {
+    letters.chars().map(|letter| letter.to_string().as_str().into()).collect()
+}
+
+impl Process {
+    fn given(seeds: &str) -> Self {
+        Self { binding: Binding::new(&addresses(seeds)), disks: BTreeSet::new() }
+    }
+
+    fn with_disk(seeds: &str) -> Self {
+        Self { disks: [OURS.into()].into(), ..Self::given(seeds) }
+    }
+
+    /// Each of these masters says that it leads. The other cluster has the higher epoch.
+    fn meets(&mut self, masters: &str, cluster: u128, members: &str) -> &mut Self {
+        for sender in addresses(masters) {
+            let announce = Announce {
+                cluster: Some(cluster.into()),
+                leads: Some(Epoch(cluster as u32)),
+                sender,
+                masters: addresses(members),
+                voters: addresses(members),
+                ticket: None,
+                abstains: false,
+            };
+            self.binding.announced(&announce.sender, &announce);
+            self.binding.review(&self.disks);
+            self.binding.learn(&announce.sender, &announce);
+        }
+        self
+    }
+
+    fn hears(&mut self, masters: &str, word: Word) -> &mut Self {
+        for master in addresses(masters) {
+            self.binding.heard(&master, word);
+            self.binding.review(&self.disks);
+        }
+        self
+    }
+
+    #[track_caller]
+    fn is_in(&mut self, cluster: impl Into<Option<u128>>) -> &mut Self {
+        assert_eq!(self.binding.cluster(), cluster.into().map(ClusterId::from));
+        self
+    }
+
+    #[track_caller]
+    fn dials(&mut self, masters: &str) -> &mut Self {
+        assert_eq!(Vec::from_iter(self.binding.to_dial().into_iter().cloned()), addresses(masters));
+        self
+    }
+}
+
+#[test]
+fn most_of_the_addresses_decide_and_not_the_first_or_the_highest_epoch() {
+    let mut client = Process::given("abc");
+    client.meets("c", THEIRS, "cxy").is_in(None).meets("a", OURS, "abd").is_in(None).dials("abc");
+    client.meets("b", OURS, "abd").is_in(OURS).meets("c", THEIRS, "cxy").is_in(OURS).dials("abcd");
+    Process::given("abc").meets("ab", OURS, "abc").is_in(OURS);
+    Process::given("a").meets("a", OURS, "abc").is_in(OURS).dials("abc");
+}
+
+#[test]
+fn without_a_majority_every_address_is_heard_and_any_conflict_is_named() {
+    Process::given("abc")
+        .meets("a", OURS, "abc")
+        .hears("b", Word::Nothing)
+        .is_in(None)
+        .hears("c", Word::Nothing)
+        .is_in(OURS);
+
+    let mut client = Process::given("abc");
+    client.meets("a", OURS, "abc").meets("c", THEIRS, "cxy");
+    assert_eq!(client.binding.dispute(), None);
+    let dispute = client.hears("b", Word::Nothing).is_in(None).binding.dispute().unwrap();
+    assert!(dispute.contains("a is of cluster") && dispute.contains("c is of cluster"), "{dispute}");
+    assert_eq!(client.meets("b", OURS, "abc").is_in(OURS).binding.dispute(), None);
+}
+
+#[test]
+fn a_frozen_master_is_not_waited_for_if_the_one_that_answers_knows_it() {
+    Process::given("ab").meets("a", OURS, "abc").hears("b", Word::Late).is_in(OURS);
+    Process::given("abc").meets("c", THEIRS, "cxy").hears("ab", Word::Late).is_in(None);
+}
+
+#[test]
+fn a_choice_made_while_most_addresses_were_down_is_not_acted_on_against_them() {
+    let mut client = Process::given("abc");
+    client.hears("ab", Word::Nothing).meets("c", THEIRS, "c").is_in(THEIRS);
+    client.meets("ab", OURS, "abc").is_in(None).hears("c", Word::Nothing).is_in(OURS);
+}
+
+#[test]
+fn a_master_on_a_copy_of_another_clusters_folder_leads_nowhere() {
+    let mut client = Process::given("a");
+    client.meets("a", THEIRS, "xyz").dials("a").meets("a", OURS, "abc").is_in(OURS).dials("abc");
+}
+
+#[test]
+fn a_cluster_that_has_moved_is_kept_whoever_takes_its_old_addresses() {
+    let mut client = Process::given("abc");
+    client.meets("abc", OURS, "abc").meets("c", OURS, "def").meets("def", OURS, "def");
+    client.meets("abc", THEIRS, "abc").is_in(OURS).hears("def", Word::Nothing).is_in(OURS).dials("abcdef");
+}
+
+#[test]
+fn a_cluster_made_anew_is_followed_once_no_old_member_answers() {
+    let mut client = Process::given("a");
+    client.meets("a", OURS, "abc").meets("bc", OURS, "abc").meets("ab", THEIRS, "abd").is_in(OURS);
+    client.hears("c", Word::Awaited).is_in(OURS).hears("c", Word::Nothing).is_in(THEIRS);
+    client.meets("a", THEIRS, "abd").dials("abd");
+
+    Process::given("abc").meets("abc", OURS, "abc").hears("ab", Word::Nothing).meets("c", THEIRS, "c").is_in(OURS);
+}
+
+#[test]
+fn a_disk_finds_its_own_cluster_at_any_one_address_and_only_a_majority_speaks_against_it() {
+    Process::with_disk("abc").meets("ab", THEIRS, "abx").is_in(None).meets("c", OURS, "cde").is_in(OURS);
+    Process::with_disk("abc").hears("ab", Word::Nothing).meets("c", THEIRS, "c").is_in(None);
+    let mut node = Process::with_disk("abc");
+    node.meets("ab", THEIRS, "abc").hears("c", Word::Nothing).is_in(THEIRS).meets("c", OURS, "abc").is_in(OURS);
+}

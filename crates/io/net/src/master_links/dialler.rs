@@ -1,0 +1,319 @@
+//! Dials the addresses that the [`Binding`] names, tells it what comes of each, and passes on what its cluster says.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, RandomState},
+    io, mem,
+    rc::Rc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use kvkeep_protocol::{
+    Address, ClusterId, ConnectionId,
+    binding::{Binding, Word},
+    control::{Announce, FromMaster},
+};
+use tokio::{
+    sync::Notify,
+    task::{AbortHandle, spawn_local},
+    time::{sleep, timeout},
+};
+
+use super::{LinkEvent, LinkSender};
+use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+/// Without a primary, which is then found within a quarter of a second.
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// While another master leads. 6,400 peers then dial a dead one 8,500 times a second, and its return brings it their
+/// handshakes over a second and not all at once.
+const MAX_BACKOFF_WHILE_LED: Duration = Duration::from_secs(1);
+const REJECTED_BACKOFF: Duration = Duration::from_secs(1);
+/// About as long as a dial of a host that is down takes to fail.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+/// A master that is asked nothing says little, so a link that holds back more than this is dialled again.
+const MAX_HELD: usize = 64;
+
+type Sink = Box<dyn FnMut(&LinkSender, LinkEvent)>;
+type Own = Box<dyn Fn() -> BTreeSet<ClusterId>>;
+
+pub(super) struct Dialler {
+    endpoint: Endpoint,
+    links: LinkSender,
+    own: RefCell<Own>,
+    sink: RefCell<Sink>,
+    state: RefCell<State>,
+    /// The primary is lost or the cluster is another, so no dial should wait.
+    hurry: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    binding: Binding,
+    /// What the binding said at the last review.
+    cluster: Option<ClusterId>,
+    dispute: Option<String>,
+    dials: BTreeMap<Address, AbortHandle>,
+    /// The addresses whose last dial found a mistake in the set-up.
+    rejections: BTreeMap<Address, Rejection>,
+    open: BTreeMap<ConnectionId, Open>,
+    last_connection: u64,
+}
+
+struct Open {
+    address: Address,
+    announce: Option<Announce>,
+    /// What the sink has yet to hear.
+    held: Vec<FromMaster>,
+}
+
+impl Open {
+    fn cluster(&self) -> Option<ClusterId> {
+        self.announce.as_ref()?.cluster
+    }
+}
+
+impl State {
+    fn is_led(&self) -> bool {
+        let mut announced = self.open.values().filter_map(|open| open.announce.as_ref());
+        announced.any(|announce| announce.leads.is_some() && announce.cluster == self.cluster)
+    }
+
+    /// One master's refusal is not the cluster's.
+    fn refusal(&self) -> Option<LinkEvent> {
+        let is_tried = |address| !matches!(self.binding.word(address), Word::Awaited | Word::Late);
+        let (address, why) = self.rejections.first_key_value()?;
+        (self.open.is_empty() && self.dials.keys().all(is_tried))
+            .then(|| LinkEvent::Rejected(address.clone(), why.clone()))
+    }
+}
+
+/// Reports `Down` however its link's task ends.
+struct Connected<'a>(&'a Dialler, ConnectionId);
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.links.0.write().unwrap().remove(&self.1);
+        } else {
+            self.0.close(self.1);
+        }
+    }
+}
+
+impl Dialler {
+    /// Call it inside a `LocalSet`.
+    pub fn start(endpoint: Endpoint, links: LinkSender, binding: Binding, own: Own, sink: Sink) -> Rc<Self> {
+        let state = RefCell::new(State { binding, ..State::default() });
+        let dialler =
+            Rc::new(Self { endpoint, links, own: own.into(), sink: sink.into(), state, hurry: Notify::new() });
+        dialler.review();
+        dialler
+    }
+
+    /// Drops the owner's callbacks, and all that they hold.
+    pub fn mute(&self) {
+        *self.sink.borrow_mut() = Box::new(|_, _| {});
+        *self.own.borrow_mut() = Box::new(BTreeSet::new);
+    }
+
+    fn emit(&self, event: LinkEvent) {
+        self.sink.borrow_mut()(&self.links, event);
+    }
+
+    async fn keep(self: Rc<Self>, address: Address) {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            tokio::select! {
+                () = self.dial(&address, &mut backoff) => {}
+                () = self.time_answer(&address) => {}
+            }
+            // Jitter, so that a fleet does not dial in step.
+            let fraction = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
+            let _ = timeout(backoff.mul_f64(0.5 + fraction / 2.0), self.hurry.notified()).await;
+            backoff = (backoff * 2).min(if self.state.borrow().is_led() { MAX_BACKOFF_WHILE_LED } else { MAX_BACKOFF });
+        }
+    }
+
+    /// Never ends. A master may finish the handshake and then say nothing.
+    async fn time_answer(self: &Rc<Self>, address: &Address) {
+        for (wait, from, to) in
+            [(LATE_AFTER, Word::Awaited, Word::Late), (HANDSHAKE_TIMEOUT, Word::Late, Word::Nothing)]
+        {
+            sleep(wait).await;
+            if self.state.borrow().binding.word(address) == from {
+                self.heard(address, to);
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Dials once, and serves the link until it ends.
+    async fn dial(self: &Rc<Self>, address: &Address, backoff: &mut Duration) {
+        let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
+        let dialled = endpoint.connect_master(address).await;
+        let earlier = self.state.borrow_mut().rejections.remove(address);
+        let word = match dialled {
+            Ok(link) => {
+                let since = Instant::now();
+                let error = self.serve(address, link).await;
+                tracing::debug!(master = %address, %error, "lost the link to a master");
+                if since.elapsed() > MAX_BACKOFF {
+                    *backoff = FIRST_BACKOFF;
+                }
+                let State { binding, cluster, .. } = &*self.state.borrow();
+                match binding.word(address) {
+                    Word::Names(named) if Some(named) == *cluster => Word::Awaited,
+                    Word::Names(other) => Word::Names(other),
+                    _ => Word::Nothing,
+                }
+            }
+            Err(Error::Rejected(Rejection::Cluster { listener, .. })) => {
+                if self.state.borrow().cluster != Some(listener) {
+                    *backoff = REJECTED_BACKOFF;
+                }
+                Word::Names(listener)
+            }
+            Err(Error::Rejected(rejection)) => {
+                if earlier.as_ref() != Some(&rejection) {
+                    tracing::warn!(master = %address, "can't join a master: {rejection}");
+                }
+                if rejection.is_mistake() {
+                    self.state.borrow_mut().rejections.insert(address.clone(), rejection);
+                }
+                *backoff = REJECTED_BACKOFF;
+                Word::Nothing
+            }
+            Err(error) => {
+                tracing::trace!(master = %address, %error, "could not reach a master");
+                Word::Nothing
+            }
+        };
+        self.heard(address, word);
+        let refusal = self.state.borrow().refusal();
+        refusal.into_iter().for_each(|event| self.emit(event));
+    }
+
+    fn heard(self: &Rc<Self>, address: &Address, word: Word) {
+        let mut state = self.state.borrow_mut();
+        if state.binding.word(address) != word {
+            if let (Word::Names(theirs), Some(ours)) = (word, state.cluster)
+                && theirs != ours
+            {
+                tracing::warn!(master = %address, %ours, %theirs, "ignoring a master of another cluster");
+            }
+            state.binding.heard(address, word);
+            drop(state);
+            self.review();
+        }
+    }
+
+    async fn serve(self: &Rc<Self>, address: &Address, mut link: Link) -> io::Error {
+        self.state.borrow_mut().last_connection += 1;
+        let connection = ConnectionId(self.state.borrow().last_connection);
+        let open = Open { address: address.clone(), announce: None, held: Vec::new() };
+        self.state.borrow_mut().open.insert(connection, open);
+        self.links.0.write().unwrap().insert(connection, link.sender);
+        let _connected = Connected(self, connection);
+        self.emit(LinkEvent::Up(connection));
+        loop {
+            match link.reader.next().await {
+                Ok(message) => self.received(connection, message),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn received(self: &Rc<Self>, connection: ConnectionId, message: FromMaster) {
+        let mut state = self.state.borrow_mut();
+        let State { binding, open, .. } = &mut *state;
+        let Some(link) = open.get_mut(&connection) else { return };
+        if let FromMaster::Announce(announce) = &message {
+            binding.announced(&link.address, announce);
+            let earlier = link.announce.replace(announce.clone());
+            link.held.push(message);
+            if earlier.is_some_and(|earlier| earlier.leads.is_some()) && !state.is_led() {
+                self.hurry.notify_waiters();
+            }
+            drop(state);
+            self.review();
+        } else if link.held.is_empty() {
+            drop(state);
+            self.emit(LinkEvent::Message(connection, message));
+        } else {
+            link.held.push(message);
+        }
+    }
+
+    /// Does nothing if the link is down already.
+    fn close(&self, connection: ConnectionId) {
+        self.links.close(connection);
+        self.links.0.write().unwrap().remove(&connection);
+        let Some(link) = self.state.borrow_mut().open.remove(&connection) else { return };
+        if link.announce.is_some_and(|announce| announce.leads.is_some()) && !self.state.borrow().is_led() {
+            self.hurry.notify_waiters();
+        }
+        self.emit(LinkEvent::Down(connection));
+    }
+
+    /// Brings the links into line with the binding.
+    fn review(self: &Rc<Self>) {
+        let own = self.own.borrow()();
+        self.state.borrow_mut().binding.review(&own);
+        self.close_other_clusters_links();
+        self.report_dispute();
+        self.pass_on_held();
+        let State { binding, dials, rejections, .. } = &mut *self.state.borrow_mut();
+        let wanted = binding.to_dial();
+        dials.extract_if(.., |address, _| !wanted.contains(address)).for_each(|(_, task)| task.abort());
+        rejections.retain(|address, _| wanted.contains(address));
+        for address in wanted {
+            let dial = || spawn_local(self.clone().keep(address.clone())).abort_handle();
+            dials.entry(address.clone()).or_insert_with(dial);
+        }
+    }
+
+    fn close_other_clusters_links(&self) {
+        let mut state = self.state.borrow_mut();
+        let cluster = state.binding.cluster();
+        let earlier = mem::replace(&mut state.cluster, cluster);
+        // With no cluster yet, any link may turn out to be the right one.
+        let must_go = |link: &Open| {
+            link.held.len() > MAX_HELD
+                || link.cluster().is_some_and(|its| cluster.map_or(earlier == Some(its), |ours| its != ours))
+        };
+        let going: Vec<_> = state.open.iter().filter(|(_, link)| must_go(link)).map(|(&id, _)| id).collect();
+        drop(state);
+        going.into_iter().for_each(|connection| self.close(connection));
+        if let Some(left) = earlier.filter(|_| cluster != earlier) {
+            tracing::warn!(cluster = %left, "leaving a cluster, since most of the masters' addresses lead to another");
+            self.hurry.notify_waiters();
+        }
+    }
+
+    fn report_dispute(&self) {
+        let dispute = self.state.borrow().binding.dispute();
+        if mem::replace(&mut self.state.borrow_mut().dispute, dispute.clone()) != dispute {
+            if let Some(dispute) = &dispute {
+                tracing::error!("can't tell which cluster to join: {dispute}");
+            }
+            self.emit(LinkEvent::Disputed(dispute));
+        }
+    }
+
+    fn pass_on_held(&self) {
+        let mut events = Vec::new();
+        let mut state = self.state.borrow_mut();
+        let State { binding, cluster, open, .. } = &mut *state;
+        for (&connection, link) in open.iter_mut().filter(|(_, link)| [None, *cluster].contains(&link.cluster())) {
+            if let Some(announce) = link.announce.as_ref().filter(|_| !link.held.is_empty()) {
+                binding.learn(&link.address, announce);
+            }
+            events.extend(link.held.drain(..).map(|message| LinkEvent::Message(connection, message)));
+        }
+        drop(state);
+        events.into_iter().for_each(|event| self.emit(event));
+    }
+}
