@@ -6,12 +6,41 @@ import asyncio
 import time
 from collections.abc import Iterable, Sequence
 from typing import Self
+from weakref import WeakSet
 
 from kvkeep._client import Client
-from kvkeep._errors import BufferSizeError
+from kvkeep._errors import BufferSizeError, ClosedError
 from kvkeep._native import Kind
-from kvkeep._queue import Completion
+from kvkeep._queue import Completion, Queue, new_id
 from kvkeep._types import Buffer, Key, Request, Result, Status, hits, leading_hits, noted, statuses
+
+
+class _LoopCalls:
+    """The calls of one event loop. Those that a closed loop left behind are then no concern of the next."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, queue: Queue) -> None:
+        self.loop, self._queue = loop, queue
+        self._waiting: dict[int, asyncio.Future[Completion]] = {}
+
+    def _deliver(self, completion: Completion) -> None:
+        future = self._waiting.get(completion.id)
+        if future is not None and not future.done():
+            future.set_result(completion)
+
+    async def run(self, request: Request) -> Completion:
+        id, descriptor = new_id(), self._queue.fileno()
+        future: asyncio.Future[Completion] = self.loop.create_future()
+        try:
+            self._waiting[id] = future
+            if len(self._waiting) == 1:
+                self.loop.add_reader(descriptor, self._queue._take, self._deliver)
+            self._queue._submit(request, id)
+            return await future
+        finally:
+            del self._waiting[id]
+            self._queue._native.forget(id)
+            if not self._waiting:
+                self.loop.remove_reader(descriptor)
 
 
 class AsyncClient:
@@ -22,31 +51,18 @@ class AsyncClient:
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._queue = client.queue()
-        self._waiting: dict[int, asyncio.Future[Completion]] = {}
-
-    def _deliver(self) -> None:
-        for completion in self._queue.poll():
-            future = self._waiting.get(completion.id)
-            if future is not None and not future.done():
-                future.set_result(completion)
+        self._calls: _LoopCalls | None = None
+        self._queues: WeakSet[Queue] = WeakSet()
+        self._closed = False
 
     async def _run(self, request: Request) -> list[Result]:
+        if self._closed:
+            raise ClosedError("the client is closed")
         loop = asyncio.get_running_loop()
-        id = self._queue._submit(request)
-        if not self._waiting:
-            loop.add_reader(self._queue.fileno(), self._deliver)
-        self._waiting[id] = loop.create_future()
-        try:
-            completion = await self._waiting[id]
-        except BaseException:
-            self._queue.cancel(id)
-            self._deliver()
-            raise
-        finally:
-            del self._waiting[id]
-            if not self._waiting:
-                loop.remove_reader(self._queue.fileno())
+        if self._calls is None or self._calls.loop is not loop:
+            self._queues.add(queue := self._client.queue())
+            self._calls = _LoopCalls(loop, queue)
+        completion = await self._calls.run(request)
         if completion.error:
             raise completion.error
         return noted(completion.results)
@@ -127,7 +143,9 @@ class AsyncClient:
 
     def close(self) -> None:
         """Cancels the calls under way. The `Client` stays open."""
-        self._queue.close()
+        self._closed = True
+        for queue in self._queues:
+            queue.close()
 
     async def __aenter__(self) -> Self:
         return self

@@ -11,7 +11,7 @@ from typing import NamedTuple, Self
 from kvkeep._client import Client
 from kvkeep._errors import ClosedError, ForkedError
 from kvkeep._native import Kind, copy_of, size_of
-from kvkeep._queue import Completion
+from kvkeep._queue import Completion, new_id
 from kvkeep._types import Buffer, Key, Request, Status
 
 _log = logging.getLogger("kvkeep")
@@ -52,7 +52,9 @@ class BackgroundSaver:
         self._bytes = 0
         self._closed = False
         self._process = os.getpid()
-        self._changed = threading.Condition()
+        # Entered directly: a signal's exception in a condition's own `__enter__` would leave it locked.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._thread = threading.Thread(target=self._collect, name="kvkeep-saver", daemon=True)
         self._thread.start()
 
@@ -75,27 +77,41 @@ class BackgroundSaver:
     def _start(
         self, kind: Kind, keys: Sequence[Key], buffers: list[Buffer], on_done: OnDone | None, copy: bool
     ) -> bool:
-        size = sum(map(size_of, buffers))
-        with self._lock():
-            if self._closed:
-                raise ClosedError("the saver is closed")
-            if self._bytes + size > self._max_bytes or len(self._saves) >= self._max_saves:
-                self.shed += 1
-                return False
-            id = self._queue._submit(Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options))
-            self._saves[id] = _Save(size, len(buffers), on_done)
-            self._bytes += size
-            self._changed.notify_all()
-        return True
+        self._check_process()
+        id, save = new_id(), _Save(sum(map(size_of, buffers)), len(buffers), on_done)
+        request = Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options)
+        try:
+            with self._lock:
+                if self._closed:
+                    raise ClosedError("the saver is closed")
+                if self._bytes + save.size > self._max_bytes or len(self._saves) >= self._max_saves:
+                    self.shed += 1
+                    return False
+                self._saves[id] = save
+                self._bytes += save.size
+                self._changed.notify_all()
+                self._queue._submit(request, id)
+            return True
+        except BaseException:
+            # It may be a signal's, after the save began.
+            self._queue._native.forget(id)
+            self._strike(id)
+            raise
 
-    def _lock(self) -> threading.Condition:
+    def _check_process(self) -> None:
         if os.getpid() != self._process:
             raise ForkedError("this saver was made before a fork: make a new one in the child process")
-        return self._changed
+
+    def _strike(self, id: int) -> None:
+        with self._lock:
+            if id in self._saves:
+                self._bytes -= self._saves[id].size
+                del self._saves[id]
+                self._changed.notify_all()
 
     def _collect(self) -> None:
         while True:
-            with self._changed:
+            with self._lock:
                 self._changed.wait_for(lambda: self._saves or self._closed)
                 if not self._saves:
                     return
@@ -103,30 +119,28 @@ class BackgroundSaver:
                 self._finish(completion)
 
     def _finish(self, completion: Completion) -> None:
-        with self._changed:
-            save = self._saves[completion.id]
-        if completion.error:
-            _log.warning("a background save failed: %s", completion.error)
+        with self._lock:
+            save = self._saves.get(completion.id)
         try:
-            if save.on_done:
+            if completion.error:
+                _log.warning("a background save failed: %s", completion.error)
+            if save and save.on_done:
                 save.on_done(completion.statuses or [Status.UNAVAILABLE] * save.blocks)
-        except Exception:
+        except BaseException:
             _log.exception("a background save's callback raised")
-        with self._changed:
-            del self._saves[completion.id]
-            self._bytes -= save.size
-            self._changed.notify_all()
+        self._strike(completion.id)
 
     def flush(self, timeout: float | None = None) -> bool:
         """Waits until no save is under way. False if some still are after `timeout` seconds."""
-        with self._lock():
+        self._check_process()
+        with self._lock:
             return self._changed.wait_for(lambda: not self._saves, timeout)
 
     def close(self, timeout: float | None = None) -> None:
         """Lets the saves under way finish, and cancels those that outlast `timeout`. The `Client` stays open."""
         if os.getpid() != self._process:
             return
-        with self._changed:
+        with self._lock:
             self._closed = True
             self._changed.notify_all()
         self.flush(timeout)

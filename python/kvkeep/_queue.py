@@ -1,10 +1,15 @@
-"""Submit and poll."""
+"""Submit and poll.
+
+A signal's handler may raise after any native call, and as any function begins, but not as a Python function returns.
+So each step that changes the queue stands in a `try` that undoes it, and only `return`s follow.
+"""
 
 from __future__ import annotations
 
+import itertools
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
 from kvkeep import _native
@@ -13,6 +18,8 @@ from kvkeep._native import Kind
 from kvkeep._types import Buffer, Key, RawAnswer, Request, Status, leading_hits, statuses, to_origins, to_results
 
 _SIGNAL_PERIOD_S = 0.1
+
+new_id = itertools.count(1).__next__
 
 
 class Completion:
@@ -52,10 +59,30 @@ class Queue:
         self._native = _native.Queue(client)
         self._closed = False
 
-    def _submit(self, request: Request) -> int:
+    def _submit(self, request: Request, id: int | None = None) -> int:
         if self._closed:
             raise ClosedError("the queue is closed")
-        return self._native.submit(request)
+        id = id or new_id()
+        try:
+            self._native.submit(id, request)
+            return id
+        except BaseException:
+            self._native.forget(id)
+            raise
+
+    def _take(self, each: Callable[[Completion], object] | None = None) -> list[Completion]:
+        """If this raises, the completions are still to be taken, even those that `each` has seen."""
+        taken: list[_native.Call] = []
+        try:
+            self._native.take(taken)
+            completions = [Completion(call.id, *call.outcome()) for call in taken]
+            if each:
+                for completion in completions:
+                    each(completion)
+            return completions
+        except BaseException:
+            self._native.put_back(taken)
+            raise
 
     def submit_get(self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None) -> int:
         return self._submit(Request(Kind.GET, keys, buffers, timeout))
@@ -112,10 +139,12 @@ class Queue:
         """The completions that have arrived, after waiting up to `timeout` for the first. `None` waits for ever."""
         left = math.inf if timeout is None else timeout
         deadline = time.monotonic() + left
-        while not (arrived := self._native.poll(min(left, _SIGNAL_PERIOD_S))):
+        while True:
+            self._native.wait(min(left, _SIGNAL_PERIOD_S))
+            if completions := self._take():
+                return completions
             if (left := deadline - time.monotonic()) <= 0 or self._closed:
-                break
-        return [Completion(id, answers, error) for id, answers, error in arrived]
+                return []
 
     def cancel(self, id: int) -> None:
         """Ends a call now, with what it has so far. It still completes, but no longer touches its buffers."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import enum
 from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeAlias
 
 from kvkeep._native import Kind, Span
@@ -29,7 +30,7 @@ class Array(Protocol):
 Key: TypeAlias = bytes | str
 Piece: TypeAlias = "SupportsBuffer | Array | Tensor | Span"
 Buffer: TypeAlias = "Piece | Sequence[Piece]"
-"""Contiguous memory, or a list of pieces taken as their concatenation without a copy."""
+"""Contiguous memory, or a list of pieces taken as their concatenation. Only tensors are copied."""
 
 
 class Status(enum.Enum):
@@ -94,12 +95,23 @@ def last_cause() -> str | None:
     return _last_cause.get()
 
 
+# A huge call has few different answers, and must not overrun its timeout in making an object for each key.
+@lru_cache(maxsize=256)
+def _result(answer: RawAnswer) -> Result:
+    return Result(_STATUSES[answer[0]], answer[1], answer[2])
+
+
+@lru_cache(maxsize=256)
+def _origin(answer: RawAnswer) -> Origin | None:
+    return Origin(answer[3]) if _STATUSES[answer[0]] is Status.HIT else None
+
+
 def to_results(answers: Iterable[RawAnswer]) -> list[Result]:
-    return [Result(_STATUSES[status], size, cause) for status, size, cause, _ in answers]
+    return list(map(_result, answers))
 
 
 def to_origins(answers: Iterable[RawAnswer]) -> list[Origin | None]:
-    return [Origin(origin) if _STATUSES[status] is Status.HIT else None for status, _, _, origin in answers]
+    return list(map(_origin, answers))
 
 
 def noted(results: list[Result]) -> list[Result]:

@@ -1,8 +1,10 @@
 """A caller's mistake raises an exception that names it, and changes nothing."""
 
 import base64
+import ctypes
 import mmap
 import os
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -37,6 +39,9 @@ def test_one_key_where_a_list_belongs(cache):
         ([bytearray(4), b"1234"], "read-only"),
         (np.zeros(16, np.uint8)[::2], "contiguous"),
         (np.array([1, 2], dtype=object), "Python objects"),
+        (memoryview(np.array([1, 2], dtype=object)), "Python objects"),
+        ((ctypes.py_object * 2)(1, 2), "Python objects"),
+        (np.zeros(2, [("when", "M8[s]"), ("what", object)]), "Python objects"),
         ("text", "not str"),
         ((4096, 8), "not int"),
         (None, "not NoneType"),
@@ -50,6 +55,36 @@ def test_a_bad_buffer(cache, buffer, complaint):
 def test_an_array_of_objects_is_not_stored_as_its_pointers(cache):
     with pytest.raises(kvkeep.InvalidBufferError, match="Python objects"):
         cache.put("key", np.array([1, 2], dtype=object))
+
+
+def test_arrays_of_plain_bytes_with_odd_formats_are_taken(cache):
+    for key, array in ("dates", np.ones(2, "M8[s]")), ("named", np.ones(2, [("Object", "u1"), ("O", "f4")])):
+        assert cache.put(key, array) is Status.SAVED
+        assert cache.get(key) == array.tobytes()
+
+
+def test_an_exporter_that_gives_strides_whatever_is_asked(cache):
+    """As an Arrow tensor does. This one is a NumPy array that is always asked for strides."""
+    api, pointer = ctypes.pythonapi, ctypes.c_void_p
+    columns = np.arange(16, dtype=np.uint8).reshape(4, 4)[:, :2]
+    get_buffer, strided = 1, 0x1C
+
+    @ctypes.PYFUNCTYPE(ctypes.c_int, pointer, pointer, ctypes.c_int)
+    def export(_self, view, _flags):
+        return api.PyObject_GetBuffer(ctypes.py_object(columns), pointer(view), strided)
+
+    slots = (pointer * 4)(get_buffer, ctypes.cast(export, pointer).value, 0, 0)
+    name = ctypes.create_string_buffer(b"tests.Strided")
+    spec = struct.pack("PiiIP", ctypes.addressof(name), object.__basicsize__, 0, 0, ctypes.addressof(slots))
+    exporter = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p)(("PyType_FromSpec", api))(spec)()
+    assert bytes(exporter) == columns.tobytes()
+    with pytest.raises(kvkeep.InvalidBufferError, match="C order"):
+        cache.put("key", exporter)
+
+
+def test_a_negative_first_block(cache):
+    with pytest.raises(kvkeep.ArgumentError, match="first"):
+        cache.read_prefix(cache.locate_prefix(["key"]), -1, [marked(1)])
 
 
 def test_an_array_whose_memory_is_in_another_order(cache):

@@ -1,15 +1,21 @@
-//! Finds the memory of Python's buffers, and keeps it from being freed or resized while a call uses it.
+//! Finds the memory of Python's buffers, and keeps it from being freed or resized while a call uses it. A tensor's can't
+//! be kept, so the call uses a copy.
 #![allow(unsafe_code)]
 
-use std::ptr;
+use std::{ffi::CStr, ptr};
 
+use kvkeep::{Answer, CallError, limits::MAX_OBJECT_BYTES};
 use pyo3::{
+    exceptions::PyException,
     ffi, intern,
     prelude::*,
     types::{PyBytes, PyList, PyTuple},
 };
 
-use crate::errors::InvalidBufferError;
+use crate::{
+    errors::{InvalidBufferError, raised},
+    tensors,
+};
 
 pub type Slices = Vec<(*mut u8, usize)>;
 
@@ -42,6 +48,27 @@ struct View(Box<ffi::Py_buffer>);
 // SAFETY: a view is only read, and released under the GIL.
 unsafe impl Send for View {}
 
+impl View {
+    fn new(exporter: &Bound<'_, PyAny>, flags: i32) -> PyResult<Self> {
+        let mut view = Box::new(ffi::Py_buffer::new());
+        // SAFETY: `exporter` is a live object, the GIL is held, and the view stays where it is until it is released.
+        match unsafe { ffi::PyObject_GetBuffer(exporter.as_ptr(), &mut *view, flags) } {
+            0 => Ok(Self(view)),
+            _ => Err(PyErr::fetch(exporter.py())),
+        }
+    }
+
+    fn holds_objects(&self) -> bool {
+        if self.0.format.is_null() {
+            return false;
+        }
+        // SAFETY: a format is a C string that lasts as long as its view.
+        let format = unsafe { CStr::from_ptr(self.0.format) };
+        // The names of fields stand between colons.
+        format.to_bytes().split(|byte| *byte == b':').step_by(2).any(|types| types.contains(&b'O'))
+    }
+}
+
 impl Drop for View {
     fn drop(&mut self) {
         // SAFETY: the view was filled by `PyObject_GetBuffer`, and is released once.
@@ -49,36 +76,71 @@ impl Drop for View {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    /// Only the lengths are used.
+    Measure,
+    Read,
+    Write,
+}
+
 /// The memory that [`Held::slices`] returned is valid until this is dropped. For a [`Span`], the caller vouches.
 #[derive(Default)]
 pub struct Held {
     views: Vec<View>,
-    tensors: Vec<Py<PyAny>>,
+    /// Of the tensors that are read.
+    copies: Vec<Py<PyBytes>>,
+    stand_ins: Vec<StandIn>,
+    buffers: usize,
+}
+
+/// Takes a get's bytes in place of a tensor.
+struct StandIn {
+    tensor: Py<PyAny>,
+    bytes: Py<PyBytes>,
+    /// Which of the call's buffers the tensor is part of, and where in that it begins.
+    buffer: usize,
+    offset: usize,
 }
 
 impl Held {
-    pub fn slices(&mut self, buffer: &Bound<'_, PyAny>, writable: bool) -> PyResult<Slices> {
-        if buffer.is_instance_of::<PyList>() || buffer.is_instance_of::<PyTuple>() {
-            buffer.try_iter()?.map(|piece| self.slice(&piece?, writable)).collect()
+    /// Call it once for each of a call's buffers, in order.
+    pub fn slices(&mut self, buffer: &Bound<'_, PyAny>, access: Access) -> PyResult<Slices> {
+        let mut offset = 0usize;
+        let mut slice = |piece: &Bound<'_, PyAny>| {
+            self.slice(piece, access, offset).inspect(|(_, length)| offset = offset.saturating_add(*length))
+        };
+        let slices = if buffer.is_instance_of::<PyList>() || buffer.is_instance_of::<PyTuple>() {
+            buffer.try_iter()?.map(|piece| slice(&piece?)).collect()
         } else {
-            Ok(vec![self.slice(buffer, writable)?])
-        }
+            Ok(vec![slice(buffer)?])
+        };
+        self.buffers += 1;
+        slices
     }
 
-    fn slice(&mut self, piece: &Bound<'_, PyAny>, writable: bool) -> PyResult<(*mut u8, usize)> {
-        let unusable = |cause: PyErr| match cause.is_instance_of::<InvalidBufferError>(piece.py()) {
-            true => cause,
-            false => InvalidBufferError::new_err(format!("a buffer must be contiguous memory in C order: {cause}")),
-        };
+    /// Copies the hits of a call that has ended into its tensors, wherever their memory is by now.
+    pub fn hand_over(&self, py: Python<'_>, answers: &[Answer]) -> PyResult<()> {
+        for StandIn { tensor, bytes, buffer, offset } in &self.stand_ins {
+            let Some(hit) = answers.get(*buffer).filter(|answer| answer.is_hit()) else { continue };
+            let bytes = bytes.as_bytes(py);
+            let filled = (hit.size as usize).saturating_sub(*offset).min(bytes.len());
+            tensors::write(tensor.bind(py), bytes.len(), &bytes[..filled]).map_err(|cause| unusable(py, cause))?;
+        }
+        Ok(())
+    }
+
+    fn slice(&mut self, piece: &Bound<'_, PyAny>, access: Access, offset: usize) -> PyResult<(*mut u8, usize)> {
+        let py = piece.py();
         if let Ok(span) = piece.cast::<Span>() {
             return Ok(span.get().slice());
         }
         // SAFETY: `piece` is a live object, and the GIL is held.
         if unsafe { ffi::PyObject_CheckBuffer(piece.as_ptr()) } != 0 {
-            return self.view(piece, writable).map_err(unusable);
+            return self.view(piece, access).map_err(|cause| unusable(py, cause));
         }
-        if piece.hasattr(intern!(piece.py(), "data_ptr"))? {
-            return self.tensor(piece).map_err(unusable);
+        if piece.hasattr(intern!(py, "data_ptr"))? {
+            return self.tensor(piece, access, offset);
         }
         let found = piece.get_type().name()?;
         Err(InvalidBufferError::new_err(format!(
@@ -86,21 +148,29 @@ impl Held {
         )))
     }
 
-    fn view(&mut self, piece: &Bound<'_, PyAny>, writable: bool) -> PyResult<(*mut u8, usize)> {
-        let mut view = Box::new(ffi::Py_buffer::new());
+    fn view(&mut self, piece: &Bound<'_, PyAny>, access: Access) -> PyResult<(*mut u8, usize)> {
+        let py = piece.py();
         // C order only: a transposed array is contiguous too, but would read back with its values permuted.
-        // SAFETY: `piece` is a live object, the GIL is held, and the view stays where it is until it is released.
-        if unsafe { ffi::PyObject_GetBuffer(piece.as_ptr(), &mut *view, ffi::PyBUF_C_CONTIGUOUS) } != 0 {
-            return Err(PyErr::fetch(piece.py()));
-        }
-        let view = View(view);
-        if writable && view.0.readonly != 0 {
+        let (view, holds_objects) = match View::new(piece, ffi::PyBUF_C_CONTIGUOUS | ffi::PyBUF_FORMAT) {
+            Ok(view) => {
+                let holds_objects = view.holds_objects();
+                (view, holds_objects)
+            }
+            // NumPy has no format for some types that are plain bytes, such as dates.
+            Err(error) if error.is_instance_of::<PyException>(py) => {
+                let view = View::new(piece, ffi::PyBUF_C_CONTIGUOUS)?;
+                let has = piece.getattr(intern!(py, "dtype")).and_then(|dtype| dtype.getattr(intern!(py, "hasobject")));
+                (view, has.is_ok_and(|has| has.is_truthy().unwrap_or(false)))
+            }
+            Err(error) => return Err(error),
+        };
+        // Some exporters give strides whatever is asked.
+        // SAFETY: the view was filled, and has not been released.
+        if unsafe { ffi::PyBuffer_IsContiguous(&*view.0, b'C' as _) } == 0 {
+            return Err(InvalidBufferError::new_err("a buffer must be contiguous memory in C order"));
+        } else if access == Access::Write && view.0.readonly != 0 {
             return Err(InvalidBufferError::new_err("a get needs a writable buffer, and this one is read-only"));
-        }
-        // Exporters are not asked for a format, since NumPy has none for some types that are plain bytes.
-        if let Some(dtype) = piece.getattr_opt(intern!(piece.py(), "dtype"))?
-            && dtype.getattr(intern!(piece.py(), "hasobject")).is_ok_and(|has| has.is_truthy().unwrap_or(false))
-        {
+        } else if holds_objects {
             return Err(InvalidBufferError::new_err("this array holds pointers to Python objects, not their values"));
         }
         let slice = (view.0.buf.cast(), view.0.len as usize);
@@ -108,27 +178,32 @@ impl Held {
         Ok(slice)
     }
 
-    /// Tensors have no buffer protocol, and bfloat16 has no NumPy view. Asking by name avoids importing torch.
-    fn tensor(&mut self, tensor: &Bound<'_, PyAny>) -> PyResult<(*mut u8, usize)> {
+    fn tensor(&mut self, tensor: &Bound<'_, PyAny>, access: Access, offset: usize) -> PyResult<(*mut u8, usize)> {
         let py = tensor.py();
-        if !tensor.getattr(intern!(py, "is_cpu"))?.is_truthy()? {
-            let device = tensor.getattr("device")?;
-            return Err(InvalidBufferError::new_err(format!("a tensor must be on the CPU, not on {device}")));
+        let length = tensors::length_of(tensor).map_err(|cause| unusable(py, cause))?;
+        let size = offset.saturating_add(length) as u64;
+        if access == Access::Measure {
+            return Ok((ptr::null_mut(), length));
+        } else if access == Access::Read && size > MAX_OBJECT_BYTES {
+            return Err(raised(CallError::ObjectSize(size).into()));
         }
-        if !tensor.call_method0(intern!(py, "is_contiguous"))?.is_truthy()? {
-            return Err(InvalidBufferError::new_err("a tensor must be contiguous: pass a list of its slices"));
+        let (bytes, memory) = unfilled_bytes(py, length)?;
+        if access == Access::Write {
+            let tensor = tensor.clone().unbind();
+            self.stand_ins.push(StandIn { tensor, bytes: bytes.unbind(), buffer: self.buffers, offset });
+        } else {
+            // SAFETY: the memory is new, and of that length.
+            unsafe { tensors::read(tensor, memory, length) }.map_err(|cause| unusable(py, cause))?;
+            self.copies.push(bytes.unbind());
         }
-        for (test, remedy) in [(intern!(py, "is_neg"), "resolve_neg"), (intern!(py, "is_conj"), "resolve_conj")] {
-            if tensor.call_method0(test)?.is_truthy()? {
-                return Err(InvalidBufferError::new_err(format!(
-                    "this tensor is a lazy view, whose memory does not hold its values: pass tensor.{remedy}()"
-                )));
-            }
-        }
-        let address = tensor.call_method0(intern!(py, "data_ptr"))?.extract()?;
-        let span = Span::new(address, tensor.getattr(intern!(py, "nbytes"))?.extract()?)?;
-        self.tensors.push(tensor.clone().unbind());
-        Ok(span.slice())
+        Ok((memory, length))
+    }
+}
+
+fn unusable(py: Python<'_>, cause: PyErr) -> PyErr {
+    match cause.is_instance_of::<InvalidBufferError>(py) || !cause.is_instance_of::<PyException>(py) {
+        true => cause,
+        false => InvalidBufferError::new_err(format!("a buffer must be contiguous memory in C order: {cause}")),
     }
 }
 
@@ -141,14 +216,14 @@ impl Span {
 /// How many bytes a buffer holds.
 #[pyfunction]
 pub fn size_of(buffer: &Bound<'_, PyAny>) -> PyResult<usize> {
-    Ok(total(&Held::default().slices(buffer, false)?))
+    Ok(total(&Held::default().slices(buffer, Access::Measure)?))
 }
 
 /// A copy of a buffer's bytes.
 #[pyfunction]
 pub fn copy_of<'py>(buffer: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
     let mut held = Held::default();
-    let slices = held.slices(buffer, false)?;
+    let slices = held.slices(buffer, Access::Read)?;
     let (copy, mut to) = unfilled_bytes(buffer.py(), total(&slices))?;
     for (from, length) in slices.into_iter().filter(|(_, length)| *length > 0) {
         // SAFETY: `held` keeps the source valid, and the lengths add up to the copy's.

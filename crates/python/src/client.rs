@@ -7,8 +7,8 @@ use kvkeep::{Address, Config, Disk, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
-    buffers::{Held, unfilled_bytes},
-    errors::{ConfigError, raised},
+    buffers::{Access, Held, unfilled_bytes},
+    errors::{ArgumentError, ConfigError, raised},
     request::{self, RawAnswer, Request, raw, within},
 };
 
@@ -56,9 +56,11 @@ impl Prefix {
     }
 }
 
+type Answers<'py> = Vec<RawAnswer<'py>>;
+
 /// A call that ended without an error.
-struct Ended {
-    answers: Vec<RawAnswer>,
+struct Ended<'py> {
+    answers: Answers<'py>,
     is_hit: bool,
     location: Option<kvkeep::Location>,
     prefix: kvkeep::Prefix,
@@ -74,7 +76,13 @@ fn address(text: &str) -> PyResult<Address> {
     text.parse::<Address>().map_err(|error| ConfigError::new_err(error.to_string()))
 }
 
-fn run(py: Python<'_>, client: &kvkeep::Client, operation: Operation<'static>) -> PyResult<Ended> {
+/// `held` has the operation's buffers.
+fn run<'py>(
+    py: Python<'py>,
+    client: &kvkeep::Client,
+    operation: Operation<'static>,
+    held: Held,
+) -> PyResult<Ended<'py>> {
     let mut signals = Ok(());
     let completion = py.detach(|| {
         client.run_while(operation, || {
@@ -87,7 +95,9 @@ fn run(py: Python<'_>, client: &kvkeep::Client, operation: Operation<'static>) -
     signals?;
     let completion = completion.map_err(raised)?;
     let is_hit = completion.leading_hits() > 0;
-    let answers = raw(&completion.answers.map_err(raised)?, &completion.origins);
+    let answers = completion.answers.map_err(raised)?;
+    held.hand_over(py, &answers)?;
+    let answers = raw(py, &answers, &completion.origins)?;
     Ok(Ended { answers, is_hit, location: completion.location, prefix: completion.prefix })
 }
 
@@ -124,58 +134,62 @@ impl Client {
         py.detach(|| kvkeep::Client::new(config)).map(Self).map_err(raised)
     }
 
-    fn run(&self, py: Python<'_>, request: Request<'_>) -> PyResult<Vec<RawAnswer>> {
+    fn run<'py>(&self, py: Python<'py>, request: Request<'_>) -> PyResult<Answers<'py>> {
         let mut held = Held::default();
         // SAFETY: the operation has ended before `held` is dropped.
         let (client, operation) = unsafe { request.prepare(&self.0, &mut held) }?;
-        Ok(run(py, &client, operation)?.answers)
+        Ok(run(py, &client, operation, held)?.answers)
     }
 
-    fn locate(&self, key: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<(Vec<RawAnswer>, Option<Location>)> {
-        let ended = run(key.py(), &within(&self.0, timeout)?, Operation::locate(request::key(key)?))?;
+    fn locate<'py>(&self, key: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<(Answers<'py>, Option<Location>)> {
+        let client = within(&self.0, timeout, Instant::now())?;
+        let ended = run(key.py(), &client, Operation::locate(request::key(key)?), Held::default())?;
         Ok((ended.answers, ended.location.map(Location)))
     }
 
-    fn read_into(
+    fn read_into<'py>(
         &self,
         location: &Location,
-        buffer: &Bound<'_, PyAny>,
+        buffer: &Bound<'py, PyAny>,
         timeout: Option<f64>,
-    ) -> PyResult<Vec<RawAnswer>> {
-        let mut held = Held::default();
+    ) -> PyResult<Answers<'py>> {
+        let (mut held, began) = (Held::default(), Instant::now());
         // SAFETY: `held` keeps the memory valid until the operation has ended.
-        let sink = unsafe { Sink::from_raw(held.slices(buffer, true)?) };
-        Ok(run(buffer.py(), &within(&self.0, timeout)?, Operation::read_into(&location.0, sink))?.answers)
+        let sink = unsafe { Sink::from_raw(held.slices(buffer, Access::Write)?) };
+        Ok(run(buffer.py(), &within(&self.0, timeout, began)?, Operation::read_into(&location.0, sink), held)?.answers)
     }
 
-    fn locate_prefix(&self, keys: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<(Vec<RawAnswer>, Prefix)> {
-        let ended = run(keys.py(), &within(&self.0, timeout)?, Operation::locate_prefix(&request::keys(keys)?))?;
+    fn locate_prefix<'py>(&self, keys: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<(Answers<'py>, Prefix)> {
+        let began = Instant::now();
+        let operation = Operation::locate_prefix(&request::keys(keys)?);
+        let ended = run(keys.py(), &within(&self.0, timeout, began)?, operation, Held::default())?;
         Ok((ended.answers, Prefix(ended.prefix)))
     }
 
-    fn read_prefix(&self, prefix: &Prefix, first: usize, buffers: &Bound<'_, PyAny>) -> PyResult<Vec<RawAnswer>> {
+    fn read_prefix<'py>(&self, prefix: &Prefix, first: i64, buffers: &Bound<'py, PyAny>) -> PyResult<Answers<'py>> {
+        let negative = |_| ArgumentError::new_err(format!("first must not be negative, and is {first}"));
+        let first = first.try_into().map_err(negative)?;
         let mut held = Held::default();
         let mut sinks = Vec::new();
         for buffer in buffers.try_iter()? {
             // SAFETY: `held` keeps the memory valid until the operation has ended.
-            sinks.push(unsafe { Sink::from_raw(held.slices(&buffer?, true)?) });
+            sinks.push(unsafe { Sink::from_raw(held.slices(&buffer?, Access::Write)?) });
         }
-        Ok(run(buffers.py(), &self.0, Operation::read_prefix(&prefix.0, first, sinks))?.answers)
+        Ok(run(buffers.py(), &self.0, Operation::read_prefix(&prefix.0, first, sinks), held)?.answers)
     }
 
     fn get<'py>(
         &self,
         key: &Bound<'py, PyAny>,
         timeout: Option<f64>,
-    ) -> PyResult<(Vec<RawAnswer>, Option<Bound<'py, PyBytes>>)> {
-        let (py, began, client) = (key.py(), Instant::now(), within(&self.0, timeout)?);
-        let found = run(py, &client, Operation::locate(request::key(key)?))?;
+    ) -> PyResult<(Answers<'py>, Option<Bound<'py, PyBytes>>)> {
+        let (py, began) = (key.py(), Instant::now());
+        let found = run(py, &within(&self.0, timeout, began)?, Operation::locate(request::key(key)?), Held::default())?;
         let Some(location) = found.location else { return Ok((found.answers, None)) };
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.
         let sink = unsafe { Sink::from_raw([(memory, location.size as usize)]) };
-        let client = client.with_timeout(client.timeout().saturating_sub(began.elapsed()));
-        let read = run(py, &client, Operation::read_into(&location, sink))?;
+        let read = run(py, &within(&self.0, timeout, began)?, Operation::read_into(&location, sink), Held::default())?;
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 

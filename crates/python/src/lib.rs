@@ -7,6 +7,7 @@ mod client;
 mod errors;
 mod queue;
 mod request;
+mod tensors;
 
 #[pyo3::pymodule]
 mod _native {
@@ -16,7 +17,7 @@ mod _native {
     use crate::{
         buffers::{Span, copy_of, size_of},
         client::{Client, Location, Prefix},
-        queue::Queue,
+        queue::{Call, Queue},
         request::Kind,
     };
 

@@ -1,17 +1,20 @@
 //! Turns Python's arguments into an operation, and its answers into tuples.
 #![allow(unsafe_code)]
 
-use std::time::Duration;
+use std::{
+    iter,
+    time::{Duration, Instant},
+};
 
 use kvkeep::{Answer, Operation, Origin, PutOptions, Sink, Source};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
-    types::{PyByteArray, PyBytes, PyMemoryView, PyString},
+    types::{PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple},
 };
 
 use crate::{
-    buffers::Held,
+    buffers::{Access, Held},
     errors::{ArgumentError, InvalidKeyError},
 };
 
@@ -42,13 +45,17 @@ pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, 
 type Any<'py> = Bound<'py, PyAny>;
 
 /// The status's number, the size, the cause and the origin's number.
-pub type RawAnswer = (u8, u64, Option<String>, u8);
+pub type RawAnswer<'py> = Bound<'py, PyTuple>;
 
-pub fn raw(answers: &[Answer], origins: &[Origin]) -> Vec<RawAnswer> {
-    let raw = |(answer, origin): (&Answer, &Origin)| {
-        (answer.status as u8, answer.size, answer.cause.map(|cause| cause.to_string()), *origin as u8)
-    };
-    answers.iter().zip(origins).map(raw).collect()
+/// A run of equal answers shares one tuple, so that a huge call that has run out of time returns soon.
+pub fn raw<'py>(py: Python<'py>, answers: &[Answer], origins: &[Origin]) -> PyResult<Vec<RawAnswer<'py>>> {
+    let mut raw = Vec::with_capacity(answers.len());
+    for run in Vec::from_iter(answers.iter().zip(origins)).chunk_by(PartialEq::eq) {
+        let (answer, origin) = run[0];
+        let fields = (answer.status as u8, answer.size, answer.cause.map(|cause| cause.to_string()), *origin as u8);
+        raw.extend(iter::repeat_n(fields.into_pyobject(py)?, run.len()));
+    }
+    Ok(raw)
 }
 
 impl Request<'_> {
@@ -61,6 +68,7 @@ impl Request<'_> {
         client: &kvkeep::Client,
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
+        let began = Instant::now();
         let Self(kind, keys, buffers, timeout, copies, ttl, pin) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
@@ -68,8 +76,8 @@ impl Request<'_> {
         let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
         let keys = self::keys(keys)?;
-        let writable = matches!(kind, Kind::Get | Kind::LoadPrefix);
-        let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, writable)).collect::<PyResult<Vec<_>>>()?;
+        let access = if matches!(kind, Kind::Get | Kind::LoadPrefix) { Access::Write } else { Access::Read };
+        let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, access)).collect::<PyResult<Vec<_>>>()?;
         // SAFETY: `held` keeps the memory valid, and has checked that it is writable.
         let sink = |slices| unsafe { Sink::from_raw(slices) };
         // SAFETY: `held` keeps the memory valid.
@@ -92,7 +100,7 @@ impl Request<'_> {
             return Err(ArgumentError::new_err("ttl must be more than zero, or None for no limit"));
         }
         let options = PutOptions { copies: copies.try_into().unwrap_or(0), ttl, pin };
-        Ok((within(client, timeout)?.with_options(options), operation))
+        Ok((within(client, timeout, began)?.with_options(options), operation))
     }
 }
 
@@ -128,6 +136,8 @@ pub fn seconds(name: &str, seconds: f64) -> PyResult<Duration> {
     }
 }
 
-pub fn within(client: &kvkeep::Client, timeout: Option<f64>) -> PyResult<kvkeep::Client> {
-    Ok(client.with_timeout(timeout.map_or(Ok(client.timeout()), |timeout| seconds("timeout", timeout))?))
+/// The handle for a call that `began` then. Converting its arguments has come out of its time.
+pub fn within(client: &kvkeep::Client, timeout: Option<f64>, began: Instant) -> PyResult<kvkeep::Client> {
+    let timeout = timeout.map_or(Ok(client.timeout()), |timeout| seconds("timeout", timeout))?;
+    Ok(client.with_timeout(timeout.saturating_sub(began.elapsed())))
 }

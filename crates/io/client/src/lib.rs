@@ -38,4 +38,4 @@ pub use error::Error;
 pub use kvkeep_client_core::{Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status};
 pub use kvkeep_protocol::{Address, KeyDigest, NamespaceId, ObjectId, limits, objects::CopyAt};
 pub use operation::{Operation, Ticket};
-pub use queue::Queue;
+pub use queue::{Mailbox, Queue};

@@ -1,0 +1,124 @@
+"""A signal's exception loses no completion and leaves no call behind, wherever it comes."""
+
+import asyncio
+import contextlib
+import itertools
+import select
+import sys
+from pathlib import Path
+
+import pytest
+from rig import PATIENCE, dead_address, marked
+
+import kvkeep
+from kvkeep import AsyncClient, BackgroundSaver, Client, Status
+
+PACKAGE = str(Path(kvkeep.__file__).parent)
+
+
+class Interruption:
+    """Raises at one of the points in the package where Python runs a signal's handler."""
+
+    def __init__(self, point):
+        self.left, self.has_come = point, False
+
+    def watch(self, frame, event, _):
+        if event in ("call", "c_return") and frame.f_code.co_filename.startswith(PACKAGE):
+            self.left -= 1
+            if self.left < 0:
+                self.has_come = True
+                raise KeyboardInterrupt
+
+    def __enter__(self):
+        sys.setprofile(self.watch)
+
+    def __exit__(self, kind, *_):
+        sys.setprofile(None)
+        return kind is KeyboardInterrupt
+
+
+def every_interruption():
+    for point in itertools.count():
+        yield (interruption := Interruption(point))
+        if not interruption.has_come:
+            assert point >= 3
+            return
+
+
+@pytest.fixture
+def stuck():
+    with dead_address() as address, Client([address], timeout=10 * PATIENCE) as client:
+        yield client
+
+
+def test_a_poll_loses_no_completion(cache):
+    queue = cache.queue()
+    for interruption in every_interruption():
+        id, completions = queue.submit_exists(["key"]), []
+        assert select.select([queue], [], [], PATIENCE)[0]
+        with interruption:
+            completions = queue.poll(PATIENCE)
+        if interruption.has_come:
+            assert len(queue) == 1 and select.select([queue], [], [], 0)[0]
+            completions = queue.poll()
+        assert [(completion.id, completion.statuses) for completion in completions] == [(id, [Status.MISS])]
+        assert len(queue) == 0
+
+
+def test_a_submission_that_raises_keeps_no_buffer(stuck):
+    queue = stuck.queue()
+    for interruption in every_interruption():
+        buffer = marked(8)
+        with interruption:
+            queue.submit_get(["key"], [buffer])
+        if interruption.has_come:
+            buffer.clear()
+            assert len(queue) == 0 and queue.poll() == []
+
+
+def test_a_saver_goes_on(cache):
+    saver = BackgroundSaver(cache)
+    for number, interruption in enumerate(every_interruption()):
+        reports = []
+        with interruption:
+            saver.put_many([f"first{number}"], [b"body"])
+        assert saver.put_many([f"second{number}"], [b"body"], on_done=reports.append)
+        assert saver.flush(PATIENCE / 4) and saver.pending_bytes == 0
+        assert reports == [[Status.SAVED]]
+    saver.close()
+
+
+def test_a_saver_outlives_a_callback_that_exits(cache):
+    saver = BackgroundSaver(cache)
+    for key in "first", "second":
+        assert saver.put_many([key], [b"body"], on_done=sys.exit)
+        assert saver.flush(PATIENCE / 4)
+    saver.close()
+    assert cache.exists(["first", "second"]) == [True, True]
+
+
+def test_other_tasks_go_on(cache):
+    client = AsyncClient(cache)
+
+    async def ask():
+        with contextlib.suppress(KeyboardInterrupt):
+            return await client.exists(["key"])
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        for interruption in every_interruption():
+            tasks = [loop.create_task(ask()) for _ in range(3)]
+            waiting = loop.create_task(asyncio.wait(tasks, timeout=PATIENCE / 4))
+            with interruption:
+                loop.run_until_complete(waiting)
+            loop.run_until_complete(waiting)
+            assert [task.result() for task in tasks].count([False]) >= 2
+
+
+def test_a_loop_that_closed_with_a_call_pending_holds_up_no_other(start):
+    cluster = start(nodes=1)
+    client = AsyncClient(cluster.client())
+    with cluster.masters[0].frozen(), contextlib.closing(asyncio.new_event_loop()) as loop:
+        left_behind = loop.create_task(client.exists(["key"]))
+        loop.run_until_complete(asyncio.sleep(0.01))
+    assert asyncio.run(asyncio.wait_for(client.put("key", b"body"), PATIENCE / 2)) is Status.SAVED
+    assert not left_behind.done()
