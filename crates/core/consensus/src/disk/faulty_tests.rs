@@ -10,6 +10,7 @@ use super::{
     tests::{Files, LAST, batch, check, entry, filled, meta},
     *,
 };
+use crate::entry::{Entry, Payload};
 
 #[derive(Clone, Default)]
 struct Drive {
@@ -133,6 +134,18 @@ fn a_master_that_knows_no_other_waits_for_an_unreadable_log() {
     let unreadable = Some((newest(&drive.files.files(), "log-"), 0..1));
     assert!(matches!(Drive { unreadable, ..drive.clone() }.start(), Err(DiskError::Unreadable(_))));
     assert_eq!(check(&drive.start().unwrap()), 2);
+}
+
+#[test]
+fn the_unreadable_tail_of_a_failed_write_counts_as_torn() {
+    let drive = Drive::default();
+    let mut log = drive.start().unwrap().log;
+    log.write(&[batch(0, vec![entry(1), entry(2)], 0)]).unwrap();
+    let large = Entry { payload: Payload::Proposal(vec![1; 10_000].into()), ..entry(3) };
+    log.write(&[batch(2, vec![large], 0)]).unwrap();
+    let unreadable = Some((newest(&drive.files.files(), "log-"), 4096..u64::MAX));
+    let opened = Drive { unreadable, ..drive }.start().unwrap();
+    assert_eq!((check(&opened), opened.restored.hard.disk), (2, DiskState::Intact));
 }
 
 #[test]

@@ -61,7 +61,8 @@ pub(super) struct Replayed {
     pub runs: Vec<Run>,
     /// Why some bytes could not be read.
     pub unreadable: Option<io::Error>,
-    /// No record follows those bytes, so they may have held the newest.
+    /// Not even the first frame of the last segment could be read, and that was once durable. An unreadable tail after
+    /// it is what a failed write leaves behind, and counts as torn.
     pub ends_unreadable: bool,
 }
 
@@ -82,17 +83,16 @@ impl Replayed {
 
 struct Segment {
     records: Vec<(Record, FrameAddress)>,
-    /// Where the last block that could not be read ends, and why.
-    unreadable: Option<(u64, io::Error)>,
+    unreadable: Option<io::Error>,
 }
 
 /// Blocks that can't be read are left as zeros, which no checksum passes.
-fn read_around_faults(file: &dyn File, bytes: &mut [u8]) -> Option<(u64, io::Error)> {
+fn read_around_faults(file: &dyn File, bytes: &mut [u8]) -> Option<io::Error> {
     file.read_at(0, bytes).err()?;
     let read = |(offset, block): (u64, &mut [u8])| {
         let error = file.read_at(offset, block).err()?;
         block.fill(0);
-        Some((offset + block.len() as u64, error))
+        Some(error)
     };
     (0..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks_mut(BLOCK_BYTES as usize)).filter_map(read).last()
 }
@@ -125,11 +125,8 @@ impl LogStore {
             let read = map_all(run_all, numbers, |number| read_segment(&*folder, *number, Some(number) == last));
             for (&number, segment) in numbers.iter().zip(read) {
                 let Segment { records, unreadable } = segment?;
-                replayed.ends_unreadable &= records.is_empty();
-                if let Some((end, error)) = unreadable {
-                    replayed.ends_unreadable = records.last().is_none_or(|(_, place)| place.offset < end);
-                    replayed.unreadable = Some(error);
-                }
+                replayed.ends_unreadable = records.is_empty() && unreadable.is_some();
+                replayed.unreadable = unreadable.or(replayed.unreadable);
                 segments.push((number, records.first().map_or(LogIndex::MAX, |(record, _)| record.after.index)));
                 records.into_iter().for_each(|(record, place)| replayed.add(record, place));
             }
