@@ -26,7 +26,7 @@ pub struct ForgetArgs {
 pub struct DrainArgs {
     #[command(flatten)]
     operator: OperatorArgs,
-    /// The disk's id from `kvkeep status`, its first 6 or more digits, or a node's address for all of its open disks
+    /// The disk's id from `kvkeep status`, its first 6 or more digits, or a node's address for all of its disks
     namespace: String,
     /// Stop draining, and take puts again
     #[arg(long)]
@@ -59,7 +59,8 @@ pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
 pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
-    let at_address = |disk: &&NamespaceStatus| disk.address.as_str() == args.namespace && is_online(disk);
+    let at_address =
+        |disk: &&NamespaceStatus| disk.address.as_str() == args.namespace && !(disk.departed && disk.owner.is_some());
     let mut chosen: Vec<NamespaceId> = status.namespaces.iter().filter(at_address).map(|disk| disk.id).collect();
     if chosen.is_empty() {
         chosen.push(find(&status, &args.namespace)?.id);
@@ -72,10 +73,17 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     }
     let total = objects_left(&operator.status()?, &chosen)?;
     let progress = ProgressBar::new(total);
+    let mut said = None;
     loop {
-        match objects_left(&operator.status()?, &chosen)? {
+        let status = operator.status()?;
+        match objects_left(&status, &chosen)? {
             0 => break,
             left => progress.set_position(total.saturating_sub(left)),
+        }
+        let stuck = status.problems.into_iter().find(|problem| problem.kind == "copies_stuck").map(|it| it.message);
+        if let Some(message) = stuck.filter(|message| said.as_ref() != Some(message)) {
+            progress.suspend(|| eprintln!("still waiting. {message}"));
+            said = Some(message);
         }
         thread::sleep(Duration::from_millis(100));
     }
@@ -83,25 +91,33 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     chosen.iter().try_for_each(|id| Ok(output::line(format_args!("{id} is empty: stop its node, and forget it"))?))
 }
 
-fn is_online(disk: &NamespaceStatus) -> bool {
-    disk.state != NamespaceState::Dormant
-}
-
-/// Fails if waiting would be for ever.
+/// Fails if waiting would be for ever. A disk that can't be read fails it once the others are empty.
 fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Result<u64> {
-    let has_target = status.namespaces.iter().any(|disk| is_online(disk) && !disk.draining);
-    let left_on = |id: &NamespaceId| {
+    let (mut left, mut unreadable) = (0, Vec::new());
+    for id in chosen {
         let disk =
             status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
-        if !disk.is_empty() {
-            ensure!(disk.draining, "the drain of {id} was cancelled");
-            ensure!(
-                is_online(disk),
-                "{id} is dormant, and will drain when its node returns and its drive works. To give up its objects, forget it"
-            );
-            ensure!(has_target, "no other disk can take the objects of {id}: add one, or use --cancel");
+        if disk.is_empty() {
+            continue;
         }
-        Ok(disk.objects + disk.writing)
-    };
-    chosen.iter().map(left_on).sum()
+        ensure!(disk.draining, "the drain of {id} was cancelled");
+        let is_stuck = status.problems.iter().any(|it| it.kind == "copies_stuck" && it.subject == id.to_string());
+        match disk.state {
+            NamespaceState::Dormant => {
+                unreadable.push(format!("{id} is dormant, and will drain when its node returns and its drive works"));
+            }
+            NamespaceState::Quarantined if is_stuck => {
+                unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
+            }
+            _ => {
+                // A node's objects never go to a lent disk.
+                let can_take = |it: &NamespaceStatus| it.owner.is_none() || it.owner == disk.owner;
+                let has_target = status.namespaces.iter().any(|it| !it.departed && !it.draining && can_take(it));
+                ensure!(has_target, "no other disk can take the objects of {id}: add one, or use --cancel");
+                left += disk.objects + disk.writing;
+            }
+        }
+    }
+    ensure!(left > 0 || unreadable.is_empty(), "{}. To give up its objects, forget it", unreadable.join(". "));
+    Ok(left)
 }

@@ -67,6 +67,28 @@ fn copies_of_hot_objects_take_only_free_room() -> Result<()> {
     rig.finish()
 }
 
+#[test]
+fn hot_reads_near_a_quota_make_spares_and_evict_nothing() -> Result<()> {
+    let rig = Rig::with(Spec { node_args: vec!["--bandwidth=20MB".into()], ..spec(4) })?;
+    rig.run(&["quota", "default", "54MiB"]).succeeds();
+    let (blocks, client) = (Objects::new("block", 48, &[MIB]), rig.client.with_timeout(PATIENCE));
+    blocks.put(&client)?;
+    // These want 36 more copies. Four fit below where eviction starts, and five within the quota.
+    let (hot, _) = rig.split(&blocks, rig.disk_of(0)?.id)?;
+    beside(
+        4,
+        |_, _| hot.hits(&client).map(drop),
+        || {
+            rig.wait_for("spares to fill the quota", |status| status.totals.copied >= 4)?;
+            // Each heartbeat asks for more copies.
+            thread::sleep(Duration::from_secs(3));
+            Ok(())
+        },
+    )?;
+    assert_eq!((blocks.hits(&client)?.len(), rig.status()?.totals.evicted), (blocks.len(), 0));
+    rig.finish()
+}
+
 /// Fills the disks with small objects, a third of them hot, and puts one a thousand times their size.
 fn large_put_among_small(with_pins: bool, expected: Status) -> Result<()> {
     const LARGE: usize = 16 * MIB;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kvkeep::{Client, PutOptions};
 use kvkeep_cluster::damage;
+use kvkeep_protocol::admin::NamespaceState;
 
 use crate::support::*;
 
@@ -142,6 +143,27 @@ fn a_drained_disk_can_go_without_a_single_miss() -> Result<()> {
 
     rig.all_hit(&objects)?;
     load.end_intact(&rig)?;
+    rig.finish()
+}
+
+#[test]
+fn a_drain_by_address_fails_for_a_dormant_disk_once_the_others_are_empty() -> Result<()> {
+    let mut rig = Rig::with(Spec { disks_per_node: 2, ..spec(2) })?;
+    rig.put("old", 40, &[KB])?;
+    let address = rig.nodes[0].address.clone();
+    // One of its drives is replaced by an empty one.
+    rig.nodes[0].stop();
+    std::fs::remove_file(&rig.nodes[0].data)?;
+    rig.nodes[0].start()?;
+    rig.wait_for("a dormant disk beside four open ones", |status| {
+        let count = |state| status.namespaces.iter().filter(|disk| disk.state == state).count();
+        (count(NamespaceState::Dormant), count(NamespaceState::Open)) == (1, 4)
+    })?;
+
+    rig.run(&["drain", address.as_str()]).fails(1, "is dormant");
+    for disk in rig.status()?.namespaces.iter().filter(|disk| disk.address == address) {
+        assert!(disk.draining && disk.is_empty() == (disk.state == NamespaceState::Open), "{disk:?}");
+    }
     rig.finish()
 }
 

@@ -387,6 +387,7 @@ impl Catalog {
         }
         record.generation = place.generation;
         changes.push(Change::Inserted { slot: self.occupy(home, record, place), hint: None });
+        self.count_extra(&record);
         Some(())
     }
 
@@ -424,12 +425,14 @@ impl Catalog {
                 named = Some(slot);
             } else {
                 let mounted = &self.namespace(self.namespace_of(slot)).mounted;
-                survivors += u8::from(cause == Cause::SurplusV1 || mounted.is_confirmed() && !mounted.draining);
+                survivors += u8::from(cause == Cause::SurplusV1 || mounted.is_in_service());
                 heir = heir.or(Some(slot));
             }
         }
-        let needed = |&slot: &Slot| {
-            matches!(cause, Cause::Surplus | Cause::SurplusV1) && survivors < self.record(slot).terms().copies.max(1)
+        let needed = |&slot: &Slot| match cause {
+            Cause::Surplus => !self.is_surplus(slot, |_| true),
+            Cause::SurplusV1 | Cause::SurplusV3 => usize::from(survivors) < self.record(slot).copies_asked(),
+            _ => false,
         };
         if let Some(slot) = named.filter(|slot| !needed(slot)) {
             self.objects -= u64::from(heir.is_none());
@@ -450,6 +453,9 @@ impl Catalog {
         namespace.usage.count(&record, |sum, less| sum - less);
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
+        if self.has_extra_copies(&record) {
+            self.count_extra(&record);
+        }
         self.evicted = self.evicted.saturating_add((cause == Cause::Evicted).into());
         changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
         self.finish_forgetting(home, changes);

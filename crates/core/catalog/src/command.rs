@@ -221,7 +221,9 @@ pub enum Cause {
     Forgotten,
     /// [`Cause::Surplus`] in a version 1 log, where every other copy counted.
     SurplusV1,
-    /// More than were asked for. Void unless that many others are on disks that are confirmed and not draining.
+    /// [`Cause::Surplus`] in a log of version 2 or 3, where a lent disk's copy counted in place of a node's.
+    SurplusV3,
+    /// More than were asked for. Void unless [`Catalog::is_surplus`](crate::Catalog::is_surplus).
     Surplus,
 }
 

@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use kvkeep_protocol::{KeyDigest, prefetch_whole};
+use kvkeep_protocol::{KeyDigest, prefetch_whole, tasks::map_all};
 use twox_hash::XxHash3_64;
 
 use crate::{RunAll, Slot, Task, TenantNumber};
@@ -145,6 +145,17 @@ impl Index {
         from_first
             .take_while(move |&&found| found >> 32 == hash >> 32 && found != VACANT)
             .map(|&found| Slot(found as u32))
+    }
+
+    /// The slots that share their hash with others and are `wanted`, which is told how many share it.
+    pub fn find_shared(&self, wanted: impl Fn(Slot, usize) -> bool + Sync, run_all: RunAll) -> Vec<Slot> {
+        let find = |shard: &Shard| {
+            let runs = shard.words.chunk_by(|&a, &b| a >> 32 == b >> 32 && a != VACANT && b != VACANT);
+            let slots =
+                runs.filter(|run| run.len() > 1).flat_map(|run| run.iter().map(|&word| (Slot(word as u32), run.len())));
+            Vec::from_iter(slots.filter(|&(slot, count)| wanted(slot, count)).map(|(slot, _)| slot))
+        };
+        map_all(run_all, &self.shards, find).concat()
     }
 
     /// Asks for the first words that each hash leads to.

@@ -7,6 +7,7 @@ mod apply;
 mod command;
 mod compact;
 mod doubts;
+mod extra;
 mod freezing;
 mod history;
 mod image;
@@ -48,6 +49,7 @@ pub use taken::Taken;
 pub use unapplied::Unapplied;
 
 use crate::{
+    extra::Extra,
     history::History,
     image::FrozenTenants,
     index::Index,
@@ -91,6 +93,11 @@ impl Mounted {
     /// Whether its records are known to be on its disk, and are not hidden.
     pub fn is_confirmed(&self) -> bool {
         self.reported && !self.is_dormant()
+    }
+
+    /// Whether its copies count when another is dropped as surplus.
+    pub fn is_in_service(&self) -> bool {
+        self.is_confirmed() && !self.draining
     }
 
     /// The compare-and-swap of a mount: another instance must name this generation, and this one must have expired.
@@ -166,6 +173,7 @@ pub struct Catalog {
     hash_seed: u64,
     records: u64,
     objects: u64,
+    extra: Extra,
     evicted: u64,
 }
 
@@ -191,6 +199,7 @@ impl Catalog {
             hash_seed,
             records: 0,
             objects: 0,
+            extra: Extra::default(),
             evicted: 0,
         }
     }

@@ -195,6 +195,7 @@ impl Catalog {
             return Err(invalid("fewer records than objects"));
         }
         catalog.derive_all(run_all);
+        catalog.count_all_extra(run_all);
         Ok((catalog, ranks))
     }
 

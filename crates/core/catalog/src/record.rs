@@ -85,6 +85,11 @@ impl Record {
         }
     }
 
+    /// How many copies its object should have.
+    pub fn copies_asked(&self) -> usize {
+        self.terms().copies.max(1).into()
+    }
+
     #[inline]
     pub(crate) fn is_dead(&self, clock_unix_s: u32, purged_below: ExtentGeneration) -> bool {
         self.terms().expired(clock_unix_s) || self.generation < purged_below

@@ -120,6 +120,19 @@ fn with_second_copy(commands: impl IntoIterator<Item = Command>) -> Catalog {
 }
 
 #[test]
+fn a_copy_beyond_those_asked_for_counts_toward_no_limit_in_a_snapshot_either() {
+    let catalog = with_second_copy([]);
+    let read = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+    for catalog in [catalog, read] {
+        assert_eq!(
+            (catalog.records(), catalog.counted_records(), catalog.counted_bytes(TenantNumber(0))),
+            (2, 1, 4096)
+        );
+        assert_eq!(Vec::from_iter(catalog.keys_with_extra_copies()), [name(1)]);
+    }
+}
+
+#[test]
 fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
     let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), 1), object: 1001.into() };
     let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };

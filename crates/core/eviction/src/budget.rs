@@ -26,15 +26,26 @@ impl WriteBudget {
         Self { bytes_per_second, burst_bytes, credit_bytes: burst_bytes, updated: now }
     }
 
-    /// Charges `bytes` if the bucket is full enough for a save of this standing. It therefore settles at the level
-    /// where the saves that stand better cost just what the budget earns.
-    pub fn spend(&mut self, now: Time, standing: f64, bytes: u64) -> bool {
-        let earned = (now - self.updated).as_secs_f64() * self.bytes_per_second;
-        self.credit_bytes = (self.credit_bytes + earned).min(self.burst_bytes);
+    fn credit_at(&self, now: Time) -> f64 {
+        (self.credit_bytes + (now - self.updated).as_secs_f64() * self.bytes_per_second).min(self.burst_bytes)
+    }
+
+    /// Whether the bucket is full enough for a save of this standing. It therefore settles at the level where the saves
+    /// that stand better cost just what the budget earns.
+    pub fn admits(&self, now: Time, standing: f64) -> bool {
+        self.credit_at(now) > self.burst_bytes * standing * CHOOSY_BELOW
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: u64) {
+        self.credit_bytes = self.credit_at(now) - bytes as f64;
         self.updated = self.updated.max(now);
-        let admitted = self.credit_bytes > self.burst_bytes * standing * CHOOSY_BELOW;
+    }
+
+    /// Charges `bytes` if it admits them.
+    pub fn spend(&mut self, now: Time, standing: f64, bytes: u64) -> bool {
+        let admitted = self.admits(now, standing);
         if admitted {
-            self.credit_bytes -= bytes as f64;
+            self.charge(now, bytes);
         }
         admitted
     }

@@ -100,7 +100,12 @@ impl Outbox {
             Cause::Lost(_) => self.totals.lost += 1,
             Cause::Corrupt => self.totals.corrupt += 1,
             // The catalog counts evictions.
-            Cause::Evicted | Cause::Removed | Cause::Forgotten | Cause::Surplus | Cause::SurplusV1 => {}
+            Cause::Evicted
+            | Cause::Removed
+            | Cause::Forgotten
+            | Cause::Surplus
+            | Cause::SurplusV1
+            | Cause::SurplusV3 => {}
         }
     }
 

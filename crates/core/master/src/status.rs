@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Namespace};
+use kvkeep_catalog::{Catalog, Namespace, TenantNumber};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
@@ -113,11 +113,11 @@ impl Master {
             waiting_for: group.waiting_for,
             withholding: !catalog.doubts().awaited.is_empty(),
             namespaces,
-            tenants: (catalog.tenants().iter())
-                .map(|tenant| TenantStatus {
+            tenants: ((0..=u16::MAX).map(TenantNumber).zip(catalog.tenants()))
+                .map(|(number, tenant)| TenantStatus {
                     id: tenant.id,
                     name: self.tenant_names.of(tenant),
-                    used: tenant.used,
+                    used: catalog.counted_bytes(number),
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
                     outcomes: self.reports.of_tenant(tenant.id),

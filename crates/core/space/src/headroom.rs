@@ -17,6 +17,12 @@ pub fn is_full(capacity_bytes: u64, free_bytes: u64) -> bool {
     free_bytes <= capacity_bytes / 1000 * FULL_PERMILLE
 }
 
+/// Whether a put that needs `more` of a full disk, index or quota must wait for those that already hold or await some, and
+/// evict nothing. They may all give up, so together they get no more than would count as full, or else one goes alone.
+pub fn is_crowded(capacity: u64, under_way: u64, more: u64) -> bool {
+    under_way > 0 && (under_way + more).saturating_mul(1000 / FULL_PERMILLE) > capacity
+}
+
 /// Whether a chain is too large for these capacities together, if there are any. It looks no further than it must,
 /// which for a real disk is the first.
 pub fn outgrows(chain_bytes: u64, capacities: impl IntoIterator<Item = u64>) -> bool {

@@ -6,7 +6,7 @@ use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     Principal,
     data::{Begin, DataRequest, FromNode, Read, ToNode, TransferId},
-    limits::{CHUNK_BYTES, MAX_RESERVATION},
+    limits::CHUNK_BYTES,
     objects::CopyAt,
 };
 use tokio::{sync::Semaphore, time::timeout};
@@ -57,7 +57,8 @@ async fn fetch(
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let mut lane = timeout(SOURCE_WAIT, shared.endpoint.connect_data(&source.address, *tenant)).await??;
     let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
-    let (request, time_left_ms) = (DataRequest::Read(read), MAX_RESERVATION.as_millis() as u32);
+    // A copy has no deadline: it ends when the source falls silent.
+    let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
     lane.sender.send(&ToNode::Join { session: random_id()?, lane: 0 }).await?;
     lane.sender
         .send(&ToNode::Begin(Begin {

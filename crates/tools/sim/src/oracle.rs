@@ -345,7 +345,7 @@ impl Oracle {
             Cause::Forgotten => true,
             Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
             Cause::Lost(_) => self.may_be_gone((namespace, copy)),
-            Cause::Surplus | Cause::SurplusV1 => !last,
+            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 => !last,
             Cause::Corrupt => false,
         };
         self.require(justified, Promise::NoLoss, || {

@@ -1,37 +1,42 @@
-//! Copying objects between nodes. One rule serves repair and draining: an object should have as many copies as were asked
-//! for, on disks that are neither dormant nor draining. [`relief`](super::relief) asks for spare ones beyond those.
+//! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
+//! were asked for. [`relief`](super::relief) asks for spare ones beyond those, and [`gate`] finds room for all three.
 //!
-//! Invariants: a copy is dropped only while enough others are readable, and the state machine checks that again. A spare
-//! takes only free room. No copy takes a tenant over its quota.
+//! Invariant: a copy is dropped only while enough others are readable, and the state machine checks that again.
+
+mod found;
+mod gate;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    mem,
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, Slot, TenantNumber, Verdict};
-use kvkeep_namespace::{Hold, Namespaces, Proposed, Visibility};
+use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, Removal, Slot, Verdict};
+use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Time,
     admin::Problem,
     limits::MAX_COPIES,
     mount::{CopyId, NodeOrder},
-    objects::{CopyAt, Reserved},
+    objects::CopyAt,
     probe,
 };
 
-use super::{
-    eviction::Evictions,
-    grants::allocate,
-    loads::DiskLoad,
-    placement::{Need, Placed, Placement, Prefer},
+pub(super) use self::gate::Parts;
+use self::{
+    found::{Found, cannot_open, disk_of},
+    gate::{Admitted, Gate, NotAdmitted, admit_spare},
 };
+use super::{grants::allocate, loads::DiskLoad};
 use crate::context::Context;
 
 const CONCURRENT_COPIES: usize = 32;
 /// Bounds the primary's memory. Each disk's load sets how many it sheds.
 const CONCURRENT_SPARES: usize = 16_384;
-const COPY_DEADLINE: Duration = Duration::from_secs(30);
+/// A node answers each order, and gives up on a silent source by itself. So a copy may take any time, unless its disk has
+/// written nothing for this long.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 const CHECKS_PER_FLUSH: usize = 256;
 /// Past this, a key waits for the next audit.
 const MAX_UNCHECKED: usize = 1 << 20;
@@ -39,7 +44,7 @@ const AUDIT_GAP: Duration = Duration::from_millis(500);
 /// How soon copies that could not be made are tried again, if no disk changes meanwhile.
 const RETRY_GAP: Duration = Duration::from_secs(5);
 
-/// A spell in which copies keep failing.
+/// A spell in which copies keep failing, and none is made.
 struct Failure {
     since: Time,
     latest: Time,
@@ -51,22 +56,25 @@ struct Ordered {
     hold: Hold,
     /// The order or its answer may be lost with this connection.
     link: ConnectionId,
-    charged: Charge,
-    deadline: Time,
+    room: Admitted,
+    last_progress: Time,
 }
 
-/// The quota that a copy counts against, and its footprint.
-type Charge = Option<(TenantNumber, u64)>;
-
 pub(super) struct Copies {
+    gate: Gate,
     ordered: BTreeMap<Name, Ordered>,
     /// Made, and waiting for the log's verdict.
-    in_log: BTreeMap<Name, (Proposed, Charge)>,
+    in_log: BTreeMap<Name, (Proposed, Admitted)>,
     /// Those of both that are spares, with the disk that each relieves.
     spares: BTreeMap<Name, NamespaceNumber>,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
+    /// Since when keys have been postponed for disks that are away, with no copy ordered.
+    awaits_disks_since: Option<Time>,
+    /// Keys whose hidden copies may have come back.
+    untrimmed: Vec<Name>,
+    trim_due: bool,
     audit_due: bool,
     last_audit: Time,
     failure: Option<Failure>,
@@ -75,11 +83,15 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(now: Time) -> Self {
         Self {
+            gate: Gate::default(),
             ordered: BTreeMap::new(),
             in_log: BTreeMap::new(),
             spares: BTreeMap::new(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
+            awaits_disks_since: None,
+            untrimmed: Vec::new(),
+            trim_due: false,
             audit_due: true,
             last_audit: now,
             failure: None,
@@ -94,57 +106,110 @@ impl Copies {
         self.audit_due = true;
     }
 
+    /// A disk has opened, so the stand-ins for its copies are surplus.
+    pub fn trim_soon(&mut self) {
+        self.trim_due = true;
+    }
+
+    /// Whether room may be about to come free with no eviction.
+    pub fn is_trimming(&self) -> bool {
+        self.trim_due || !self.untrimmed.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unchecked.is_empty()
     }
 
-    pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, evictions: &mut Evictions) {
-        let is_over = |ordered: &Ordered| {
-            let home = ordered.hold.home(cx.catalog).map(|home| &namespaces[home]);
-            ordered.deadline <= cx.now || home.is_none_or(|home| home.silent || home.link != Some(ordered.link))
-        };
-        let failed: Vec<_> = self.ordered.extract_if(.., |_, ordered| is_over(ordered)).collect();
-        for (name, ordered) in failed {
-            ordered.cancel(namespaces, evictions);
-            if self.spares.remove(&name).is_none() {
+    /// A put has stored this much.
+    pub fn put_committed(&mut self, bytes: u64) {
+        self.gate.put_committed(bytes);
+    }
+
+    /// A record has gone, for any cause.
+    pub fn removed(&mut self, catalog: &Catalog, Removal { record, cause, heir, .. }: &Removal) {
+        if record.copies_asked() > 1 {
+            let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
+            if heir.is_none() {
+                self.gate.forget(name);
+            } else if matches!(cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten) {
+                self.gate.lost_for_good(name);
                 self.check(name);
             }
         }
-        self.unchecked.extend(self.postponed.drain(..));
-        self.failure.take_if(|failure| cx.now - failure.latest > 3 * RETRY_GAP);
-        self.audit_due |= self.failure.is_some() && cx.now - self.last_audit >= RETRY_GAP;
     }
 
-    /// Calls `begin`, which says whether it could, if every replicated or draining record should be checked again.
+    pub fn review(&mut self, cx: &mut Context, parts: &mut Parts) {
+        let now = cx.now;
+        let is_stalled = |ordered: &Ordered| now - ordered.last_progress >= LONGEST_STANDSTILL;
+        let is_over = |_: &Name, ordered: &mut Ordered| {
+            let Some(home) = ordered.hold.home(cx.catalog) else { return true };
+            if parts.placement.loads.is_being_written(home) {
+                ordered.last_progress = now;
+            }
+            is_stalled(ordered) || parts.namespaces[home].silent || parts.namespaces[home].link != Some(ordered.link)
+        };
+        let failed: Vec<_> = self.ordered.extract_if(.., is_over).collect();
+        for (name, ordered) in failed {
+            if self.spares.remove(&name).is_none() {
+                self.check(name);
+                if is_stalled(&ordered) {
+                    self.failed(
+                        now,
+                        format!("disk {} takes orders to copy, and writes nothing", ordered.hold.namespace()),
+                    );
+                    self.failure.iter_mut().for_each(|failure| failure.since = ordered.last_progress);
+                }
+            }
+            ordered.cancel(parts);
+        }
+        self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
+        self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
+        self.audit_due |= self.failure.is_some() && now - self.last_audit >= RETRY_GAP;
+    }
+
+    /// Calls `begin`, which says whether it could, if every replicated or draining record should be checked again. Then
+    /// queues the postponed keys, which so hold up no audit.
     pub fn audit_if_due(&mut self, now: Time, begin: impl FnOnce() -> bool) {
         if self.audit_due && self.is_idle() && now - self.last_audit >= AUDIT_GAP && begin() {
             (self.audit_due, self.last_audit) = (false, now);
         }
+        self.postponed.drain(..).for_each(|name| self.unchecked.push_front(name));
+    }
+
+    /// Drops some of the copies that a disk's return has made surplus.
+    pub fn trim(&mut self, cx: &mut Context, parts: &mut Parts) {
+        if self.untrimmed.is_empty() && mem::take(&mut self.trim_due) {
+            self.untrimmed.extend(cx.catalog.keys_with_extra_copies().filter(|&name| !parts.evictions.has_spare(name)));
+        }
+        for name in self.untrimmed.split_off(self.untrimmed.len().saturating_sub(CHECKS_PER_FLUSH)) {
+            if let Some(record) = cx.catalog.holder(name) {
+                let found = Found::of(cx.catalog, parts.namespaces, name);
+                found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
+            }
+        }
     }
 
     /// Checks some of the keys that wait for it.
-    pub fn flush(
-        &mut self,
-        cx: &mut Context,
-        namespaces: &mut Namespaces,
-        evictions: &mut Evictions,
-        placement: &mut Placement,
-    ) {
+    pub fn flush(&mut self, cx: &mut Context, parts: &mut Parts) {
         for _ in 0..CHECKS_PER_FLUSH {
             if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
             }
-            let Some(name) = self.unchecked.pop_front() else { break };
+            let Some(name) = self.gate.next_paid(cx).or_else(|| self.unchecked.pop_front()) else { break };
             // It is checked when its copy ends, which from now on holds for a spare too.
             if self.is_being_copied(name) {
                 self.spares.remove(&name);
                 continue;
             }
-            match self.settle(cx, namespaces, evictions, placement, name) {
+            match self.settle(cx, parts, name) {
                 Ok(()) => {}
-                Err(Reserved::Later) => self.postponed.push(name),
-                Err(Reserved::Refused(why)) => self.failed(cx.now, why.to_string()),
-                Err(_) => self.failed(cx.now, "no disk can make room for the object".into()),
+                Err(NotAdmitted::DisksAreAway)
+                    if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
+                {
+                    self.failed(cx.now, "the disks that could take the object are away or behind".into());
+                }
+                Err(NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway) => self.postponed.push(name),
+                Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
             }
         }
     }
@@ -154,41 +219,46 @@ impl Copies {
         self.failure = Some(Failure { since: self.failure.take().map_or(now, |it| it.since), latest: now, why });
     }
 
-    pub fn problem(&self) -> Option<Problem> {
-        let Failure { why, .. } = self.failure.as_ref().filter(|it| it.latest - it.since >= RETRY_GAP)?;
+    pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
+        problems.extend(self.failure_problem());
+        for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
+            if cannot_open(&namespaces[number]) {
+                let id = logged.mounted.id;
+                let message = format!("Disk {id} can't be drained: its drive takes no writes, so it can't open.");
+                problems.push(Problem::new("copies_stuck", id, message));
+            }
+        }
+    }
+
+    fn failure_problem(&self) -> Option<Problem> {
+        let Failure { why, .. } = self.failure.as_ref().filter(|it| it.latest >= it.since + RETRY_GAP)?;
         Some(Problem::new("copies_stuck", "cluster", format!("A drain or repair can't be made: {why}.")))
     }
 
     /// Drops the key's surplus copies, and starts one that it lacks.
-    fn settle(
-        &mut self,
-        cx: &mut Context,
-        namespaces: &mut Namespaces,
-        evictions: &mut Evictions,
-        placement: &mut Placement,
-        name: Name,
-    ) -> Result<(), Reserved> {
-        let (catalog, tenant) = (cx.catalog, name.tenant);
-        let Some(record) = catalog.holder(name) else { return Ok(()) };
-        if catalog.doubts().is_lost_for(tenant) {
-            // By its own lender's word, none of this tenant's objects may be served or copied. They must not hold up a drain.
-            draining_copy(cx, name).into_iter().for_each(|slot| propose_drop(cx, name, slot, Cause::Evicted));
+    fn settle(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), NotAdmitted> {
+        let catalog = cx.catalog;
+        let Some(record) = catalog.holder(name) else {
+            self.gate.forget(name);
             return Ok(());
-        }
-        let (required, bytes) = (usize::from(record.terms().copies), record.footprint());
-        let mut found = Found::of(catalog, namespaces, name);
-        drop_surplus(cx, name, &mut found.readable, required);
-        if found.lasting.len() >= required || found.sources.is_empty() || catalog.is_dead(record) {
-            return Ok(());
-        }
-        // A copy off a draining disk replaces the one there, so it needs no more of the quota.
-        let is_move = draining_copy(cx, name).is_some();
-        let quota = if is_move { None } else { evictions.quota_room(cx, tenant, bytes)? };
-        let Placed::Now(home) = placement.place(cx, namespaces, evictions, &found.need(name, bytes))? else {
-            return Err(Reserved::Later);
         };
-        placement.release_claim(name, found.lasting.len());
-        self.order(cx, (namespaces, evictions), name, found.sources, home, quota);
+        let found = Found::of(catalog, parts.namespaces, name);
+        if catalog.doubts().is_lost_for(name.tenant) {
+            // By its own lender's word, none of this tenant's objects may be served or copied. They must not hold up a drain.
+            found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
+            return Ok(());
+        }
+        found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
+        if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
+            self.gate.forget(name);
+            return Ok(());
+        }
+        if found.sources.is_empty() {
+            return Ok(());
+        }
+        let room = self.gate.admit(cx, parts, name, &found)?;
+        self.awaits_disks_since = None;
+        self.order(cx, parts, name, found.sources, room);
         Ok(())
     }
 
@@ -196,26 +266,27 @@ impl Copies {
     pub fn add_spare(
         &mut self,
         cx: &mut Context,
-        (namespaces, evictions): (&mut Namespaces, &mut Evictions),
-        placement: &mut Placement,
+        parts: &mut Parts,
         name: Name,
         source: NamespaceNumber,
         has_time: impl Fn(DiskLoad) -> bool,
     ) {
         let Some(record) = cx.catalog.live_holder(name) else { return };
-        let found = Found::of(cx.catalog, namespaces, name);
-        let is_wanted = !found.sources.is_empty() && cx.catalog.copies(name).count() < MAX_COPIES;
-        let quota = evictions.quota(cx.catalog, name.tenant, record.footprint());
-        let is_allowed = quota.is_none_or(|(_, has_room)| has_room)
-            && self.spares.len() < CONCURRENT_SPARES
+        let found = Found::of(cx.catalog, parts.namespaces, name);
+        // An object that lacks a copy is for repair to mend.
+        let is_wanted = !found.sources.is_empty()
+            && found.lasting.len() >= record.copies_asked()
+            && cx.catalog.copies(name).count() < MAX_COPIES;
+        let is_allowed = self.spares.len() < CONCURRENT_SPARES
             && !self.is_being_copied(name)
-            && !cx.out.is_backed_up();
-        if !is_wanted || !is_allowed {
-            return;
-        }
-        let need = found.need(name, record.footprint());
-        let Some(home) = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time) else { return };
-        if self.order(cx, (namespaces, evictions), name, found.sources, home, quota.map(|(tenant, _)| tenant)) {
+            && !cx.out.is_backed_up()
+            && !cx.catalog.doubts().concern_all()
+            && !cx.catalog.doubts().is_lost_for(name.tenant);
+        if is_wanted
+            && is_allowed
+            && let Some(room) = admit_spare(cx, parts, name, &found, has_time)
+            && self.order(cx, parts, name, found.sources, room)
+        {
             probe::reached("master: a saturated disk shed an object");
             self.spares.insert(name, source);
         }
@@ -225,26 +296,16 @@ impl Copies {
         self.spares.values().copied().collect()
     }
 
-    /// Tells the node of `home`, which has room, to fetch the object. Says whether it could be told.
-    fn order(
-        &mut self,
-        cx: &mut Context,
-        (namespaces, evictions): (&mut Namespaces, &mut Evictions),
-        name: Name,
-        sources: Vec<CopyAt>,
-        home: NamespaceNumber,
-        quota: Option<TenantNumber>,
-    ) -> bool {
-        let Some(link) = namespaces[home].link else { return false };
+    /// Tells the node that has the room to fetch the object. Says whether it could be told.
+    fn order(&mut self, cx: &mut Context, parts: &mut Parts, name: Name, sources: Vec<CopyAt>, room: Admitted) -> bool {
+        let Some(link) = parts.namespaces[room.home].link else { return false };
         let record = cx.catalog.holder(name).expect("it has sources");
         let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
-        let (hold, grant) = allocate(namespaces, cx.catalog, home, tenant, &identity, bytes);
+        let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, tenant, &identity, bytes);
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
-        if let Some(tenant) = quota {
-            evictions.charge(tenant, bytes);
-        }
-        let charged = quota.map(|tenant| (tenant, bytes));
-        self.ordered.insert(name, Ordered { hold, link, charged, deadline: cx.now + COPY_DEADLINE });
+        parts.placement.spend(cx.now, room.home, bytes);
+        parts.evictions.charge(name, room.charge);
+        self.ordered.insert(name, Ordered { hold, link, room, last_progress: cx.now });
         true
     }
 
@@ -252,7 +313,7 @@ impl Copies {
     pub fn copied(
         &mut self,
         cx: &mut Context,
-        (namespaces, evictions): (&mut Namespaces, &mut Evictions),
+        parts: &mut Parts,
         home: NamespaceNumber,
         name: Name,
         copy: CopyId,
@@ -264,36 +325,37 @@ impl Copies {
         }
         let ordered = entry.remove();
         if !durable {
-            ordered.cancel(namespaces, evictions);
+            ordered.cancel(parts);
             return self.not_made(cx.now, name);
         }
         let (proposed, place) = ordered.hold.propose();
-        self.in_log.insert(name, (proposed, ordered.charged));
+        self.in_log.insert(name, (proposed, ordered.room));
         cx.out.propose(&Command::AddCopy { name, object: copy.object, place });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
-        draining_copy(cx, name).into_iter().for_each(|slot| propose_surplus(cx, name, slot));
+        if let Some(slot) = draining_copy(cx.catalog, name) {
+            probe::reached("master: dropped a surplus copy");
+            propose_drop(cx, slot, Cause::Surplus);
+        }
     }
 
     /// The log's verdict on a copy.
-    pub fn stored(
-        &mut self,
-        cx: &mut Context,
-        namespaces: &mut Namespaces,
-        evictions: &mut Evictions,
-        verdict: &Verdict,
-    ) {
-        let (proposed, charged) = self.in_log.remove(&verdict.name).expect("a copy is kept until its verdict");
-        namespaces.settle(proposed, verdict);
-        refund(evictions, charged);
-        if verdict.accepted {
-            probe::reached("master: made a further copy");
-            cx.out.totals.copied += 1;
-            // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
-            if self.spares.remove(&verdict.name).is_none() || draining_copy(cx, verdict.name).is_some() {
-                self.unchecked.push_front(verdict.name);
-            }
+    pub fn stored(&mut self, cx: &mut Context, parts: &mut Parts, verdict: &Verdict) {
+        let name = verdict.name;
+        let (proposed, room) = self.in_log.remove(&name).expect("a copy is kept until its verdict");
+        parts.namespaces.settle(proposed, verdict);
+        parts.evictions.refund(room.charge);
+        if !verdict.accepted {
+            return self.not_made(cx.now, name);
+        }
+        probe::reached("master: made a further copy");
+        cx.out.totals.copied += 1;
+        room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
+        // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
+        if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {
+            parts.evictions.made_spare(name, room.home);
         } else {
-            self.not_made(cx.now, verdict.name);
+            self.failure.iter_mut().for_each(|failure| failure.since = cx.now);
+            self.unchecked.push_front(name);
         }
     }
 
@@ -314,82 +376,18 @@ impl Copies {
     }
 }
 
-/// An object's copies.
-#[derive(Default)]
-struct Found {
-    /// The disks that hold one, and are neither dormant nor draining. Only one of each host counts.
-    lasting: Vec<NamespaceNumber>,
-    readable: Vec<Slot>,
-    /// Where those can be read.
-    sources: Vec<CopyAt>,
-}
-
-impl Found {
-    fn of(catalog: &Catalog, namespaces: &Namespaces, name: Name) -> Self {
-        let mut found = Self::default();
-        for slot in catalog.copies(name) {
-            let home = catalog.namespace_of(slot);
-            let mounted = &catalog.namespace(home).mounted;
-            let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
-            if !mounted.is_dormant() && !mounted.draining && !found.lasting.iter().any(has_same_host) {
-                found.lasting.push(home);
-            }
-            if let Visibility::Visible(serving) = namespaces[home].visibility() {
-                found.sources.push(serving.locate(catalog.record(slot)));
-                found.readable.push(slot);
-            }
-        }
-        found
-    }
-
-    /// For one more.
-    fn need(&self, name: Name, bytes: u64) -> Need<'_> {
-        Need { name, bytes, writer: None, beside: &self.lasting, avoid: &[], prefer: Prefer::Apart(&[]) }
-    }
-}
-
 impl Ordered {
-    fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
-        namespaces.cancel(self.hold);
-        refund(evictions, self.charged);
+    fn cancel(self, parts: &mut Parts) {
+        parts.namespaces.cancel(self.hold);
+        parts.evictions.refund(self.room.charge);
     }
 }
 
-fn refund(evictions: &mut Evictions, charged: Charge) {
-    if let Some((tenant, bytes)) = charged {
-        evictions.refund(tenant, bytes);
-    }
+fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {
+    catalog.copies(name).find(|&slot| disk_of(catalog, slot).draining)
 }
 
-fn draining_copy(cx: &Context, name: Name) -> Option<Slot> {
-    let catalog = cx.catalog;
-    catalog.copies(name).find(|&slot| catalog.namespace(catalog.namespace_of(slot)).mounted.draining)
-}
-
-/// If `required` readable copies are on different hosts, drops the other readable ones.
-fn drop_surplus(cx: &mut Context, name: Name, readable: &mut [Slot], required: usize) {
-    let catalog = cx.catalog;
-    // A lent disk leaves with its worker, and must not take with it an object that a node held.
-    readable.sort_by_key(|&slot| catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some());
-    let (mut kept, mut surplus) = (Vec::new(), Vec::new());
-    for &slot in &*readable {
-        let mounted = &catalog.namespace(catalog.namespace_of(slot)).mounted;
-        if kept.len() < required && !mounted.draining && !kept.contains(&&mounted.disk.host) {
-            kept.push(&mounted.disk.host);
-        } else {
-            surplus.push(slot);
-        }
-    }
-    surplus.into_iter().filter(|_| kept.len() >= required).for_each(|slot| propose_surplus(cx, name, slot));
-}
-
-pub(super) fn propose_surplus(cx: &mut Context, name: Name, slot: Slot) {
-    probe::reached("master: dropped a surplus copy");
-    propose_drop(cx, name, slot, Cause::Surplus);
-}
-
-fn propose_drop(cx: &mut Context, name: Name, slot: Slot, cause: Cause) {
-    let namespace = cx.catalog.namespace(cx.catalog.namespace_of(slot)).mounted.id;
-    let copies = vec![CopyName { name, copy: cx.catalog.record(slot).copy_id() }];
-    cx.out.propose(&Command::Drop { namespace, cause, copies });
+fn propose_drop(cx: &mut Context, slot: Slot, cause: Cause) {
+    let copies = vec![CopyName { name: cx.catalog.name_of(slot), copy: cx.catalog.record(slot).copy_id() }];
+    cx.out.propose(&Command::Drop { namespace: disk_of(cx.catalog, slot).id, cause, copies });
 }

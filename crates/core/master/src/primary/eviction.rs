@@ -1,6 +1,6 @@
 //! Evicting: from a disk, under a tenant's quota, and at the record limit.
 //!
-//! Eviction ahead of need is ordered from the policy, which answers a turn later. Only a put that finds no room asks the
+//! Eviction ahead of need is owed by commits alone, and ordered from the policy, which answers a turn later. Only a put that finds no room asks the
 //! policy directly, and so has to wait until that is at hand.
 //!
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
@@ -9,10 +9,13 @@
 mod contiguous;
 mod growing;
 mod limits;
+mod surplus;
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, Removal, Slot, TenantNumber};
+use kvkeep_catalog::{
+    Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, Record, Removal, Slot, TenantNumber,
+};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     Few, Time,
@@ -20,8 +23,11 @@ use kvkeep_protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(super) use self::contiguous::Cleared;
-use self::growing::Growing;
+pub(super) use self::{
+    contiguous::Cleared,
+    limits::{CLAIM_LIFETIME, Charge},
+};
+use self::{growing::Growing, surplus::Surplus};
 pub(super) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
@@ -36,7 +42,12 @@ pub(super) struct Evictions {
     victims: FxHashSet<Slot>,
     unproposed: Vec<(NamespaceNumber, CopyName)>,
     freeing: FxHashMap<Scope, Amount>,
+    /// The bytes that commits have let each scope evict ahead of need.
+    debts: FxHashMap<Scope, u64>,
+    surplus: Surplus,
     pub growing: Growing,
+    /// Copies that are granted, and not yet records.
+    reserved_records: u64,
     accounts: FxHashMap<TenantNumber, limits::Account>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
@@ -53,7 +64,10 @@ impl Evictions {
             victims: FxHashSet::default(),
             unproposed: Vec::new(),
             freeing: FxHashMap::default(),
+            debts: FxHashMap::default(),
+            surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
+            reserved_records: 0,
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             found_no_victim: false,
@@ -67,9 +81,31 @@ impl Evictions {
         self.freeing.get(&scope).copied().unwrap_or_default()
     }
 
+    pub fn owe(&mut self, scope: Scope, bytes: u64) {
+        *self.debts.entry(scope).or_default() += bytes;
+    }
+
+    pub fn forgive(&mut self, scope: Scope) {
+        self.debts.remove(&scope);
+    }
+
+    pub fn debt(&self, scope: Scope) -> u64 {
+        self.debts.get(&scope).copied().unwrap_or(0)
+    }
+
+    /// Wins back the headroom that the scope is `short` of: from spares, and then as far as its debt covers whole victims.
+    pub fn evict_ahead(&mut self, cx: &mut Context, scope: Scope, short: Amount, most_victims: usize) {
+        let short = if matches!(scope, Scope::Tenant(_)) { short } else { self.drop_spares(cx, scope, short) };
+        if short.bytes == 0 {
+            self.forgive(scope);
+        }
+        let wanted = Amount { bytes: short.bytes.min(self.debt(scope)), ..short };
+        self.evict_up_to(cx, scope, wanted, most_victims, Effort::Usual);
+    }
+
     /// Orders this much to be evicted, or as much of it as `most_victims` hold. Call it only between the policy's turns,
     /// since [`Self::freeing`] does not count what has been ordered.
-    pub fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
+    fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
         if wanted != Amount::NONE {
             let pins = self.pin_limit(cx.catalog, scope, effort);
             cx.ranking.order(Order {
@@ -82,8 +118,8 @@ impl Evictions {
         }
     }
 
-    /// Evicts as many of the policy's victims as each order needs. `reserved` counts the puts under way.
-    pub fn take_advice(&mut self, cx: &mut Context, advice: Advice, reserved: usize) {
+    /// Evicts as many of the policy's victims as each order needs.
+    pub fn take_advice(&mut self, cx: &mut Context, advice: Advice) {
         cx.catalog.prefetch_records(advice.victims.iter().flatten().copied());
         // One order's victims count for the others too, as a disk's do for their tenant.
         let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
@@ -92,19 +128,31 @@ impl Evictions {
         self.found_no_victim |= for_limit.peek().is_some() && for_limit.all(|&(_, count)| count == 0);
         let mut rest = &advice.victims[..];
         for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
-            let mut victims = rest.split_off(..*count).expect("each order has its victims").iter().flatten();
-            let is_short = |this: &Self| match order.goal {
-                Goal::Room(wanted) => before.plus(wanted).less(this.freeing(order.scopes[0])) != Amount::NONE,
-                Goal::RecordLimit => this.records_over_limit(cx, reserved) > 0,
+            let victims = rest.split_off(..*count).expect("each order has its victims");
+            let (mut victims, scope) = (victims.iter().flatten().peekable(), order.scopes[0]);
+            let is_due = |this: &Self, slot| match order.goal {
+                Goal::Room(wanted) => {
+                    let short = before.plus(wanted).less(this.freeing(scope));
+                    let is_covered =
+                        order.effort != Effort::Usual || cx.catalog.record(slot).footprint() <= this.debt(scope);
+                    short.extents > 0 || short.bytes > 0 && is_covered
+                }
+                Goal::RecordLimit => this.records_over_limit(cx) > 0,
             };
-            while is_short(self)
-                && let Some(&slot) = victims.next()
-            {
+            while let Some(&slot) = victims.next_if(|&&slot| is_due(self, slot)) {
+                let before = self.freeing(scope);
                 self.evict(cx.catalog, slot);
+                let freed = self.freeing(scope).less(before).bytes;
+                self.debts.entry(scope).and_modify(|debt| *debt = debt.saturating_sub(freed));
             }
+            if matches!(order.goal, Goal::Room(wanted) if before.plus(wanted).less(self.freeing(scope)).bytes == 0) {
+                self.forgive(scope);
+            }
+            let is_all_taken = victims.peek().is_none();
             victims.rev().filter(|slot| !self.victims.contains(slot)).for_each(|&slot| cx.ranking.put_back(slot));
             if let Scope::Tenant(tenant) = order.scopes[0]
                 && *count == order.most_victims
+                && is_all_taken
             {
                 self.tenants_due.insert(tenant);
             }
@@ -113,6 +161,7 @@ impl Evictions {
 
     /// Evicts this much and returns true, or else evicts nothing, as it does unless the policy is at hand.
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
+        let wanted = if matches!(scope, Scope::Tenant(_)) { wanted } else { self.drop_spares(cx, scope, wanted) };
         if wanted == Amount::NONE {
             return true;
         }
@@ -156,30 +205,45 @@ impl Evictions {
         PinLimit { bytes: share(disk), cluster_bytes }
     }
 
-    /// An object that would be left with fewer copies than were asked for goes whole, or it would only be copied back.
+    /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which
+    /// would only be copied back.
     fn evict(&mut self, catalog: &Catalog, slot: Slot) {
         let record = catalog.record(slot);
-        self.add_victim(catalog, slot);
-        if record.terms().copies > 1 {
+        let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
+        if self.add_victim(catalog, slot) && record.copies_asked() > 1 && !is_lent {
             let copies = || catalog.copies_in(record.tenant, record.key);
-            let survives = |copy: &Slot| {
-                !self.victims.contains(copy) && !catalog.namespace(catalog.namespace_of(*copy)).mounted.is_dormant()
-            };
-            if copies().filter(survives).count() < record.terms().copies.into() {
-                copies().for_each(|copy| self.add_victim(catalog, copy));
+            if copies().filter(|copy| !self.victims.contains(copy)).count() < record.copies_asked() {
+                copies().for_each(|copy| _ = self.add_victim(catalog, copy));
             }
         }
     }
 
-    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) {
-        if self.victims.insert(slot) {
+    /// Says whether it was none before.
+    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) -> bool {
+        self.mark_victim(catalog, slot).map(|victim| self.unproposed.push(victim)).is_some()
+    }
+
+    /// Counts the copy as being freed, and names it, unless it is a victim already.
+    fn mark_victim(&mut self, catalog: &Catalog, slot: Slot) -> Option<(NamespaceNumber, CopyName)> {
+        self.victims.insert(slot).then(|| {
             let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 let freeing = self.freeing.entry(scope).or_default();
                 *freeing = freeing.plus(Amount::of(record));
             }
-            self.unproposed.push((home, CopyName { name: catalog.name_of(slot), copy: record.copy_id() }));
+            (home, CopyName { name: catalog.name_of(slot), copy: record.copy_id() })
+        })
+    }
+
+    /// Says whether it was one.
+    fn unmark_victim(&mut self, slot: Slot, home: NamespaceNumber, record: &Record) -> bool {
+        let was_victim = self.victims.remove(&slot);
+        if was_victim {
+            for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
+                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(record)));
+            }
         }
+        was_victim
     }
 
     /// Proposes every victim so far.
@@ -199,6 +263,7 @@ impl Evictions {
             cx.out.propose(&Command::Drop { namespace: home.mounted.id, cause: Cause::Evicted, copies });
         }
         self.unproposed.clear();
+        self.surplus.end_batch(cx);
     }
 
     pub fn review(&mut self, cx: &Context) {
@@ -209,14 +274,9 @@ impl Evictions {
     }
 
     /// A record has gone, for any cause. Returns whether it was a victim.
-    pub fn removed(&mut self, removal: &Removal) -> bool {
-        let was_victim = self.victims.remove(&removal.slot);
-        if was_victim {
-            for scope in [Scope::Namespace(removal.namespace), Scope::Tenant(removal.record.tenant)] {
-                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(&removal.record)));
-            }
-        }
-        was_victim
+    pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) -> bool {
+        self.surplus.removed(catalog, removal);
+        self.unmark_victim(removal.slot, removal.namespace, &removal.record)
     }
 
     pub fn moved(&mut self, moves: &[Move]) {

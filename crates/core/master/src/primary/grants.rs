@@ -20,7 +20,7 @@ use kvkeep_protocol::{
 use self::chain::{Chain, depth, parent};
 pub(super) use self::{admission::Admission, declined::Declined};
 use super::{
-    eviction::Evictions,
+    eviction::{Charge, Evictions},
     placement::{Need, Placed, Placement, Prefer},
     reservations::{Reservation, Reservations},
 };
@@ -28,8 +28,6 @@ use crate::context::{Caller, Context};
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
-/// At the record limit each reservation evicts, so they may hold only one part in this many of it.
-const RESERVED_PART: u64 = 4;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
 const MAX_AVOIDED: usize = 64;
@@ -124,8 +122,7 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Fe
 impl Granting<'_> {
     /// `held` is what the request's keys hold.
     pub fn answer(mut self, cx: &mut Context, held: &Held) -> Reply {
-        let most = MAX_RESERVATIONS.min((cx.config.max_records / RESERVED_PART) as usize);
-        if cx.out.is_backed_up() || cx.ranking.is_backed_up() || self.reservations.len() > most {
+        if cx.out.is_backed_up() || cx.ranking.is_backed_up() || self.reservations.len() > MAX_RESERVATIONS {
             return Reply::Overloaded;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
@@ -225,36 +222,57 @@ impl Granting<'_> {
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
-        let charged = match self.evictions.quota_room(cx, name.tenant, bytes * u64::from(request.copies)) {
+        let charge = Charge::of(cx.catalog, name.tenant, bytes, request.copies);
+        let is_within_limits = self.evictions.is_within_limits(cx, name, charge);
+        let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
+        let first = Need {
+            name,
+            bytes,
+            writer: Some(self.writer),
+            beside: &[],
+            avoid,
+            prefer: own_disk.map_or_else(|| chain.prefer(), Prefer::OwnDisk),
+            standing: block.standing,
+            nodes_only: false,
+            needs_reach: false,
+        };
+        // Nothing is evicted, for the quota or for one copy, until every copy is known to have somewhere to go.
+        if !is_within_limits || request.copies > 1 {
+            let mut homes = Few::new();
+            for _ in 0..request.copies {
+                homes.push(self.placement.foresee(cx, self.namespaces, self.evictions, &first.after(&homes))?);
+            }
+        }
+        match self.evictions.make_room_within_limits(cx, name, charge) {
             Err(Reserved::Later) => return Err(NotGranted::RoomIsComing),
             other => other?,
-        };
+        }
 
-        let (mut homes, mut is_ready) = (Few::new(), true);
-        let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
-        for copy in 0..request.copies {
-            let prefer = match (copy, own_disk) {
-                (0, Some(own)) => Prefer::OwnDisk(own),
-                (0, None) => chain.prefer(),
-                _ => Prefer::Apart(&[]),
-            };
-            let need = Need { name, bytes, writer: Some(self.writer), beside: &homes, avoid, prefer };
-            let placed = self.placement.place(cx, self.namespaces, self.evictions, &need)?;
-            let (Placed::Now(home) | Placed::Soon(home)) = placed;
-            is_ready &= matches!(placed, Placed::Now(_));
-            homes.push(home);
+        let (mut homes, mut debts) = (Few::new(), Few::new());
+        for _ in 0..request.copies {
+            match self.placement.place(cx, self.namespaces, self.evictions, &first.after(&homes))? {
+                Placed::Now(home, debt) => {
+                    homes.push(home);
+                    debts.push(debt);
+                }
+                Placed::Soon(home) => homes.push(home),
+                Placed::Queued(home) => {
+                    // Or two puts could each keep the room that the other waits for.
+                    (0..request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
+                    homes.push(home);
+                    break;
+                }
+            }
         }
         chain.went_to(block.wanted, self.placement.node_of(homes[0]));
-        if !is_ready {
+        if debts.len() < homes.len() {
             return Err(NotGranted::RoomIsComing);
-        }
-        if !homes.iter().all(|&home| self.placement.spend(cx.now, home, block.standing, bytes)) {
-            return Err(NotGranted::Final(Reserved::Declined));
         }
 
         let (mut holds, mut grants) = (Few::new(), Few::new());
         for (copy, &home) in homes.iter().enumerate() {
             self.placement.release_claim(name, copy);
+            self.placement.spend(cx.now, home, bytes);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
             let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes);
@@ -262,9 +280,7 @@ impl Granting<'_> {
             grants.push(Grant { priority, ..grant });
         }
         self.declined.granted(name);
-        if let Some(tenant) = charged {
-            self.evictions.charge(tenant, bytes * homes.len() as u64);
-        }
+        self.evictions.charge(name, charge);
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: request.pin };
@@ -275,7 +291,8 @@ impl Granting<'_> {
             holds,
             proposed: Few::new(),
             connection: self.writer,
-            charged,
+            charge,
+            debts,
             deadline,
             next: block.next,
         });

@@ -69,6 +69,10 @@ impl Loads {
         sum / f64::from(count.max(1))
     }
 
+    pub fn is_being_written(&self, number: NamespaceNumber) -> bool {
+        self.of(number).average.write.moved > 0
+    }
+
     pub fn of(&self, number: NamespaceNumber) -> DiskLoad {
         self.disks.get(number.0 as usize).copied().unwrap_or_default()
     }

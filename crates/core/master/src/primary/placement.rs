@@ -1,7 +1,7 @@
 //! Which disk takes a copy, and which evicts for it.
 //!
 //! Disks form pools: the nodes', and each tenant's lent ones. A lent disk leaves with its worker, so it takes other
-//! clients' puts only when no node can.
+//! clients' puts only when no node can, and never the repair or drain of an object that a node holds.
 //!
 //! Invariants: while a pool has room, nothing in it is evicted for a put that some disk could take, unless that room is
 //! on a few disks that could not carry all of the traffic. A put that must wait claims its room on one disk, and however often it asks
@@ -20,11 +20,14 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, Time, objects::Reserved};
 use kvkeep_space::Next;
 
-pub(super) use self::{pools::NodeNumber, reachability::Reachability};
 use self::{
     pools::Pools,
     room::{Claim, make_room},
-    search::Search,
+    search::{Choice, Search},
+};
+pub(super) use self::{
+    pools::{Debt, NodeNumber},
+    reachability::Reachability,
 };
 use super::{
     eviction::Evictions,
@@ -51,6 +54,11 @@ pub(super) struct Need<'a> {
     /// Passed over, unless no other disk has room.
     pub avoid: &'a [NamespaceId],
     pub prefer: Prefer<'a>,
+    /// For the write budget: from 0 for the copies that matter most, to 1.
+    pub standing: f64,
+    pub nodes_only: bool,
+    /// For a copy between nodes that is of no use on a disk that clients can't reach.
+    pub needs_reach: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -72,16 +80,24 @@ impl<'a> From<Next<'a, NodeNumber>> for Prefer<'a> {
     }
 }
 
-impl Need<'_> {
+impl<'a> Need<'a> {
+    /// Of a put's first copy, gives the need of the one that follows those on `homes`.
+    pub fn after(self, homes: &'a [NamespaceNumber]) -> Self {
+        Self { beside: homes, prefer: if homes.is_empty() { self.prefer } else { Prefer::Apart(&[]) }, ..self }
+    }
+
     fn is_own(&self, disk: NamespaceNumber) -> bool {
         matches!(self.prefer, Prefer::OwnDisk(own) if own == disk)
     }
 }
 
 pub(super) enum Placed {
-    Now(NamespaceNumber),
-    /// Once an eviction has committed.
+    /// With what to [owe](Placement::owe) once it has committed.
+    Now(NamespaceNumber, Debt),
+    /// Once an eviction has committed, or the puts under way have ended.
     Soon(NamespaceNumber),
+    /// Others wait there already. It has no claim yet.
+    Queued(NamespaceNumber),
 }
 
 impl Placement {
@@ -116,7 +132,29 @@ impl Placement {
         self.pools.in_turn(tenant)
     }
 
-    /// The disk for a copy. If none has room, one starts to evict. Follow a grant with [`Self::release_claim`].
+    /// Where a copy would go, or why it can go nowhere. Nothing is evicted.
+    pub fn foresee(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        evictions: &Evictions,
+        need: &Need,
+    ) -> Result<NamespaceNumber, Reserved> {
+        self.refresh(cx, namespaces, evictions);
+        let claim = self.claims.get(&(need.name, need.beside.len())).copied();
+        let choice = Search::new(cx, namespaces, &self.pools, &self.reachability, need).choose(claim)?;
+        let disk = choice.room.unwrap_or(choice.first);
+        if self.pools[disk].is_within_budget(cx.now, need) { Ok(disk) } else { Err(self.decline(cx, disk, need)) }
+    }
+
+    /// The disk is over its write budget, and the next put tries another.
+    fn decline(&mut self, cx: &mut Context, disk: NamespaceNumber, need: &Need) -> Reserved {
+        self.pools.take_turn(disk, need, &mut cx.out.rng);
+        Reserved::Declined
+    }
+
+    /// The disk for a copy. If none has room, one starts to evict. Follow a grant with [`Self::release_claim`] and
+    /// [`Self::spend`].
     pub fn place(
         &mut self,
         cx: &mut Context,
@@ -127,37 +165,31 @@ impl Placement {
         self.refresh(cx, namespaces, evictions);
         let claim = self.take_claim(need.name, need.beside.len());
         let mut search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
-        let claim = claim.filter(|claim| search.open(claim.home).is_some());
-
-        // A put that has been waiting goes back to the disk that is making room for it.
-        let first = match claim {
-            Some(claim) => claim.home,
-            None => search.first_choice()?,
-        };
-        if let Some(home) = search.free_room(first, claim.is_some()) {
-            match claim.filter(|claim| claim.home == home) {
+        let Choice { first, claim, room } = search.choose(claim)?;
+        let wanted = room.unwrap_or(first);
+        if !self.pools[wanted].is_within_budget(cx.now, need) {
+            return Err(self.decline(cx, wanted, need));
+        }
+        if let Some(home) = room {
+            let claim = claim.filter(|claim| claim.home == home);
+            match claim {
                 // It keeps its claim, in case another of its copies has to wait.
                 Some(claim) => self.add_claim(need, claim.renewed(cx.now)),
-                None => {
-                    self.pools.take_turn(home, need, &mut cx.out.rng);
-                    self.pools.owe_eviction(first, need.bytes, need.is_own(first));
-                }
+                None => self.pools.take_turn(home, need, &mut cx.out.rng),
             }
-            return Ok(Placed::Now(home));
-        }
-        if search.is_room_opening(first) {
-            return Err(Reserved::Later);
+            return Ok(Placed::Now(home, self.pools.debt(first, need, claim.is_some_and(|it| it.has_evicted))));
         }
 
         let earlier = claim.filter(|claim| claim.bytes == need.bytes);
         match make_room(cx, evictions, &search, first, earlier) {
-            Ok(claim) => {
+            Ok(Some(claim)) => {
                 if earlier.is_none() {
                     self.pools.take_turn(claim.home, need, &mut cx.out.rng);
                 }
                 self.add_claim(need, claim);
                 Ok(Placed::Soon(claim.home))
             }
+            Ok(None) => Ok(Placed::Queued(first)),
             Err(answer) => {
                 // So that the next try starts at another disk, unless this one could not be asked.
                 if cx.ranking.is_at_hand() {
@@ -168,7 +200,7 @@ impl Placement {
         }
     }
 
-    /// A disk that has room now, for a copy that is not worth an eviction.
+    /// A disk that can take the copy now and still be short of where eviction starts.
     pub fn place_in_free_room(
         &mut self,
         cx: &mut Context,
@@ -179,27 +211,33 @@ impl Placement {
     ) -> Option<NamespaceNumber> {
         self.refresh(cx, namespaces, evictions);
         let search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
-        let suits = |disk| has_time(self.loads.of(disk)) && !self.reachability.is_in_doubt(cx.now, disk);
-        let home = self.pools.in_turn(need.name.tenant).find(|&disk| suits(disk) && search.has_room(disk))?;
+        let suits = |disk| has_time(self.loads.of(disk)) && self.pools[disk].is_within_budget(cx.now, need);
+        let home = self.pools.in_turn(need.name.tenant).find(|&disk| suits(disk) && search.has_room_to_spare(disk))?;
         self.pools.take_turn(home, need, &mut cx.out.rng);
         Some(home)
     }
 
-    /// Charges the disk's write budget, if it has one, and says whether that allows a save of this standing.
-    pub fn spend(&mut self, now: Time, home: NamespaceNumber, standing: f64, bytes: u64) -> bool {
-        self.pools[home].budget.as_mut().is_none_or(|budget| budget.spend(now, standing, bytes))
+    /// For a copy that [`Self::place_in_free_room`] could not place: whether a disk has room that it may get by waiting.
+    pub fn is_room_out_of_reach(&self, cx: &Context, namespaces: &Namespaces, need: &Need) -> bool {
+        Search::new(cx, namespaces, &self.pools, &self.reachability, need).is_room_out_of_reach(cx.unix_s)
+    }
+
+    /// Charges the disk's write budget, if it has one.
+    pub fn spend(&mut self, now: Time, home: NamespaceNumber, bytes: u64) {
+        self.pools[home].budget.iter_mut().for_each(|budget| budget.charge(now, bytes));
     }
 
     /// This copy of the key needs no more room: it has been granted, or declined.
     pub fn release_claim(&mut self, name: Name, copy: usize) {
-        if let Some(claim) = self.take_claim(name, copy) {
-            // Any put frees one and a half times its size. This one has freed its size while it waited, and a third of
-            // its size makes up the other half.
-            self.pools.owe_eviction(claim.home, claim.bytes / 3, false);
-        }
+        self.take_claim(name, copy);
     }
 
-    /// Wins back the headroom that the puts since the last call have used.
+    /// A copy has committed.
+    pub fn owe(&mut self, evictions: &mut Evictions, debt: Debt) {
+        self.pools.owe(evictions, debt);
+    }
+
+    /// Wins back the headroom that the commits since the last call have used.
     pub fn evict_ahead(&mut self, cx: &mut Context, namespaces: &Namespaces, evictions: &mut Evictions) {
         self.pools.evict_ahead(cx, namespaces, evictions);
     }

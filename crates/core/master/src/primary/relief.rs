@@ -15,10 +15,8 @@ use kvkeep_protocol::{
 };
 
 use super::{
-    copies::{Copies, propose_surplus},
-    eviction::Evictions,
+    copies::{Copies, Parts},
     loads::{DiskLoad, Loads, SATURATED},
-    placement::Placement,
 };
 use crate::context::Context;
 
@@ -81,13 +79,12 @@ impl Relief {
     pub fn shed(
         &self,
         cx: &mut Context,
-        (namespaces, evictions): (&mut Namespaces, &mut Evictions),
-        placement: &mut Placement,
+        parts: &mut Parts,
         copies: &mut Copies,
         source: NamespaceNumber,
         most_read: &[(TenantId, KeyDigest, u16)],
     ) {
-        if placement.loads.of(source).reading < SATURATED {
+        if parts.placement.loads.of(source).reading < SATURATED {
             return;
         }
         for &(tenant, key, reads) in most_read.iter().take(MAX_BATCH) {
@@ -95,7 +92,7 @@ impl Relief {
             let most_reading = if reads >= WORTHWHILE_READS { self.mean.min(1.0) } else { IDLE };
             let has_time = |load: DiskLoad| load.reading < most_reading && load.writing < SATURATED;
             if holders(cx.catalog, name).any(|disk| disk == source) {
-                copies.add_spare(cx, (namespaces, evictions), placement, name, source, has_time);
+                copies.add_spare(cx, parts, name, source, has_time);
             }
         }
     }
@@ -104,8 +101,7 @@ impl Relief {
 /// Nobody reads the copy that was made on `disk`. Drops it, or the one that it was meant to relieve.
 pub(super) fn drop_unread(
     cx: &mut Context,
-    namespaces: &Namespaces,
-    placement: &Placement,
+    Parts { namespaces, evictions, placement }: &mut Parts,
     disk: NamespaceNumber,
     name: Name,
 ) {
@@ -125,7 +121,7 @@ pub(super) fn drop_unread(
         && catalog.namespace(disk).mounted.owner.is_none()
         && !placement.reachability.is_in_doubt(cx.now, disk);
     let saturated = readable.iter().copied().find(|&slot| reading(home(slot)) >= 1.0);
-    propose_surplus(cx, name, saturated.filter(|_| can_take_over).unwrap_or(unread));
+    evictions.drop_surplus(cx, saturated.filter(|_| can_take_over).unwrap_or(unread), |it| readable.contains(&it));
 }
 
 fn holders(catalog: &Catalog, name: Name) -> impl Iterator<Item = NamespaceNumber> {

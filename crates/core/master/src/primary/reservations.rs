@@ -9,7 +9,7 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, TenantNumber, Verdict};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Few, KeyDigest, ObjectId, TenantId, Time,
@@ -20,7 +20,8 @@ use kvkeep_protocol::{
 
 use super::{
     barriers::Barriers,
-    eviction::Evictions,
+    eviction::{Charge, Evictions},
+    placement::Debt,
     witnesses::{Answer, Witnesses},
 };
 use crate::{
@@ -39,8 +40,9 @@ pub(super) struct Reservation {
     /// The same, from then on.
     pub proposed: Few<Proposed>,
     pub connection: ConnectionId,
-    /// The tenant whose quota it counts against.
-    pub charged: Option<TenantNumber>,
+    pub charge: Charge,
+    /// What its commit lets disks evict.
+    pub debts: Few<Debt>,
     pub deadline: Time,
     /// The block after it in its request, unless that commits along with it.
     pub next: Option<KeyDigest>,
@@ -90,14 +92,8 @@ impl Reservation {
 
     /// Gives back what it holds, since it will never be committed.
     pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
-        self.refund(evictions);
+        evictions.refund(self.charge);
         self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
-    }
-
-    fn refund(&self, evictions: &mut Evictions) {
-        if let Some(tenant) = self.charged {
-            evictions.refund(tenant, self.copies().map(Hold::footprint).sum());
-        }
     }
 }
 
@@ -169,7 +165,7 @@ impl Reservations {
         evictions: &mut Evictions,
         verdict: &Verdict,
     ) {
-        reservation.refund(evictions);
+        evictions.refund(reservation.charge);
         reservation.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
         if self.spare.len() < MAX_SPARE {
             self.spare.push(reservation);

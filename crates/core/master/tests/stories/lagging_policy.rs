@@ -28,7 +28,7 @@ fn granted(reply: Option<Reply>) -> Few<Grant> {
 #[test]
 fn puts_go_on_without_it_until_the_records_are_a_sixteenth_over_the_limit() {
     let mut stage = at_the_limit();
-    let over = LIMIT + LIMIT / 16 + 1;
+    let over = LIMIT + LIMIT / 16;
     (LIMIT..over).for_each(|key| _ = stage.put(key));
     assert_eq!(stage.hits(0..over), over as usize);
 
@@ -37,7 +37,9 @@ fn puts_go_on_without_it_until_the_records_are_a_sixteenth_over_the_limit() {
     stage.settle();
     assert!(stage.reply(waiting).is_none());
     stage.end_policy_turn();
-    let grants = granted(stage.reply(waiting));
+    assert_eq!(stage.reply(waiting), Some(Reply::Reserved(vec![Reserved::Later])), "until the victims have gone");
+    stage.end_policy_turn();
+    let grants = granted(stage.try_ask(CLIENT, Request::Reserve(reserve.clone())));
     assert_eq!(stage.commit(CLIENT, &reserve, &grants), Some(Committed::Saved));
     (0..2).for_each(|_| stage.end_policy_turn());
     assert_eq!(stage.hits(0..over + 1), LIMIT as usize);
@@ -46,7 +48,7 @@ fn puts_go_on_without_it_until_the_records_are_a_sixteenth_over_the_limit() {
 #[test]
 fn a_put_that_has_waited_a_round_for_it_is_told_to_ask_again() {
     let mut stage = at_the_limit();
-    (LIMIT..=LIMIT + LIMIT / 16).for_each(|key| _ = stage.put(key));
+    (LIMIT..LIMIT + LIMIT / 16).for_each(|key| _ = stage.put(key));
     let reserve = stage.wanted(2 * LIMIT, SMALL);
     let waiting = stage.post(CLIENT, Request::Reserve(reserve));
     stage.pass_ms(60);
@@ -75,7 +77,12 @@ fn orders_do_not_pile_up_while_it_and_the_log_lag_and_a_restart_keeps_the_count(
     stage.hold_log = true;
     for key in LIMIT..LIMIT + PUTS {
         let reserve = stage.wanted(key, SMALL);
-        assert!(matches!(stage.reserve(CLIENT, &reserve), Reserved::Granted(_)));
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &reserve) else { panic!() };
+        stage.commit(CLIENT, &reserve, &grants);
+        // The commit is applied, and the drops that follow it wait in the log.
+        stage.hold_log = false;
+        stage.turn();
+        stage.hold_log = true;
         if key % 4 == 0 {
             stage.end_policy_turn();
         }

@@ -1,6 +1,7 @@
 //! Known failures, each told as a story against the real master.
 
 mod clocks;
+mod copies;
 mod crowd;
 mod eviction;
 mod lagging_policy;
@@ -12,4 +13,5 @@ mod relief;
 mod scale;
 mod stage;
 mod upkeep;
+mod wasted_puts;
 mod witnesses;

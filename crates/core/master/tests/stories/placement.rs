@@ -197,18 +197,19 @@ fn a_drain_with_nowhere_to_go_is_a_problem() {
 
 /// Or the one copy left would be copied back, at the cost of another object.
 #[test]
-fn a_dormant_copy_is_no_survivor_of_an_eviction() {
+fn a_stand_in_is_evicted_alone_and_any_other_copy_takes_its_object() {
     let mut stage = Stage::with_nodes(3);
     let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
     let away = stage.save(CLIENT, &twice)[0].namespace;
     stage.nodes.get_mut(&away).unwrap().beating = false;
     stage.pass_ms(12_000);
-    for key in 1..400 {
+    let copies = |key| {
         stage.put(key);
-        let copies = stage.master.catalog().copies(kvkeep_catalog::Name { tenant: tenant(), key: 0.into() }).count();
-        assert!(matches!(copies, 0 | 3), "{copies} copies");
-    }
-    assert_eq!(stage.find(0), Found::Miss);
+        stage.master.catalog().copies(kvkeep_catalog::Name { tenant: tenant(), key: 0.into() }).count()
+    };
+    let mut counts = Vec::from_iter((1..400).map(copies));
+    counts.dedup();
+    assert_eq!((counts, stage.find(0)), (vec![3, 2, 0], Found::Miss));
 }
 
 fn problems(stage: &Stage) -> Vec<String> {

@@ -93,7 +93,7 @@ fn spares_take_only_free_room() {
     stage.node(0).most_read = on_first.into_iter().map(|key| (key, 100)).collect();
     set_loads(&mut stage, &[200, 0, 0, 0]);
     stage.pass_ms(10_000);
-    assert_eq!([1, 2, 3].map(|disk| stage.namespace(disk).objects), [BLOCKS; 3]);
+    assert_eq!([1, 2, 3].map(|disk| stage.namespace(disk).objects), [BLOCKS * 95 / 100; 3]);
     assert_eq!((stage.master.status().totals.evicted, stage.hits(keys.clone())), (0, keys.count()));
 }
 

@@ -207,8 +207,7 @@ fn reservations_past_the_record_limit_do_not_empty_the_cache() {
         let reserve = crowd.chain(2 * chain, 10, SMALL);
         crowd.stage.send(CLIENT, ToMaster::Request(RequestId(chain), Request::Reserve(reserve)));
     }
-    let records = crowd.stage.master.catalog().records();
-    assert!((LIMIT * 3 / 4 - 10..LIMIT).contains(&records), "{records}");
+    assert_eq!(crowd.stage.master.catalog().records(), LIMIT);
 }
 
 /// As on an overloaded machine after a failover: few disks take puts at a time, and every put's caller gives up.
@@ -241,5 +240,5 @@ fn puts_that_wait_for_room_and_give_up_do_not_empty_the_few_disks_that_are_open(
         crowd.stage.pass_ms(1200);
     }
     let records = crowd.stage.master.catalog().records();
-    assert!(records >= DISKS as u64 * (BLOCKS_EACH / 2 - 1), "{records} of {before}");
+    assert!(records >= DISKS as u64 * (BLOCKS_EACH * 9 / 10), "{records} of {before}");
 }

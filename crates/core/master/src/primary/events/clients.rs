@@ -76,7 +76,7 @@ impl Primary {
         }
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
-        } else if cx.now < self.handover.no_grants_until || self.evictions.is_overdrawn(cx, self.reservations.len()) {
+        } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
         } else {
             self.own_disk(cx.catalog, tenant, request)
@@ -125,7 +125,7 @@ impl Primary {
 
     /// The policy has ended a turn on another thread.
     pub fn advised(&mut self, cx: &mut Context, advice: Advice) {
-        self.evictions.take_advice(cx, advice, self.reservations.len());
+        self.evictions.take_advice(cx, advice);
         for (asked, confirmed) in mem::take(&mut self.awaiting_policy) {
             self.reserve(cx, asked, confirmed);
         }

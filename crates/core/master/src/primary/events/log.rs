@@ -1,6 +1,6 @@
 //! What the log has changed, and the requests that waited until a majority confirmed that this master leads.
 
-use kvkeep_catalog::{Cause, Change, Move, Name, NamespaceNumber, Removal, Verdict};
+use kvkeep_catalog::{Change, Move, NamespaceNumber, Removal, Verdict};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::{
     objects::{Removed, Reply},
@@ -51,21 +51,18 @@ impl Primary {
     }
 
     fn removed(&mut self, cx: &mut Context, removal: &Removal) {
-        let freed_early = self.evictions.removed(removal) && probe::broken(Guard::FreeAfterCommit);
+        let freed_early = self.evictions.removed(cx.catalog, removal) && probe::broken(Guard::FreeAfterCommit);
         if !freed_early {
             self.namespaces.free_record(removal);
         }
-        if matches!(removal.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten)
-            && removal.record.terms().copies > 1
-        {
-            self.copies.check(Name { tenant: cx.catalog.tenant(removal.record.tenant).id, key: removal.record.key });
-        }
+        self.copies.removed(cx.catalog, removal);
     }
 
     /// The log's verdict on a put or a further copy.
     fn stored(&mut self, cx: &mut Context, verdict: &Verdict) {
         let Some(reservation) = self.reservations.take_decided(verdict) else {
-            return self.copies.stored(cx, &mut self.namespaces, &mut self.evictions, verdict);
+            let (copies, mut parts) = self.copying();
+            return copies.stored(cx, &mut parts, verdict);
         };
         for home in reservation.homes(cx.catalog) {
             self.placement.reachability.committed(cx.now, home);
@@ -73,9 +70,16 @@ impl Primary {
             if verdict.accepted && cx.catalog.namespace(home).mounted.draining {
                 self.copies.check(verdict.name);
             }
+            // What a worker writes to its own disk makes no room on the nodes.
+            let is_lent = cx.catalog.namespace(home).mounted.owner.is_some();
+            if verdict.accepted && (!is_lent || self.placement.node_count() == 0) {
+                self.copies.put_committed(reservation.footprint());
+            }
         }
         if verdict.accepted {
             cx.out.totals.saved += 1;
+            self.evictions.put_committed(reservation.charge);
+            reservation.debts.iter().for_each(|&debt| self.placement.owe(&mut self.evictions, debt));
             self.evictions.growing.stored(cx, &reservation);
         }
         self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
@@ -85,6 +89,7 @@ impl Primary {
         self.reservations.passed(cx, &mut self.witnesses, token);
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
+        self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));
         if let Some((tenant, caller)) = self.removals.passed(token) {
             self.witnesses.hold(cx, tenant, caller, Answer::Removed(Removed::Done));
         }

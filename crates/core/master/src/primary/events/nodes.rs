@@ -6,7 +6,7 @@ use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mo
 use crate::{
     context::Context,
     job::{Finished, Outcome},
-    primary::{Primary, leases, mounts::MountRequest, reads::Read, relief},
+    primary::{Primary, copies::Parts, leases, mounts::MountRequest, reads::Read, relief},
 };
 
 impl Primary {
@@ -54,16 +54,17 @@ impl Primary {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });
             }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
-                self.copies.copied(cx, (namespaces, &mut self.evictions), number, Name { tenant, key }, copy, durable);
+                let (copies, mut parts) = self.copying();
+                copies.copied(cx, &mut parts, number, Name { tenant, key }, copy, durable);
             }
             // As with any copy, none begins while a purge is in the log.
             (NodeMessage::MostRead(objects), Some(number)) if !self.admin.is_purge_in_log() => {
                 let Self { relief, evictions, placement, copies, .. } = self;
-                relief.shed(cx, (namespaces, evictions), placement, copies, number, &objects);
+                relief.shed(cx, &mut Parts { namespaces, evictions, placement }, copies, number, &objects);
             }
             (NodeMessage::Unread(objects), Some(number)) => {
                 for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
-                    relief::drop_unread(cx, namespaces, &self.placement, number, Name { tenant, key });
+                    relief::drop_unread(cx, &mut self.copying().1, number, Name { tenant, key });
                 }
             }
             (NodeMessage::Pong(ping), Some(number)) => {
@@ -81,7 +82,10 @@ impl Primary {
         let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
             Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, missing, unknown),
-            Outcome::Rebuilt(rebuilt) => _ = openings.rebuilt(cx, namespaces, sweeps, rebuilt),
+            Outcome::Rebuilt(rebuilt) => {
+                openings.rebuilt(cx, namespaces, sweeps, rebuilt);
+                self.copies.trim_soon();
+            }
             Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
         }
     }

@@ -70,7 +70,7 @@ impl Primary {
         problems.extend(clashes::problems(catalog, &self.namespaces));
         self.roll_call.problems(problems);
         self.drives.problems(catalog, problems);
-        problems.extend(self.copies.problem());
+        self.copies.problems(catalog, &self.namespaces, problems);
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);
         self.purges.problems(self.last_round, catalog, &self.namespaces, problems);

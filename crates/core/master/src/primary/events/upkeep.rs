@@ -3,9 +3,17 @@
 use std::mem;
 
 use crate::context::Context;
-use crate::primary::{Primary, ROUND};
+use crate::primary::{
+    Primary, ROUND,
+    copies::{Copies, Parts},
+};
 
 impl Primary {
+    pub(super) fn copying(&mut self) -> (&mut Copies, Parts<'_>) {
+        let Self { copies, namespaces, evictions, placement, .. } = self;
+        (copies, Parts { namespaces, evictions, placement })
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         let gap = cx.now - self.last_round;
         if gap >= ROUND {
@@ -21,7 +29,8 @@ impl Primary {
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
-            self.copies.review(cx, &mut self.namespaces, &mut self.evictions);
+            let (copies, mut parts) = self.copying();
+            copies.review(cx, &mut parts);
             self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
             self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
             self.purges.review(cx, &self.namespaces, &mut self.sweeps);
@@ -46,7 +55,9 @@ impl Primary {
         self.openings.admit_reports(cx, &self.namespaces);
         self.witnesses.flush(cx, &self.namespaces);
         if !self.admin.is_purge_in_log() && !cx.catalog.doubts().concern_all() {
-            self.copies.flush(cx, &mut self.namespaces, &mut self.evictions, &mut self.placement);
+            let (copies, mut parts) = self.copying();
+            copies.trim(cx, &mut parts);
+            copies.flush(cx, &mut parts);
         }
         self.evict_ahead(cx);
         self.evictions.propose(cx, &mut self.namespaces);
@@ -66,8 +77,10 @@ impl Primary {
         if cx.ranking.is_away() {
             return;
         }
-        self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
-        self.evictions.keep_to_limits(cx, self.reservations.len());
+        if !self.copies.is_trimming() {
+            self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
+        }
+        self.evictions.keep_to_limits(cx);
         if let Some(advice) = cx.ranking.begin_turn(cx.now, cx.config.least_policy_turn, &mut cx.out.effects) {
             self.advised(cx, advice);
         }

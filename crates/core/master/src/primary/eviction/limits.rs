@@ -1,12 +1,14 @@
-//! Keeping each tenant to its quota, and the cluster to its record limit.
+//! Keeping each tenant to its quota, and the cluster to its record limit. Both count no more copies of an object than its
+//! put asked for. Spares take only what room is left below the line at which eviction starts.
 
-use std::mem;
+use std::{mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Slot, TenantNumber};
+use kvkeep_catalog::{Catalog, Name, Slot, TenantNumber};
 use kvkeep_protocol::{
-    TenantId,
+    TenantId, Time,
     objects::{NoRoom, Reserved},
 };
+use kvkeep_space::is_crowded;
 use rand::Rng;
 
 use super::{Amount, Effort, Evictions, PINNED_PART};
@@ -22,8 +24,14 @@ const QUOTA_HEADROOM: u64 = 32;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
-/// Puts wait while the policy owes more victims than one part in this many of the record limit.
+/// The records and the copies under way may together pass the record limit by one part in this many of it, and by no more
+/// than [`MAX_OVERDRAFT`].
 const RECORD_OVERDRAFT: u64 = 16;
+const MAX_OVERDRAFT: u64 = 4096;
+/// Eviction keeps one part in this many of the record limit free, as room for a large cluster's puts under way.
+const RECORD_HEADROOM: u64 = 1024;
+/// A put that has not asked again for this long has given up.
+pub(in crate::primary) const CLAIM_LIFETIME: Duration = Duration::from_secs(1);
 /// A batch is about a chain long, but a negligible part of the records.
 const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
@@ -35,54 +43,140 @@ pub(super) struct Account {
     reserved: u64,
     /// Of puts told to wait since the last flush.
     waiting: u64,
+    /// Room that is kept for one put that is larger than the headroom, so that smaller ones can't starve it.
+    claim: Option<(Name, u64, Time)>,
+}
+
+/// What the copies of one grant count against until they are records.
+#[derive(Clone, Copy)]
+pub(in crate::primary) struct Charge {
+    /// If it has a quota.
+    tenant: Option<TenantNumber>,
+    bytes: u64,
+    records: u64,
+}
+
+impl Charge {
+    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0 };
+
+    pub fn of(catalog: &Catalog, tenant: TenantId, footprint: u64, copies: u8) -> Self {
+        let tenant = catalog.tenant_number(tenant).filter(|&number| catalog.tenant(number).quota.is_some());
+        Self { tenant, bytes: footprint * u64::from(copies), records: copies.into() }
+    }
+}
+
+fn quota(catalog: &Catalog, tenant: TenantNumber) -> u64 {
+    catalog.tenant(tenant).quota.unwrap_or(u64::MAX)
+}
+
+/// Where eviction starts.
+fn quota_line(quota: u64) -> u64 {
+    quota - quota / QUOTA_HEADROOM
+}
+
+fn record_line(cx: &Context) -> u64 {
+    cx.config.max_records - cx.config.max_records / RECORD_HEADROOM
 }
 
 impl Evictions {
-    /// The tenant's number if it has a quota, and whether that has room for `bytes` now.
-    pub fn quota(&self, catalog: &Catalog, tenant: TenantId, bytes: u64) -> Option<(TenantNumber, bool)> {
-        let number = catalog.tenant_number(tenant)?;
-        let quota = catalog.tenant(number).quota?;
-        let reserved = self.accounts.get(&number).map_or(0, |account| account.reserved);
-        Some((number, catalog.tenant(number).used + reserved + bytes <= quota))
+    fn reserved(&self, tenant: TenantNumber) -> u64 {
+        self.accounts.get(&tenant).map_or(0, |account| account.reserved)
     }
 
-    /// Gives the tenant to charge, if it has a quota. If that is full, its own objects start to make way.
-    pub fn quota_room(&mut self, cx: &mut Context, id: TenantId, bytes: u64) -> Result<Option<TenantNumber>, Reserved> {
-        let number = match self.quota(cx.catalog, id, bytes) {
-            Some((number, false)) => number,
-            other => return Ok(other.map(|(number, _)| number)),
-        };
-        let (scope, tenant) = (Scope::Tenant(number), cx.catalog.tenant(number));
-        let (freeing, quota) = (self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
+    /// The part of the tenant's quota that is kept for other keys than this.
+    fn claimed(&self, now: Time, tenant: TenantNumber, name: Name) -> u64 {
+        let claim = self.accounts.get(&tenant).and_then(|account| account.claim);
+        claim.filter(|&(holder, _, until)| holder != name && now < until).map_or(0, |(_, bytes, _)| bytes)
+    }
+
+    fn fits_quota(&self, catalog: &Catalog, charge: Charge, claimed: u64) -> bool {
+        let fits = |it| catalog.counted_bytes(it) + self.reserved(it) + claimed + charge.bytes <= quota(catalog, it);
+        charge.tenant.is_none_or(fits)
+    }
+
+    fn fits_record_limit(&self, cx: &Context, charge: Charge) -> bool {
+        let (limit, counted) = (cx.config.max_records, cx.catalog.counted_records());
+        let most = limit.saturating_add(MAX_OVERDRAFT.min(limit / RECORD_OVERDRAFT));
+        counted + self.reserved_records + charge.records <= most || self.reserved_records == 0 && counted <= limit
+    }
+
+    /// Whether a put can be granted now, as far as the limits go.
+    pub fn is_within_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
+        let claimed = charge.tenant.map_or(0, |tenant| self.claimed(cx.now, tenant, name));
+        self.fits_quota(cx.catalog, charge, claimed) && self.fits_record_limit(cx, charge)
+    }
+
+    /// Whether these copies can become records, and have nothing evicted for them.
+    pub fn has_free_room(&self, cx: &Context, charge: Charge) -> bool {
+        self.fits_quota(cx.catalog, charge, 0)
+            && cx.catalog.counted_records() + self.reserved_records + charge.records <= record_line(cx)
+    }
+
+    pub fn has_room_for_spare(&self, cx: &Context, charge: Charge) -> bool {
+        let catalog = cx.catalog;
+        let fits = |it| catalog.tenant(it).used + self.reserved(it) + charge.bytes <= quota_line(quota(catalog, it));
+        charge.tenant.is_none_or(fits) && catalog.records() + self.reserved_records + charge.records <= record_line(cx)
+    }
+
+    /// If the tenant's quota is full, its own objects start to make way. At the record limit, commits make the room.
+    pub fn make_room_within_limits(&mut self, cx: &mut Context, name: Name, charge: Charge) -> Result<(), Reserved> {
+        if self.is_within_limits(cx, name, charge) {
+            return Ok(());
+        }
+        let Some(number) = charge.tenant else { return Err(Reserved::Later) };
+        let (scope, quota, bytes) = (Scope::Tenant(number), quota(cx.catalog, number), charge.bytes);
         if bytes > quota {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
         }
-        self.tenants_due.insert(number);
-        if !cx.ranking.is_at_hand() {
+        if self.claimed(cx.now, number, name) > 0 || self.fits_quota(cx.catalog, charge, 0) {
             return Err(Reserved::Later);
         }
+        self.tenants_due.insert(number);
+        let freeing = self.freeing(scope).bytes;
         let account = self.accounts.entry(number).or_default();
-        let is_stuck = account.reserved + account.waiting + freeing == 0;
+        if bytes > quota / QUOTA_HEADROOM {
+            account.claim = Some((name, bytes, cx.now + CLAIM_LIFETIME));
+        }
+        let under_way = account.reserved + account.waiting;
+        if !cx.ranking.is_at_hand() || is_crowded(quota, under_way, bytes) {
+            return Err(Reserved::Later);
+        }
         account.waiting += bytes;
         // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
-        let excess = (tenant.used + account.reserved + account.waiting - freeing).saturating_sub(quota);
+        let excess = (cx.catalog.counted_bytes(number) + under_way + bytes).saturating_sub(quota + freeing);
         let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
         if self.evict_all_of(cx, scope, wanted, Effort::Usual)
-            || !is_stuck
+            || under_way + freeing > 0
             || self.evict_all_of(cx, scope, wanted, Effort::LastResort)
         {
             return Err(Reserved::Later);
         }
+        self.accounts.entry(number).or_default().claim = None;
         Err(Reserved::Refused(NoRoom::Pinned))
     }
 
-    pub fn charge(&mut self, tenant: TenantNumber, bytes: u64) {
-        self.accounts.entry(tenant).or_default().reserved += bytes;
-        self.tenants_due.insert(tenant);
+    pub fn charge(&mut self, name: Name, charge: Charge) {
+        self.reserved_records += charge.records;
+        if let Some(tenant) = charge.tenant {
+            let account = self.accounts.entry(tenant).or_default();
+            account.reserved += charge.bytes;
+            account.claim.take_if(|&mut (holder, ..)| holder == name);
+        }
     }
 
-    pub fn refund(&mut self, tenant: TenantNumber, bytes: u64) {
-        self.accounts.entry(tenant).or_default().reserved -= bytes;
+    pub fn refund(&mut self, charge: Charge) {
+        self.reserved_records -= charge.records;
+        if let Some(tenant) = charge.tenant {
+            self.accounts.entry(tenant).or_default().reserved -= charge.bytes;
+        }
+    }
+
+    /// A put that has committed lets its tenant evict half as much again, which is how a quota gains its headroom.
+    pub fn put_committed(&mut self, charge: Charge) {
+        if let Some(tenant) = charge.tenant {
+            self.owe(Scope::Tenant(tenant), charge.bytes + charge.bytes / 2);
+            self.tenants_due.insert(tenant);
+        }
     }
 
     pub(super) fn review_quotas(&mut self, catalog: &Catalog) {
@@ -91,38 +185,38 @@ impl Evictions {
         self.tenants_due.extend(over.map(|(number, _)| number));
     }
 
-    /// Orders the evictions that the quotas and the record limit call for. `reserved` counts the puts under way.
-    pub fn keep_to_limits(&mut self, cx: &mut Context, reserved: usize) {
-        let most = VICTIMS_PER_TURN + reserved + cx.ranking.backlog();
+    /// Orders the evictions that the quotas and the record limit call for.
+    pub fn keep_to_limits(&mut self, cx: &mut Context) {
+        let (catalog, most) = (cx.catalog, VICTIMS_PER_TURN + self.reserved_records as usize + cx.ranking.backlog());
         for number in mem::take(&mut self.tenants_due) {
-            let (scope, tenant) = (Scope::Tenant(number), cx.catalog.tenant(number));
-            let (staying, quota) = (tenant.used - self.freeing(scope).bytes, tenant.quota.unwrap_or(u64::MAX));
-            let account = self.accounts.entry(number).or_default();
-            account.waiting = 0;
-            let bytes = (staying + account.reserved).saturating_sub(quota - quota / QUOTA_HEADROOM);
-            let effort = if staying > quota { Effort::LastResort } else { Effort::Usual };
-            self.evict_up_to(cx, scope, Amount { bytes, extents: 0 }, most, effort);
+            let (scope, quota) = (Scope::Tenant(number), quota(catalog, number));
+            self.accounts.entry(number).or_default().waiting = 0;
+            let freeing = self.freeing(scope).bytes;
+            let over =
+                |used: u64, limit| Amount { bytes: used.saturating_sub(freeing).saturating_sub(limit), extents: 0 };
+            self.drop_spares(cx, scope, over(catalog.tenant(number).used, quota_line(quota)));
+            match over(catalog.counted_bytes(number), quota) {
+                Amount::NONE => {
+                    self.evict_ahead(cx, scope, over(catalog.counted_bytes(number), quota_line(quota)), most)
+                }
+                excess => self.evict_up_to(cx, scope, excess, most, Effort::LastResort),
+            }
         }
+        while catalog.records() - self.victims.len() as u64 > record_line(cx) && self.drop_any_spare(cx) {}
         if !self.found_no_victim {
-            self.keep_to_record_limit(cx, reserved, most);
+            self.keep_to_record_limit(cx, most);
         }
     }
 
-    /// Whether further puts could commit so far ahead of their victims that the records would run well past the limit.
-    pub fn is_overdrawn(&self, cx: &Context, reserved: usize) -> bool {
-        self.records_over_limit(cx, reserved) > cx.config.max_records / RECORD_OVERDRAFT
+    /// How many more victims it takes to keep to the record limit.
+    pub(super) fn records_over_limit(&self, cx: &Context) -> u64 {
+        cx.catalog.counted_records().saturating_sub(self.victims.len() as u64).saturating_sub(record_line(cx))
     }
 
-    /// How many more victims it takes for the puts under way to fit the record limit.
-    pub(super) fn records_over_limit(&self, cx: &Context, reserved: usize) -> u64 {
-        let staying = cx.catalog.records() - self.victims.len() as u64;
-        (staying + reserved as u64).saturating_sub(cx.config.max_records).min(staying)
-    }
-
-    fn keep_to_record_limit(&mut self, cx: &mut Context, reserved: usize, most: usize) {
+    fn keep_to_record_limit(&mut self, cx: &mut Context, most: usize) {
         let catalog = cx.catalog;
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH);
-        let wanted = self.records_over_limit(cx, reserved).min(most as u64);
+        let wanted = self.records_over_limit(cx).min(most as u64);
         for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();

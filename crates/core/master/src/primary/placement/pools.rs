@@ -9,22 +9,22 @@ use std::{
 use kvkeep_catalog::NamespaceNumber;
 use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{MountGeneration, TenantId, mount::Health};
+use kvkeep_protocol::{MountGeneration, TenantId, Time, mount::Health};
 use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
-use super::{Need, Prefer, Reachability, room::room_for_puts};
+use super::{Need, Prefer, Reachability};
 use crate::{
     context::Context,
     primary::{
-        eviction::{Amount, Effort, Evictions},
+        eviction::{Amount, Evictions},
         loads::{Loads, SATURATED},
     },
     ranking::Scope,
 };
 
 /// Eviction keeps one part in this many of a disk's index free.
-const INDEX_HEADROOM: u64 = 32;
+pub(super) const INDEX_HEADROOM: u64 = 32;
 /// A disk puts off evicting ahead until it owes some part of its bytes, drawn at random up to one in this many. Then one
 /// visit to its cold state serves many victims, and disks that fill in step don't all evict at once.
 const DEFERRED_PART: u64 = 256;
@@ -56,8 +56,20 @@ pub(super) struct Disk {
     pub budget: Option<WriteBudget>,
     /// By puts that wait for room here.
     pub claimed: u64,
-    /// What it owed at earlier flushes, and has put off evicting.
-    deferred: u64,
+}
+
+impl Disk {
+    pub fn is_within_budget(&self, now: Time, need: &Need) -> bool {
+        self.budget.as_ref().is_none_or(|budget| budget.admits(now, need.standing))
+    }
+}
+
+/// What a copy lets a disk evict ahead of need, once it has committed.
+#[derive(Clone, Copy)]
+pub(in crate::primary) struct Debt {
+    disk: NamespaceNumber,
+    /// `None` while its pool has room.
+    bytes: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,8 +80,8 @@ pub(super) struct Pools {
     nodes: Vec<Vec<NamespaceNumber>>,
     /// Those that are no lenders, and have a disk that is not dormant.
     node_count: usize,
-    /// The most that each of these disks may evict ahead at the next flush. Any is checked for a full index.
-    owed: BTreeMap<NamespaceNumber, u64>,
+    /// The disks that copies have committed to, or in place of, since the last flush.
+    owing: BTreeSet<NamespaceNumber>,
     /// That of the namespaces at the last refresh.
     version: Option<u64>,
     bytes_until_stale: u64,
@@ -150,29 +162,40 @@ impl Pools {
         self.by_owner.entry(owner).or_default().turns.take(number, bytes, in_turn, rng);
     }
 
-    /// A put of `bytes` lets the disk evict half as much again, which is how a disk gains its headroom.
-    pub fn owe_eviction(&mut self, number: NamespaceNumber, bytes: u64, whatever_the_pool: bool) {
-        let is_due = whatever_the_pool || self.beside(number).is_full;
-        *self.owed.entry(number).or_default() += if is_due { bytes + bytes / 2 } else { 0 };
+    /// A put frees one and a half times its size, which is how a disk gains its headroom. A copy between nodes frees only
+    /// its size. One that `has_evicted` while it waited has freed its size already.
+    pub fn debt(&self, disk: NamespaceNumber, need: &Need, has_evicted: bool) -> Debt {
+        let halves = u64::from(need.writer.is_some()) + if has_evicted { 0 } else { 2 };
+        let is_due = need.is_own(disk) || self.beside(disk).is_full;
+        Debt { disk, bytes: is_due.then_some(need.bytes / 2 * halves) }
     }
 
+    pub fn owe(&mut self, evictions: &mut Evictions, Debt { disk, bytes }: Debt) {
+        self.owing.insert(disk);
+        match bytes {
+            Some(bytes) => evictions.owe(Scope::Namespace(disk), bytes),
+            None => evictions.forgive(Scope::Namespace(disk)),
+        }
+    }
+
+    /// The ranges of puts under way count as free here, since those may yet store nothing.
     pub fn evict_ahead(&mut self, cx: &mut Context, namespaces: &Namespaces, evictions: &mut Evictions) {
-        for (number, most_bytes) in mem::take(&mut self.owed) {
+        for number in mem::take(&mut self.owing) {
             let Some(logged) = cx.catalog.get_namespace(number) else { continue };
-            let Some(serving) = namespaces[number].writable(&logged.mounted) else { continue };
-            let (geometry, freeing) = (logged.mounted.disk.geometry, evictions.freeing(Scope::Namespace(number)));
-            let target = self[number].headroom.target_bytes(geometry.data.length) + self[number].claimed;
-            let target = target.min(room_for_puts(serving, logged));
-            let most_bytes = most_bytes + mem::take(&mut self[number].deferred);
-            let wanted = Amount {
-                bytes: target.saturating_sub(serving.free_bytes() + freeing.bytes).min(most_bytes),
-                extents: (geometry.max_extents / INDEX_HEADROOM)
-                    .saturating_sub(serving.index_room(logged) + freeing.extents),
-            };
-            if wanted.extents == 0 && most_bytes < cx.out.rng.random_range(0..=logged.usage.bytes / DEFERRED_PART) {
-                self[number].deferred = most_bytes;
-            } else {
-                evictions.evict_up_to(cx, Scope::Namespace(number), wanted, usize::MAX, Effort::Usual);
+            if namespaces[number].writable(&logged.mounted).is_none() {
+                continue;
+            }
+            let (scope, geometry, usage) = (Scope::Namespace(number), logged.mounted.disk.geometry, logged.usage);
+            let staying = Amount { bytes: usage.bytes, extents: usage.extents }.less(evictions.freeing(scope));
+            let short = staying.less(Amount {
+                bytes: geometry.data.length - self[number].headroom.target_bytes(geometry.data.length),
+                extents: geometry.max_extents - geometry.max_extents / INDEX_HEADROOM,
+            });
+            let is_deferred = short.extents == 0
+                && short.bytes > 0
+                && evictions.debt(scope) < cx.out.rng.random_range(0..=usage.bytes / DEFERRED_PART);
+            if !is_deferred {
+                evictions.evict_ahead(cx, scope, short, usize::MAX);
             }
         }
     }

@@ -1,15 +1,31 @@
 //! Which disks suit one copy. Nothing here changes anything.
 
+use std::cell::LazyCell;
+
 use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber};
-use kvkeep_namespace::{Namespaces, Serving, Visibility};
+use kvkeep_namespace::{Namespace, Namespaces, Serving, Visibility};
 use kvkeep_protocol::{
     Time,
     mount::Health,
     objects::{NoRoom, Reserved},
 };
+use kvkeep_space::is_full;
 
-use super::{Need, Prefer, Reachability, pools::Pools};
-use crate::context::Context;
+use super::{
+    Need, Prefer, Reachability,
+    pools::{INDEX_HEADROOM, Pools},
+    room::Claim,
+};
+use crate::{context::Context, departures::departed};
+
+pub(super) struct Choice {
+    /// Where the copy would go if every disk had room.
+    pub first: NamespaceNumber,
+    /// Its claim, if that still holds.
+    pub claim: Option<Claim>,
+    /// A disk that can take it with no eviction.
+    pub room: Option<NamespaceNumber>,
+}
 
 /// A need, beside all that decides which disks suit it.
 pub(super) struct Search<'a> {
@@ -33,13 +49,26 @@ impl<'a> Search<'a> {
         Self { need, pools, now: cx.now, catalog: cx.catalog, namespaces, reachability: Some(reachability) }
     }
 
-    /// Where the copy would go if every disk had room.
-    pub fn first_choice(&mut self) -> Result<NamespaceNumber, Reserved> {
+    pub fn choose(&mut self, claim: Option<Claim>) -> Result<Choice, Reserved> {
+        // A put that has been waiting goes back to the disk that is making room for it.
+        let claim = claim.filter(|claim| self.open(claim.home).is_some());
+        let first = match claim {
+            Some(claim) => claim.home,
+            None => self.first_choice()?,
+        };
+        let room = self.free_room(first, claim.is_some());
+        if room.is_none() && self.is_room_opening(first) {
+            return Err(Reserved::Later);
+        }
+        Ok(Choice { first, claim, room })
+    }
+
+    fn first_choice(&mut self) -> Result<NamespaceNumber, Reserved> {
         if let Some(disk) = self.preferred().or_else(|| self.next_in_turn()) {
             return Ok(disk);
         }
         // The writer may reach none of the disks. A try is better than a refusal.
-        self.reachability = None;
+        self.reachability.take_if(|_| !self.need.needs_reach);
         self.preferred().or_else(|| self.next_in_turn()).ok_or_else(|| self.why_nowhere())
     }
 
@@ -66,7 +95,7 @@ impl<'a> Search<'a> {
     }
 
     /// A disk that can take the copy with no eviction: `first`, or else another of its pool.
-    pub fn free_room(&self, first: NamespaceNumber, has_claim: bool) -> Option<NamespaceNumber> {
+    fn free_room(&self, first: NamespaceNumber, has_claim: bool) -> Option<NamespaceNumber> {
         // A put that has waited need not leave room for those that came after it.
         let claimed = if has_claim { 0 } else { self.pools[first].claimed };
         if self.has_room_beside(first, claimed) {
@@ -86,11 +115,33 @@ impl<'a> Search<'a> {
         if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
     }
 
-    /// Whether to wait for a disk that is in quarantine and has room, rather than evict on `first`.
-    pub fn is_room_opening(&self, first: NamespaceNumber) -> bool {
+    /// Whether to wait for a disk that has room and is in quarantine or restarting, rather than evict on `first`.
+    fn is_room_opening(&self, first: NamespaceNumber) -> bool {
+        let is_opening_with_room = |(number, namespace): (_, &Namespace)| {
+            let (logged, owner) = (self.catalog.namespace(number), self.mounted(first).owner);
+            let is_restarting = namespace.silent && namespace.health == Health::Good && !logged.mounted.is_dormant();
+            (is_restarting && logged.mounted.owner == owner || matches!(namespace.visibility(), Visibility::Soon))
+                && self.allows(&logged.mounted)
+                && logged.usage.bytes + self.need.bytes <= logged.mounted.disk.geometry.data.length
+        };
         !self.need.is_own(first)
             && !self.pools.beside(first).is_full
-            && self.awaits_opening(|spare| spare >= self.need.bytes)
+            && self.namespaces.iter().any(is_opening_with_room)
+    }
+
+    /// Whether a disk that can't take the copy now has room to spare for it, and may be able to later.
+    pub fn is_room_out_of_reach(&self, unix_s: u32) -> bool {
+        let departed = LazyCell::new(|| departed(self.catalog, unix_s));
+        self.namespaces.iter().any(|(number, namespace)| {
+            let logged = self.catalog.namespace(number);
+            let geometry = logged.mounted.disk.geometry;
+            let free = geometry.data.length.saturating_sub(logged.usage.bytes);
+            self.allows(&logged.mounted)
+                && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
+                && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
+                && !matches!(namespace.health, Health::ReadOnly | Health::Failed)
+                && !(logged.mounted.is_dormant() && departed.contains(&logged.mounted.id))
+        })
     }
 
     /// Whether the pool of `first` has room that only the word of the writer's tenant keeps it from.
@@ -107,7 +158,9 @@ impl<'a> Search<'a> {
     /// The disks that may evict for the copy, beginning with `first`.
     pub fn evicting_from(&self, first: NamespaceNumber) -> impl Iterator<Item = NamespaceNumber> {
         let pool = (!self.need.is_own(first)).then(|| self.pools.beside(first).in_turn());
-        let others = pool.into_iter().flatten().filter(move |&disk| disk != first && self.is_welcome(disk));
+        let others = pool.into_iter().flatten().filter(move |&disk| {
+            disk != first && self.is_welcome(disk) && self.pools[disk].is_within_budget(self.now, self.need)
+        });
         std::iter::once(first).chain(others)
     }
 
@@ -119,7 +172,7 @@ impl<'a> Search<'a> {
     fn allows(&self, mounted: &Mounted) -> bool {
         let Need { name, bytes, beside, .. } = *self.need;
         bytes <= mounted.disk.geometry.data.length
-            && mounted.owner.is_none_or(|owner| owner == name.tenant)
+            && mounted.owner.is_none_or(|owner| owner == name.tenant && !self.need.nodes_only)
             && beside.iter().all(|&other| self.mounted(other).disk.host != mounted.disk.host)
             && !mounted.draining
     }
@@ -127,14 +180,31 @@ impl<'a> Search<'a> {
     /// The disk, if it can take the copy once it has room.
     pub fn open(&self, number: NamespaceNumber) -> Option<&Serving> {
         let serving = self.namespaces.get(number)?.writable(self.mounted(number))?;
-        let is_cut_off = (self.reachability.zip(self.need.writer))
-            .is_some_and(|(reach, writer)| reach.excludes(self.now, writer, self.need.name.tenant, number));
+        let is_cut_off = self.reachability.is_some_and(|reach| match self.need.writer {
+            Some(writer) => reach.excludes(self.now, writer, self.need.name.tenant, number),
+            None => self.need.needs_reach && reach.is_in_doubt(self.now, number),
+        });
         (self.allows(self.mounted(number)) && !is_cut_off).then_some(serving)
     }
 
     /// Whether the disk can take the copy now, and leave the room that others have claimed.
-    pub fn has_room(&self, number: NamespaceNumber) -> bool {
+    fn has_room(&self, number: NamespaceNumber) -> bool {
         self.has_room_beside(number, self.pools[number].claimed)
+    }
+
+    /// Whether the disk can take the copy now, and still be short of where eviction starts.
+    pub fn has_room_to_spare(&self, number: NamespaceNumber) -> bool {
+        let leaves_headroom = |serving: &Serving| {
+            let free = serving.free_bytes().saturating_sub(self.pools[number].claimed);
+            self.leaves_headroom(number, free, serving.index_room(self.catalog.namespace(number)))
+        };
+        self.open(number).is_some_and(leaves_headroom) && self.has_room(number)
+    }
+
+    fn leaves_headroom(&self, number: NamespaceNumber, free_bytes: u64, index_room: u64) -> bool {
+        let geometry = self.mounted(number).disk.geometry;
+        !is_full(geometry.data.length, free_bytes.saturating_sub(self.need.bytes))
+            && index_room > geometry.max_extents / INDEX_HEADROOM
     }
 
     fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
@@ -148,26 +218,18 @@ impl<'a> Search<'a> {
         self.open(number).is_some() && !self.need.avoid.contains(&self.mounted(number).id)
     }
 
-    /// Whether a disk that is in quarantine will take the copy when it opens, with this many bytes to spare.
-    fn awaits_opening(&self, spare: impl Fn(u64) -> bool) -> bool {
-        self.namespaces.iter().any(|(number, namespace)| {
-            let logged = self.catalog.namespace(number);
-            matches!(namespace.visibility(), Visibility::Soon)
-                && self.allows(&logged.mounted)
-                && spare(logged.mounted.disk.geometry.data.length.saturating_sub(logged.usage.bytes))
-        })
-    }
-
     /// The answer when no disk is open to the copy.
     fn why_nowhere(&self) -> Reserved {
-        // A node that is restarting, or only starved of CPU or I/O, is usually back within the put's deadline.
+        // A node that is restarting or opening, or only starved of CPU or I/O, is usually back within the put's deadline.
         let is_returning = self.namespaces.iter().any(|(number, namespace)| {
-            (namespace.silent || matches!(namespace.health, Health::Stalled | Health::Behind))
+            (namespace.silent
+                || matches!(namespace.health, Health::Stalled | Health::Behind)
+                || matches!(namespace.visibility(), Visibility::Soon))
                 && !self.mounted(number).is_dormant()
                 && self.allows(self.mounted(number))
         });
         let any_size = Search { need: &Need { bytes: 0, ..*self.need }, ..*self };
-        if is_returning || self.awaits_opening(|_| true) || self.catalog.namespaces().len() == 0 {
+        if is_returning || self.catalog.namespaces().len() == 0 {
             Reserved::Later
         } else if self.namespaces.iter().any(|(number, _)| any_size.open(number).is_some()) {
             Reserved::Refused(NoRoom::LargerThanDisks)

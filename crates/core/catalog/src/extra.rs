@@ -1,0 +1,69 @@
+//! Copies beyond those that a put asked for: the spares of a hot object, and the stand-ins for copies that are hidden.
+//!
+//! They count toward no limit. All of this follows from the records, so no snapshot holds it.
+
+use std::collections::BTreeMap;
+
+use kvkeep_protocol::KeyDigest;
+use rustc_hash::FxHashMap;
+
+use crate::{Catalog, Name, Record, RunAll, Slot, TenantNumber};
+
+#[derive(Debug, Default)]
+pub(crate) struct Extra {
+    by_key: BTreeMap<(TenantNumber, KeyDigest), u64>,
+    bytes: FxHashMap<TenantNumber, u64>,
+    records: u64,
+}
+
+impl Catalog {
+    /// The bytes that count toward the tenant's quota.
+    pub fn counted_bytes(&self, tenant: TenantNumber) -> u64 {
+        self.tenant(tenant).used - self.extra.bytes.get(&tenant).unwrap_or(&0)
+    }
+
+    /// The records that count toward the record limit.
+    pub fn counted_records(&self) -> u64 {
+        self.records - self.extra.records
+    }
+
+    pub fn keys_with_extra_copies(&self) -> impl Iterator<Item = Name> {
+        self.extra.by_key.keys().map(|&(tenant, key)| Name { tenant: self.tenant(tenant).id, key })
+    }
+
+    pub fn has_extra_copies(&self, record: &Record) -> bool {
+        self.extra.by_key.contains_key(&(record.tenant, record.key))
+    }
+
+    /// Whether the object can do without this copy, given those others that `stay`. As many as were asked for must be in
+    /// service. A lent disk leaves with its worker, so one of them must be on a node if this one is.
+    pub fn is_surplus(&self, slot: Slot, stays: impl Fn(Slot) -> bool) -> bool {
+        let record = self.record(slot);
+        let disk = |slot| &self.namespace(self.namespace_of(slot)).mounted;
+        let is_survivor = |&other: &Slot| other != slot && disk(other).is_in_service() && stays(other);
+        let survivors = || self.copies_in(record.tenant, record.key).filter(is_survivor);
+        survivors().count() >= record.copies_asked()
+            && (disk(slot).owner.is_some() || survivors().any(|other| disk(other).owner.is_none()))
+    }
+
+    /// Call when the object of this record has gained or lost a copy.
+    pub(crate) fn count_extra(&mut self, record: &Record) {
+        let key = (record.tenant, record.key);
+        let now = self.copies_in(record.tenant, record.key).skip(record.copies_asked()).count() as u64;
+        let before = if now > 0 { self.extra.by_key.insert(key, now) } else { self.extra.by_key.remove(&key) };
+        let before = before.unwrap_or(0);
+        let bytes = self.extra.bytes.entry(record.tenant).or_default();
+        *bytes = (*bytes + now * record.footprint()).saturating_sub(before * record.footprint());
+        self.extra.records = self.extra.records + now - before;
+    }
+
+    /// For a catalog that has just been read from a snapshot.
+    pub(crate) fn count_all_extra(&mut self, run_all: RunAll) {
+        if self.records > self.objects {
+            let may_have_extra = |slot, sharing_its_hash| sharing_its_hash > self.record(slot).copies_asked();
+            for slot in self.index.find_shared(may_have_extra, run_all) {
+                self.count_extra(&{ *self.record(slot) });
+            }
+        }
+    }
+}

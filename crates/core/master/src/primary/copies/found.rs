@@ -1,0 +1,79 @@
+//! Which of an object's copies count, and which it can do without.
+
+use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber, Slot};
+use kvkeep_namespace::{Namespace, Namespaces, Visibility};
+use kvkeep_protocol::{mount::Health, objects::CopyAt};
+
+use crate::{
+    context::Context,
+    primary::{eviction::Evictions, placement::Reachability},
+};
+
+/// An object's copies.
+#[derive(Default)]
+pub(super) struct Found {
+    /// The disks of those that count toward what was asked for: one for each host, and none that is dormant, draining or
+    /// unable to open. If a node has any copy, lent disks can't make up the whole number.
+    pub lasting: Vec<NamespaceNumber>,
+    /// Where those can be read that can.
+    pub sources: Vec<CopyAt>,
+    /// Whether a node has one, in any state.
+    pub is_on_a_node: bool,
+    pub draining: Vec<Slot>,
+    readable: Vec<Slot>,
+}
+
+pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
+    &catalog.namespace(catalog.namespace_of(slot)).mounted
+}
+
+/// A disk that can't write can't persist a fence either. Its node's heartbeats keep it from turning dormant.
+pub(super) fn cannot_open(namespace: &Namespace) -> bool {
+    namespace.serving().is_none() && namespace.health == Health::ReadOnly
+}
+
+impl Found {
+    pub fn of(catalog: &Catalog, namespaces: &Namespaces, name: Name) -> Self {
+        let mut found = Self::default();
+        let mut slots = Vec::from_iter(catalog.copies(name));
+        slots.sort_by_key(|&slot| disk_of(catalog, slot).owner.is_some());
+        let mut lasts_on_a_node = false;
+        for slot in slots {
+            let (home, mounted, record) = (catalog.namespace_of(slot), disk_of(catalog, slot), catalog.record(slot));
+            let is_node = mounted.owner.is_none();
+            found.is_on_a_node |= is_node;
+            let is_out = mounted.is_dormant() || mounted.draining || cannot_open(&namespaces[home]);
+            let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
+            let takes_a_nodes_place =
+                !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
+            if !is_out && !takes_a_nodes_place && !found.lasting.iter().any(has_same_host) {
+                found.lasting.push(home);
+                lasts_on_a_node |= is_node;
+            }
+            if let Visibility::Visible(serving) = namespaces[home].visibility() {
+                found.sources.push(serving.locate(record));
+                found.readable.push(slot);
+            }
+            found.draining.extend(mounted.draining.then_some(slot));
+        }
+        found
+    }
+
+    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining.
+    pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
+        let catalog = cx.catalog;
+        let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
+        // The best to keep come first.
+        others.sort_by_key(|&slot| {
+            let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
+            let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
+            (disk.owner.is_some(), reach.is_in_doubt(cx.now, home), fullness)
+        });
+        let (mut kept, mut surplus) = (Vec::new(), self.draining.clone());
+        for slot in others {
+            let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
+            if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
+        }
+        surplus.into_iter().for_each(|slot| _ = evictions.drop_surplus(cx, slot, |other| kept.contains(&other)));
+    }
+}

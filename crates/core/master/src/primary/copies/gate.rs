@@ -1,0 +1,186 @@
+//! What room a spare, a repair or a drain may take.
+//!
+//! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare takes nothing
+//! else. A drain, and the repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a
+//! copy that may yet return, or that was evicted. It takes a byte for each byte that puts commit while it waits.
+
+use std::collections::BTreeSet;
+
+use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::objects::Reserved;
+
+use super::{MAX_UNCHECKED, found::Found};
+use crate::{
+    context::Context,
+    primary::{
+        eviction::{Charge, Evictions},
+        loads::DiskLoad,
+        placement::{Debt, Need, Placed, Placement, Prefer},
+    },
+};
+
+/// The parts of the primary that a copy changes.
+pub(in crate::primary) struct Parts<'a> {
+    pub namespaces: &'a mut Namespaces,
+    pub evictions: &'a mut Evictions,
+    pub placement: &'a mut Placement,
+}
+
+pub(super) struct Admitted {
+    pub home: NamespaceNumber,
+    pub charge: Charge,
+    pub debt: Option<Debt>,
+}
+
+pub(super) enum NotAdmitted {
+    RoomIsComing,
+    /// The disks that could take it are restarting or behind.
+    DisksAreAway,
+    Stuck(String),
+}
+
+impl From<Reserved> for NotAdmitted {
+    fn from(answer: Reserved) -> Self {
+        match answer {
+            Reserved::Later => Self::RoomIsComing,
+            Reserved::Refused(why) => Self::Stuck(why.to_string()),
+            _ => Self::Stuck("no disk can make room for the object within its write budget".into()),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Gate {
+    /// Keys that have lost a copy for good.
+    bereft: BTreeSet<Name>,
+    /// Keys whose repair waits for puts.
+    starved: BTreeSet<Name>,
+    /// Those that puts have paid for.
+    paid: BTreeSet<Name>,
+    /// Bytes that puts have committed while some were starved, and no repair has taken yet.
+    earned: u64,
+}
+
+impl Gate {
+    pub fn lost_for_good(&mut self, name: Name) {
+        if self.bereft.len() < MAX_UNCHECKED {
+            self.bereft.insert(name);
+        }
+    }
+
+    /// The key needs no repair.
+    pub fn forget(&mut self, name: Name) {
+        self.bereft.remove(&name);
+        self.paid.remove(&name);
+        self.forget_starved(name);
+    }
+
+    pub fn put_committed(&mut self, bytes: u64) {
+        if !self.starved.is_empty() {
+            self.earned += bytes;
+        }
+    }
+
+    /// A starved key that the puts have now paid for.
+    pub fn next_paid(&mut self, cx: &Context) -> Option<Name> {
+        let name = *self.starved.first()?;
+        self.earned = self.earned.checked_sub(cx.catalog.holder(name).map_or(0, |record| record.footprint()))?;
+        self.forget_starved(name);
+        self.paid.insert(name);
+        Some(name)
+    }
+
+    fn forget_starved(&mut self, name: Name) {
+        if self.starved.remove(&name) && self.starved.is_empty() {
+            self.earned = 0;
+        }
+    }
+
+    /// Room for a copy that the object lacks.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        parts: &mut Parts,
+        name: Name,
+        found: &Found,
+    ) -> Result<Admitted, NotAdmitted> {
+        let Parts { namespaces, evictions, placement } = parts;
+        let record = cx.catalog.holder(name).expect("it has sources");
+        let (bytes, is_move) = (record.footprint(), !found.draining.is_empty());
+        let need = Need { needs_reach: is_move, ..need(name, bytes, found) };
+        // One that stands in for a hidden or draining copy counts once with that.
+        let is_counted = cx.catalog.copies(name).count() < record.copies_asked();
+        let is_bereft = is_counted && self.bereft.contains(&name);
+        let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
+        let is_within_limits = !is_counted || evictions.has_free_room(cx, charge);
+
+        if is_within_limits && let Some(home) = placement.place_in_free_room(cx, namespaces, evictions, &need, |_| true)
+        {
+            self.forget_starved(name);
+            return Ok(Admitted { home, charge, debt: None });
+        }
+        match placement.foresee(cx, namespaces, evictions, &need) {
+            Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
+            other => other?,
+        };
+        if !is_within_limits && !is_bereft {
+            return Err(NotAdmitted::Stuck("its tenant's quota or the record limit leaves no room".into()));
+        }
+        if !is_move && !is_bereft && !self.paid.contains(&name) {
+            if self.starved.len() < MAX_UNCHECKED {
+                self.starved.insert(name);
+            }
+            let why = "the disks are full, so it waits for puts, or for the missing disk to return or be forgotten";
+            return Err(NotAdmitted::Stuck(why.into()));
+        }
+        if is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need) {
+            let why = "the disks that have room are away, unreachable or over their write budget";
+            return Err(NotAdmitted::Stuck(why.into()));
+        }
+        if is_counted {
+            evictions.make_room_within_limits(cx, name, charge)?;
+        }
+        let Placed::Now(home, debt) = placement.place(cx, namespaces, evictions, &need)? else {
+            return Err(NotAdmitted::RoomIsComing);
+        };
+        placement.release_claim(name, found.lasting.len());
+        self.paid.remove(&name);
+        Ok(Admitted { home, charge, debt: Some(debt) })
+    }
+}
+
+/// Room for one more copy than the object needs, on a disk that `has_time`.
+pub(super) fn admit_spare(
+    cx: &mut Context,
+    Parts { namespaces, evictions, placement }: &mut Parts,
+    name: Name,
+    found: &Found,
+    has_time: impl Fn(DiskLoad) -> bool,
+) -> Option<Admitted> {
+    let record = cx.catalog.holder(name)?;
+    let charge = Charge::of(cx.catalog, name.tenant, record.footprint(), 1);
+    let need = need(name, record.footprint(), found);
+    // A lent copy of a replicated object would pass for one that its put had placed there.
+    let nodes_only = need.nodes_only && record.copies_asked() > 1;
+    let need = Need { nodes_only, standing: 1.0, needs_reach: true, ..need };
+    if !evictions.has_room_for_spare(cx, charge) {
+        return None;
+    }
+    let home = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time)?;
+    Some(Admitted { home, charge, debt: None })
+}
+
+fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {
+    Need {
+        name,
+        bytes,
+        writer: None,
+        beside: &found.lasting,
+        avoid: &[],
+        prefer: Prefer::Apart(&[]),
+        standing: 0.0,
+        nodes_only: found.is_on_a_node,
+        needs_reach: false,
+    }
+}

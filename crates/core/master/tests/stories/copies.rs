@@ -1,0 +1,358 @@
+//! Spares, repairs and drains cost no saved object without need.
+
+use std::ops::Range;
+
+use kvkeep_master::Config;
+use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
+
+use crate::stage::*;
+
+const LENT: u128 = 9;
+
+fn put_twice(stage: &mut Stage, keys: Range<u128>) {
+    for key in keys {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+}
+
+fn set_quota(stage: &mut Stage, blocks: u64) {
+    assert_eq!(stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(blocks * 4096) }), AdminReply::Done);
+}
+
+fn drain(stage: &mut Stage, disk: u128) {
+    assert_eq!(stage.admin(AdminRequest::Drain { namespace: disk.into(), on: true }), AdminReply::Done);
+}
+
+fn lend(stage: &mut Stage) {
+    stage.lent.push(LENT.into());
+    stage.add_node(LENT.into());
+}
+
+fn flood_lent_disk(stage: &mut Stage) {
+    for key in 5000..5300 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+}
+
+fn stop(stage: &mut Stage, disk: u128) {
+    stage.node(disk).beating = false;
+    let link = stage.node(disk).link;
+    stage.master.closed(link);
+    stage.settle();
+}
+
+fn start(stage: &mut Stage, disk: u128) {
+    stage.node(disk).beating = true;
+    stage.restart_node(disk.into());
+}
+
+/// Disk 0 is saturated by reads of these keys, for ten seconds.
+fn read_hard(stage: &mut Stage, keys: Range<u128>) {
+    stage.node(0).most_read = keys.map(|key| (key, 100)).collect();
+    stage.node(0).load.send = used(200);
+    stage.pass_ms(10_000);
+    stage.node(0).most_read.clear();
+    stage.node(0).load = Load::default();
+}
+
+fn evicted(stage: &Stage) -> u64 {
+    stage.master.status().totals.evicted
+}
+
+fn problems(stage: &Stage) -> Vec<String> {
+    stage.master.status().problems.into_iter().map(|problem| problem.kind).collect()
+}
+
+/// How many of the keys can be read, from this many copies.
+fn with_copies(stage: &mut Stage, keys: Range<u128>, copies: usize) -> usize {
+    keys.filter(|&key| matches!(stage.find(key), Found::Hit(stored) if stored.copies.len() == copies)).count()
+}
+
+/// Stages on which 128 copies of one block are the most that a quota allows, or the record limit.
+fn at_each_limit(disks: u128) -> [Stage; 2] {
+    let configures: [fn(&mut Config); 2] = [|_| {}, |config| config.max_records = 128];
+    let mut stages = configures.map(|configure| Stage::new(0, configure));
+    set_quota(&mut stages[0], 132);
+    for stage in &mut stages {
+        (0..disks).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+    }
+    stages
+}
+
+#[test]
+fn spares_stop_short_of_a_limit_and_are_the_first_to_go_there() {
+    for mut stage in at_each_limit(1) {
+        (0..110).for_each(|key| _ = stage.put(key));
+        stage.add_disk(1.into(), 1 << 24, 1 << 16);
+        read_hard(&mut stage, 0..60);
+        assert!((17..=18).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
+        assert_eq!((stage.hits(0..110), evicted(&stage)), (110, 0));
+        (110..127).for_each(|key| _ = stage.put(key));
+        assert_eq!((stage.hits(0..127), evicted(&stage)), (127, 0));
+        assert!(stage.master.catalog().records() <= 128);
+    }
+}
+
+#[test]
+fn a_full_disk_gives_up_its_spares_before_any_object() {
+    let mut stage = Stage::with_nodes(1);
+    (0..60).for_each(|key| _ = stage.put(key));
+    stage.add_node(1.into());
+    read_hard(&mut stage, 0..60);
+    assert_eq!(stage.namespace(1).objects, 60);
+    for key in 60..110 {
+        let put = Reserve { avoid: vec![0.into()], ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &put);
+    }
+    assert_eq!((stage.hits(0..110), evicted(&stage)), (110, 0));
+}
+
+#[test]
+fn a_reboot_evicts_nothing_at_a_limit_even_across_a_restart_of_the_master() {
+    for mut stage in at_each_limit(3) {
+        put_twice(&mut stage, 0..62);
+        let away = stage.nodes.remove(&0.into()).unwrap();
+        stage.pass_ms(15_000);
+        assert_eq!(with_copies(&mut stage, 0..62, 2), 62);
+        assert_eq!(stage.master.status().tenants[0].used, 124 * 4096);
+        stage.master.snapshot_now();
+        stage.pass_ms(100);
+        stage.restart();
+        stage.pass_ms(1000);
+        stage.nodes.insert(0.into(), away);
+        start(&mut stage, 0);
+        assert_eq!(stage.master.catalog().records(), 124, "the surplus goes at once");
+        stage.pass_ms(2000);
+        assert_eq!((with_copies(&mut stage, 0..62, 2), evicted(&stage)), (62, 0));
+    }
+}
+
+/// Four disks that are 90% full of keys 0 to 114, and disk 0 has been away for 20 s.
+fn full_with_one_away() -> Stage {
+    let mut stage = Stage::with_nodes(4);
+    put_twice(&mut stage, 0..115);
+    stop(&mut stage, 0);
+    stage.pass_ms(20_000);
+    assert_eq!((stage.hits(0..115), evicted(&stage)), (115, 0));
+    assert!(with_copies(&mut stage, 0..115, 1) > 30 && problems(&stage).contains(&"copies_stuck".into()));
+    stage
+}
+
+#[test]
+fn a_reboot_evicts_nothing_from_full_disks() {
+    let mut stage = full_with_one_away();
+    start(&mut stage, 0);
+    stage.pass_ms(20_000);
+    assert_eq!((with_copies(&mut stage, 0..115, 2), evicted(&stage), problems(&stage).len()), (115, 0, 0));
+}
+
+#[test]
+fn repair_finishes_on_full_idle_disks_once_the_missing_one_is_forgotten() {
+    let mut stage = full_with_one_away();
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    stage.pass_ms(20_000);
+    let hits = stage.hits(0..115);
+    assert!(hits >= 88 && with_copies(&mut stage, 0..115, 2) == hits, "{hits}");
+}
+
+#[test]
+fn repair_finishes_on_full_busy_disks_at_a_byte_for_each_that_is_put() {
+    let mut stage = Stage::with_nodes(4);
+    (1000..1400).for_each(|key| _ = stage.put(key));
+    put_twice(&mut stage, 0..40);
+    let evicted_before = evicted(&stage);
+    stop(&mut stage, 0);
+    stage.pass_ms(20_000);
+    assert_eq!((stage.master.status().totals.copied, evicted(&stage)), (0, evicted_before));
+    for puts in 1..=30 {
+        // They are in use, so others make way.
+        assert_eq!(stage.hits(0..40), 40);
+        stage.put(2000 + u128::from(puts));
+        stage.pass_ms(200);
+        assert!(stage.master.status().totals.copied <= puts);
+    }
+    assert_eq!(with_copies(&mut stage, 0..40, 2), 40);
+}
+
+#[test]
+fn a_repair_never_goes_to_a_lent_disk() {
+    let mut stage = Stage::with_nodes(2);
+    put_twice(&mut stage, 0..20);
+    lend(&mut stage);
+    read_hard(&mut stage, 0..20);
+    stop(&mut stage, 1);
+    stage.pass_ms(15_000);
+    assert_eq!(stage.namespace(LENT).objects, 0);
+    flood_lent_disk(&mut stage);
+    start(&mut stage, 1);
+    assert_eq!(with_copies(&mut stage, 0..20, 2), 20);
+}
+
+#[test]
+fn a_lent_disk_that_evicts_leaves_the_nodes_copy() {
+    let mut stage = Stage::with_nodes(1);
+    lend(&mut stage);
+    for key in 0..20 {
+        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    flood_lent_disk(&mut stage);
+    assert_eq!(with_copies(&mut stage, 0..20, 1), 20);
+}
+
+#[test]
+fn a_drain_moves_to_a_node_whatever_spares_a_lent_disk_has() {
+    let mut stage = Stage::with_nodes(1);
+    (0..20).for_each(|key| _ = stage.put(key));
+    lend(&mut stage);
+    read_hard(&mut stage, 0..10);
+    drain(&mut stage, 0);
+    stage.pass_ms(12_000);
+    assert_eq!([0, LENT].map(|disk| stage.namespace(disk).objects), [20, 10]);
+    stage.add_node(1.into());
+    stage.pass_ms(2000);
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).objects), [0, 20]);
+}
+
+#[test]
+fn a_nodes_unread_copy_stays_though_a_lent_disk_has_a_spare() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    lend(&mut stage);
+    read_hard(&mut stage, 0..1);
+    let link = stage.node(0).link;
+    stage.send(link, ToMaster::Node(0.into(), NodeMessage::Unread(vec![(tenant(), 0.into())])));
+    assert_eq!([0, LENT].map(|disk| stage.namespace(disk).objects), [1, 1]);
+}
+
+/// Three disks that are 92% full of keys 0 to 176, and the empty disk 3.
+fn nearly_full_beside_an_empty_disk() -> Stage {
+    let mut stage = Stage::with_nodes(3);
+    (0..177).for_each(|key| _ = stage.put(key));
+    stage.add_disk(3.into(), 2 * BLOCKS * 4096, 1000);
+    stage
+}
+
+#[test]
+fn a_drain_waits_for_the_node_that_has_the_room() {
+    for away_ms in [2000, 30_000] {
+        let mut stage = nearly_full_beside_an_empty_disk();
+        stop(&mut stage, 3);
+        drain(&mut stage, 0);
+        stage.pass_ms(away_ms);
+        start(&mut stage, 3);
+        stage.pass_ms(2000);
+        assert_eq!((stage.namespace(0).objects, stage.hits(0..177), evicted(&stage)), (0, 177, 0));
+    }
+}
+
+#[test]
+fn puts_wait_while_the_node_that_has_the_room_restarts() {
+    let mut stage = nearly_full_beside_an_empty_disk();
+    stop(&mut stage, 3);
+    (177..192).for_each(|key| _ = stage.put(key));
+    let waiting = stage.wanted(192, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Later);
+    start(&mut stage, 3);
+    stage.save(CLIENT, &waiting);
+    assert_eq!(stage.hits(0..193), 193);
+}
+
+#[test]
+fn a_drain_passes_over_a_disk_that_clients_cannot_reach() {
+    let mut stage = Stage::with_nodes(1);
+    (0..20).for_each(|key| _ = stage.put(key));
+    (1..3).for_each(|disk: u128| stage.add_node(disk.into()));
+    let address = stage.node(1).mount.disk.address.clone();
+    stage.try_ask(CLIENT, Request::Unreachable(vec![(1.into(), address)]));
+    drain(&mut stage, 0);
+    stage.pass_ms(2000);
+    assert_eq!([0, 1, 2].map(|disk| stage.namespace(disk).objects), [0, 0, 20]);
+}
+
+/// Disk 0 holds keys 0 to 39, and the empty disk 1 may be written one block in ten seconds.
+fn beside_a_budget() -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    (0..40).for_each(|key| _ = stage.put(key));
+    stage.add_node(1.into());
+    stage.node(1).mount.disk.write_budget = Some(4096 * 8640);
+    stage.restart_node(1.into());
+    stage
+}
+
+#[test]
+fn spares_and_drains_keep_to_a_write_budget() {
+    // Two minutes' worth are in hand, and one object may overshoot.
+    let most_after = |seconds: u64| (120 + seconds) / 10 + 1;
+    let mut stage = beside_a_budget();
+    read_hard(&mut stage, 0..40);
+    assert!((1..=most_after(10)).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
+
+    let mut stage = beside_a_budget();
+    drain(&mut stage, 0);
+    stage.pass_ms(60_000);
+    assert!((12..=most_after(60)).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
+    stage.pass_ms(240_000);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..40)), (0, 40));
+}
+
+/// Drains disk 0's one object to disk 1, whose node takes the order and does not answer. Passes this many heartbeats.
+fn drain_slowly(beats: usize, write: Gauge) -> (Stage, ConnectionId, Vec<NodeMessage>) {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.add_node(1.into());
+    let link = stage.nodes.remove(&1.into()).unwrap().link;
+    drain(&mut stage, 0);
+    for _ in 0..beats {
+        let load = Load { write, ..Load::default() };
+        stage.send(link, ToMaster::Node(1.into(), NodeMessage::Heartbeat(Health::Good, load)));
+        stage.pass_ms(200);
+    }
+    let answer = |(_, order): (_, NodeOrder)| {
+        let NodeOrder::Copy { tenant, identity, grant, .. } = order else { return None };
+        let copy = CopyId { generation: grant.generation, object: identity.object };
+        Some(NodeMessage::Copied { tenant, key: identity.key, copy, durable: true })
+    };
+    let answers = stage.unobeyed.drain(..).filter_map(answer).collect();
+    (stage, link, answers)
+}
+
+#[test]
+fn a_copy_may_take_any_time_while_its_disk_is_written() {
+    let (mut stage, link, answers) = drain_slowly(500, used(1));
+    assert_eq!((answers.len(), problems(&stage).len()), (1, 0));
+    stage.send(link, ToMaster::Node(1.into(), answers[0].clone()));
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..1)), (0, 1));
+}
+
+#[test]
+fn a_copy_that_stands_still_is_ordered_again_and_reported() {
+    let (stage, _, answers) = drain_slowly(175, Gauge::default());
+    assert_eq!((answers.len(), problems(&stage)), (2, vec!["copies_stuck".into()]));
+}
+
+#[test]
+fn the_copies_of_a_disk_that_cannot_open_are_made_again_and_its_drain_is_reported() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(100);
+    stage.add_node(1.into());
+    put_twice(&mut stage, 0..20);
+    stage.add_node(2.into());
+    // Its node answers no fence.
+    stage.node(0).mount.instance = 777.into();
+    let node = stage.nodes.remove(&0.into()).unwrap();
+    stage.send(node.link, ToMaster::Node(0.into(), NodeMessage::Mount(node.mount)));
+    let pass = |stage: &mut Stage| {
+        for _ in 0..25 {
+            stage.send(node.link, ToMaster::Node(0.into(), NodeMessage::Heartbeat(Health::ReadOnly, Load::default())));
+            stage.pass_ms(200);
+        }
+    };
+    pass(&mut stage);
+    assert_eq!((stage.namespace(0).state, with_copies(&mut stage, 0..20, 2)), (NamespaceState::Quarantined, 20));
+    drain(&mut stage, 0);
+    pass(&mut stage);
+    assert!(stage.namespace(0).objects == 1 && problems(&stage).contains(&"copies_stuck".into()));
+}

@@ -1,0 +1,116 @@
+//! Puts that store nothing evict next to nothing, and those that do evict about their size.
+
+use kvkeep_protocol::{admin::*, objects::*};
+
+use crate::stage::*;
+
+const ROOM: u64 = 640;
+
+/// Stages that are full of keys below 1000, which take a block each. There is [`ROOM`] for that many on the disks, in
+/// their indexes, in a quota, or under the record limit.
+fn full_in_each_way() -> [Stage; 4] {
+    let two_disks = |configure, blocks: u64, max_extents| {
+        let mut stage = Stage::new(0, configure);
+        (0..2u128).for_each(|disk| stage.add_disk(disk.into(), blocks * 4096, max_extents));
+        stage
+    };
+    let mut stages = [
+        two_disks(|_| {}, ROOM / 2, 1 << 16),
+        two_disks(|_| {}, 1 << 16, ROOM / 2),
+        two_disks(|_| {}, 1 << 16, 1 << 16),
+        two_disks(|config| config.max_records = ROOM, 1 << 16, 1 << 16),
+    ];
+    stages[2].admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(ROOM * 4096) });
+    for stage in &mut stages {
+        (0..1000).for_each(|key| _ = stage.put(key));
+    }
+    stages
+}
+
+/// Asks five times for room for each of these keys, and commits none. Gives the last answers.
+fn burst(stage: &mut Stage, keys: std::ops::Range<u128>, size: u64, copies: u8) -> Vec<Reserved> {
+    let objects = keys.map(|key| stage.wanted(key, size).objects[0]).collect();
+    let request = Request::Reserve(Reserve { copies, ..Reserve::new(objects, 1000) });
+    (0..4).for_each(|_| _ = stage.try_ask(CLIENT, request.clone()));
+    let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
+    answers
+}
+
+#[test]
+fn puts_that_time_out_leave_the_cache_full() {
+    for (way, mut stage) in full_in_each_way().into_iter().enumerate() {
+        for round in 2..5 {
+            let answers = burst(&mut stage, round * 1000..(round + 1) * 1000, SMALL, 1);
+            assert!(answers.iter().any(|answer| matches!(answer, Reserved::Granted(_))), "way {way}");
+            stage.pass_ms(3000);
+        }
+        let hits = stage.hits(0..1000) as u64;
+        assert!(hits >= ROOM * 95 / 100, "way {way}: {hits}");
+        (5000..5500).for_each(|key| _ = stage.put(key));
+    }
+}
+
+#[test]
+fn puts_larger_than_the_headroom_evict_one_at_a_time() {
+    let [_, _, mut at_quota, _] = full_in_each_way();
+    burst(&mut at_quota, 2000..2010, 60 * SMALL, 1);
+    assert!(at_quota.hits(0..1000) as u64 >= ROOM - 60);
+    let [mut on_disks, ..] = full_in_each_way();
+    burst(&mut on_disks, 2000..2010, 60 * SMALL, 1);
+    assert!(on_disks.hits(0..1000) as u64 >= ROOM - 2 * 60);
+}
+
+#[test]
+fn puts_that_are_refused_evict_nothing() {
+    for (way, mut stage) in full_in_each_way().into_iter().enumerate() {
+        let before = stage.hits(0..1000);
+        let answers = burst(&mut stage, 2000..2010, 40 * SMALL, 3);
+        assert_eq!(answers, vec![Reserved::Refused(NoRoom::TooFewHosts); 10], "way {way}");
+        assert_eq!(stage.hits(0..1000), before, "way {way}");
+    }
+}
+
+#[test]
+fn a_large_put_is_not_starved_by_small_ones_under_way() {
+    let [on_disks, _, at_quota, _] = full_in_each_way();
+    for mut stage in [on_disks, at_quota] {
+        let (large, mut writing) = (stage.wanted(9000, 60 * SMALL), Vec::new());
+        let is_granted = |round: u128| {
+            let earlier = std::mem::take(&mut writing);
+            for key in 2000 + 4 * round..2004 + 4 * round {
+                let small = stage.wanted(key, SMALL);
+                if let Reserved::Granted(grants) = stage.reserve(CLIENT, &small) {
+                    writing.push((small, grants));
+                }
+            }
+            earlier.into_iter().for_each(|(small, grants)| _ = stage.commit(CLIENT, &small, &grants));
+            matches!(stage.reserve(CLIENT, &large), Reserved::Granted(_))
+        };
+        assert!((0..10).any(is_granted));
+    }
+}
+
+#[test]
+fn copies_under_way_count_toward_the_record_limit() {
+    let [.., mut stage] = full_in_each_way();
+    let answers = burst(&mut stage, 2000..2100, SMALL, 2);
+    let granted = answers.iter().filter(|answer| matches!(answer, Reserved::Granted(_))).count() as u64;
+    assert_eq!(stage.master.catalog().records() + 2 * granted, ROOM + ROOM / 16);
+}
+
+#[test]
+fn a_small_put_near_a_quota_evicts_no_larger_object_until_its_like_have_paid_for_it() {
+    let mut stage = Stage::new(0, |_| {});
+    stage.add_disk(0.into(), 1 << 30, 1 << 16);
+    for key in 0..200 {
+        let large = stage.wanted(key, 15 * SMALL);
+        stage.save(CLIENT, &large);
+    }
+    let used = stage.master.status().used;
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(used / 99 * 100) });
+    for puts in 1..=100 {
+        stage.put(1000 + u128::from(puts));
+        assert!(used + puts * 4096 - stage.master.status().used <= 2 * puts * 4096);
+    }
+    assert!(stage.master.status().used < used, "the headroom is being won back");
+}
