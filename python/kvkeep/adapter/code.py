@@ -7,12 +7,15 @@ import functools
 import hashlib
 import sys
 import types
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
 
 _INSTALL_FOLDERS = {"site-packages", "dist-packages"}
+_PLAIN = (int, float, str)
+_FUNCTIONS = (types.FunctionType, functools.partial, functools.partialmethod, staticmethod, classmethod, property)
 
 
 class Names(NamedTuple):
@@ -87,11 +90,39 @@ def definition_of(code: Any) -> Any:
     return code if isinstance(code, (types.FunctionType, types.BuiltinFunctionType, type)) else type(code)
 
 
+def is_compiled(code: Any) -> bool:
+    """Whether it is a function of an extension module, whose type need not belong to any package."""
+    return not isinstance(code, (types.FunctionType, type)) and isinstance(
+        type(code).__call__, types.WrapperDescriptorType
+    )
+
+
+def functions_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
+    """Those of every file and class that has been imported from `packages`, by their places."""
+    for name, module in sorted(sys.modules.copy().items()):
+        if name.partition(".")[0] in packages:
+            fields = dict(getattr(module, "__dict__", {}))
+            owners = {name: fields}
+            for field, value in fields.items():
+                if issubclass(type(value), type) and value.__module__ == name:
+                    owners[f"{name}.{field}"] = dict(vars(value))
+            for owner, members in sorted(owners.items()):
+                yield from (
+                    (f"{owner}.{key}", members[key]) for key in sorted(members) if type(members[key]) in _FUNCTIONS
+                )
+
+
 def plain_values(function: types.FunctionType) -> dict[str, object]:
-    """The numbers, text and tensors that it holds or names. A library's other globals are its caches."""
-    named = {name: function.__globals__.get(name) for name in names_in(function.__code__).globals}
-    values = named | held_by(function)
-    return {name: value for name, value in values.items() if isinstance(value, (int, float, str, torch.Tensor))}
+    """The numbers, text and tensors that it holds or names, and public tables. A library's other globals are caches."""
+    values = {name: function.__globals__.get(name) for name in names_in(function.__code__).globals} | held_by(function)
+    tables = {name: repr(value) for name, value in values.items() if name[0] != "_" and _is_table(value)}
+    return tables | {name: value for name, value in values.items() if isinstance(value, (*_PLAIN, torch.Tensor))}
+
+
+def _is_table(value: Any) -> bool:
+    if type(value) not in (dict, list, tuple) or not value:
+        return False
+    return all(isinstance(item, _PLAIN) for item in ([*value, *value.values()] if type(value) is dict else value))
 
 
 def held_by(function: types.FunctionType) -> dict[str, object]:

@@ -58,6 +58,10 @@ _PURE_MODULES = frozenset(
     _functools _heapq _operator _struct _thread _warnings""".split()  # noqa: SIM905
 )
 _IMPURE_BUILT_INS = frozenset(("open", "input", "eval", "exec", "globals", "__import__"))
+#: The methods by which paths, files and libraries such as torch and numpy read.
+_READERS = frozenset(
+    ("open", "read", "readline", "read_text", "read_bytes", "load", "load_file", "loadtxt", "fromfile")
+)
 #: They build or copy an object, and leave what they did in its attributes. torch's compiler replaces some as it runs.
 _CONSTRUCTORS = ("__init__", "__new__", "__setstate__", "__init_subclass__")
 #: The variables of the libraries that run an engine's kernels.
@@ -129,6 +133,14 @@ class Facts:
                 is_plain = isinstance(value, (type, *_BUILT_IN_CODE))
                 if not is_plain and is_code(value) and not all(map(self._is_known, self._parts(value))):
                     self._add_code(f"{owner.__name__}.{name}", value)
+
+    def add_patches(self, packages: Collection[str]) -> None:
+        """The user's code in any file or class of `packages`, for an engine that can't be tried on a fixed prompt."""
+        for place, code in codes.functions_in(packages):
+            functions = [part for part in self._parts(code) if isinstance(part, types.FunctionType)]
+            # Libraries generate methods from text, as for a named tuple.
+            if any(self._is_users(part) and part.__code__.co_filename != "<string>" for part in functions):
+                self._add_code(f"patch {place}", code)
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         for name in sorted(fields):
@@ -303,7 +315,7 @@ class Facts:
                 self.add(place, [part.args, part.keywords])
             elif isinstance(part, types.MethodType) and self._is_users(part.__self__):
                 self._add_users_value(place, part.__self__)
-            elif self._is_users(part):
+            elif self._is_users(part) and not codes.is_compiled(part):
                 self._add_users_value(place, part)
             elif not self._is_known(part):
                 self.values[place] = self._release(definition_of(part))
@@ -322,7 +334,7 @@ class Facts:
 
     def _add_globals(self, path: str, function: types.FunctionType) -> None:
         names = codes.names_in(function.__code__)
-        outside = set(names.globals & _IMPURE_BUILT_INS)
+        outside = set(names.globals & _IMPURE_BUILT_INS | names.attributes & _READERS)
         outside |= {name for name in names.imports if not self._is_pure(name.partition(".")[0])}
         named = [(name, function.__globals__[name]) for name in sorted(names.globals & function.__globals__.keys())]
         followed = set()
