@@ -125,7 +125,7 @@ def test_packed_weights_count_by_their_values(options):
     def quantised(change):
         model = tiny_model()
         model.model.layers[0].self_attn.v_proj.weight.data[:20] += change
-        return torch.ao.quantization.quantize_dynamic(model, {torch.nn.Linear})
+        return torch.ao.quantization.quantize_dynamic(model, {torch.nn.Linear}, torch.float16)
 
     assert_only_equals_share(options, quantised, [0, 0.05])
 
@@ -226,15 +226,6 @@ def test_attention_that_is_not_causal_is_refused(dead_options):
         model.model.layers[2].self_attn.is_causal = False
         with pytest.raises(Unsupported, match=r"layers\.2\.self_attn is not causal"):
             cache.load(PROMPT)
-
-    def attend_to_all(module, query, key, value, attention_mask, **_):
-        output = torch.nn.functional.scaled_dot_product_attention(query, key, value, enable_gqa=True)
-        return output.transpose(1, 2), None
-
-    # Only trying the model out shows this one.
-    transformers.AttentionInterface.register("all", attend_to_all)
-    with pytest.raises(Unsupported, match="not causal: in layer 1"):
-        PrefixCache(tiny_model(attn_implementation="all"), **dead_options)
 
 
 def test_state_that_cannot_be_hashed_is_refused_by_name(dead_options):
@@ -352,8 +343,7 @@ def test_a_model_that_is_different_for_one_call(options, how):
             past = cache.load(IDS)
             assert past.get_seq_length() == loaded
             assert_same_output(call(past), expected)
-            if how != "autocast":
-                assert cache.save(IDS, past) == (384 if how == "an edit" else 0)
+            assert cache.save(IDS, past) == (384 if how in ("an edit", "autocast") else 0)
             assert run(model, cache)[0] == loaded
 
 

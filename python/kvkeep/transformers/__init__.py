@@ -5,8 +5,8 @@
     output = model.generate(input_ids, past_key_values=past)
     cache.save(output, past)
 
-`model_state` knows which function the model computes now, `tracked` which tokens a cache's state came from, and
-`guards` watches the model's calls to keep that true.
+`model_state` knows which function the model computes now, and `trial` whether its state can be shared. `tracked` knows
+which tokens a cache's state came from, and `guards` watches the model's calls to keep that true.
 """
 
 from typing import TYPE_CHECKING

@@ -7,36 +7,51 @@ whole prompt, so there a prefix that doesn't fit is dropped. `forward` may not, 
 
 from __future__ import annotations
 
-import functools
 import inspect
 import time
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import torch
-from transformers import GenerationConfig, PreTrainedModel
+from transformers import GenerationConfig
 
+from ..adapter.code import package_of
+from ..adapter.identity import Unsupported
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .tracked import TrackedCache, common_length
+from .wrappers import Guarded, guard_class, guard_instance
 
 #: These choose what a call returns.
-_HARMLESS = {"use_cache", "return_dict", "logits_to_keep", "labels", "output_router_logits"}
+_HARMLESS = {"use_cache", "return_dict", "logits_to_keep", "labels"}
 #: So do these, but they ask for something from each token of the prompt.
-_PER_TOKEN_OUTPUTS = ("output_attentions", "output_hidden_states")
+_PER_TOKEN_OUTPUTS = ("output_attentions", "output_hidden_states", "output_router_logits")
 _POSITIONS = ("position_ids", "cache_position")
+#: The arguments by which `generate` runs a caller's code between its steps.
+_CALLBACKS = ("logits_processor", "stopping_criteria", "streamer", "prefix_allowed_tokens_fn", "custom_generate")
 #: What `generate` keeps for itself, besides its named parameters and the fields of `GenerationConfig`.
 _GENERATE_ONLY = {"tokenizer", "assistant_tokenizer", "trust_remote_code", *vars(GenerationConfig())}
 
+F = TypeVar("F", bound=Callable[..., Any])
 
-def install_guards(model: Any) -> None:
+
+def _outside_compiler(function: F) -> F:
+    """A compiled `forward` has its guard inside, and the compiler must not trace the guard's look at the model."""
+    return cast(F, torch.compiler.disable(function))
+
+
+def install_guards(entries: list[Any]) -> None:
     """They hold no state and stay for good, since a cache may outlive its `PrefixCache`."""
-    for module in model.modules():
-        if isinstance(module, PreTrainedModel):
-            for name, guard in ("forward", _forward), ("generate", _generate):
-                method = getattr(module, name, None)
-                if method and getattr(method, "func", None) is not guard:
-                    # Unlike a closure, a partial follows the model through `deepcopy`.
-                    setattr(module, name, functools.update_wrapper(functools.partial(guard, module, method), method))
+    restore_guards(entries)
+    for module in entries:
+        guard_instance(module, "forward", _forward)
+        guard_instance(module, "generate", _generate)
+
+
+def restore_guards(entries: list[Any]) -> None:
+    """A patch on a class takes the guard's place."""
+    for module in entries:
+        guard_class(type(module), "forward", _forward)
+        guard_class(type(module), "generate", _generate)
 
 
 def _generate(module: Any, generate: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -44,31 +59,59 @@ def _generate(module: Any, generate: Callable[..., Any], /, *args: Any, **kwargs
     if past is None or past.in_generate:
         return generate(*args, **kwargs)
     given = _by_name(generate, args, kwargs)
-    config = given.get("generation_config") or module.generation_config
-    if given.get("use_cache", config.use_cache) is False:
+    settings = _generation_settings(module, given)
+    if settings.get("use_cache") is False:
         # `generate` would feed the whole text at each step, on top of what the cache holds.
         past.reset()
         return generate(*args, **{name: value for name, value in kwargs.items() if value is not past})
+    restore_guards(past.model_state.entries)
+    past.verify()
     fits = _check_model(past, module)
     if past.prompt is not None:
         own = _GENERATE_ONLY.union(inspect.signature(generate).parameters)
         inputs = {name: value for name, value in given.items() if name not in own}
         inputs.setdefault("input_ids", given.get("inputs"))
-        per_token = any(given.get(name, getattr(config, name)) for name in _PER_TOKEN_OUTPUTS)
-        _fit_to_generate(past, inputs, fits and not per_token)
+        per_token = any(map(settings.get, _PER_TOKEN_OUTPUTS))
+        _fit_to_generate(past, inputs, fits and not per_token and not _masks_padding(inputs, settings))
         if not fits:
             # The cache is empty now, and starts again with the model as it is.
-            _check_model(past, module)
+            fits = _check_model(past, module)
     used_prefix, known = past.prompt is not None, len(past.known_tokens())
-    past.in_generate = True
+    past.in_generate, past.is_undisturbed = True, fits and not _calls_back(module, given)
     try:
         output = generate(*args, **kwargs)
     finally:
-        past.in_generate = False
+        past.verify()
+        past.in_generate = past.is_undisturbed = False
+        past.seal()
         unchanged = _confirm_model(past, known)
     if used_prefix and not unchanged:
         raise PrefixMismatch("a model that changed since `load`")
     return output
+
+
+def _generation_settings(module: Any, given: Mapping[str, Any]) -> dict[str, Any]:
+    """The call's arguments come before its configuration, and that before the model's."""
+    configs = filter(None, (module.generation_config, given.get("generation_config")))
+    return {name: value for config in configs for name, value in vars(config).items() if value is not None} | {**given}
+
+
+def _masks_padding(inputs: Mapping[str, Any], settings: Mapping[str, Any]) -> bool:
+    """Given no mask, `generate` makes one that hides the pad token, unless that also ends a text."""
+    ids, pad, end = inputs["input_ids"], settings.get("pad_token_id"), settings.get("eos_token_id", [])
+    if ids is None or pad is None or "attention_mask" in inputs:
+        return False
+    pads = torch.as_tensor(pad, device=ids.device)
+    return bool(torch.isin(ids, pads).any() and not torch.isin(torch.as_tensor(end, device=ids.device), pads).any())
+
+
+def _calls_back(module: Any, given: Mapping[str, Any]) -> bool:
+    """Whether code that could write to the cache or the model runs between the steps of `generate`."""
+    values = [given[name] for name in _CALLBACKS if name in given]
+    callbacks = [item for value in values for item in (value if isinstance(value, list) else [value])]
+    is_patched = not isinstance(vars(module).get("forward"), (Guarded, type(None)))
+    is_hooked = bool(module._forward_hooks or module._forward_pre_hooks)
+    return is_patched or is_hooked or any(package_of(type(callback)) != "transformers" for callback in callbacks)
 
 
 def _fit_to_generate(past: TrackedCache, inputs: dict[str, Any], usable: bool) -> None:
@@ -90,20 +133,11 @@ def _forward(module: Any, forward: Callable[..., Any], /, *args: Any, **kwargs: 
     past = _tracked(args, kwargs)
     if past is None:
         return forward(*args, **kwargs)
-    inputs = _by_name(forward, args, kwargs)
     if past.in_forward:
-        _check_inner_call(past, inputs)
+        _check_inner_call(past, forward, args, kwargs)
         return forward(*args, **kwargs)
-    fits = _is_ours(past, module) if past.in_generate else _check_model(past, module)
-    if past.prompt is not None:
-        args, kwargs = (), _fit_to_forward(past, inputs, fits)
-        inputs = kwargs
-    start, known, used_prefix = past.get_seq_length(), len(past.known_tokens()), past.prompt is not None
-    obstacle = _obstacle(inputs, start)
-    if obstacle:
-        past.model_state.warn(obstacle)
-    tokens = _shared_tokens(inputs["input_ids"]) if fits and not obstacle and known == start else []
-    past.in_forward, began = True, time.monotonic()
+    args, kwargs, finish = _begin_forward(past, module, forward, args, kwargs)
+    past.in_forward = True
     try:
         output = forward(*args, **kwargs)
     except BaseException:
@@ -112,22 +146,54 @@ def _forward(module: Any, forward: Callable[..., Any], /, *args: Any, **kwargs: 
         raise
     finally:
         past.in_forward = False
-    past.prompt = None
-    grown = not tokens or all(layer.get_seq_length() == start + inputs["input_ids"].shape[-1] for layer in past.layers)
-    past.seal(tokens if grown and past.keyspace else ())
-    # Timing means waiting for the device. Any prompt that could hit is timed, or short ones would never be declined.
-    if len(tokens) >= BLOCK_TOKENS:
-        if module.device.type == "cuda":
-            torch.cuda.synchronize(module.device)
-        past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
-    # A loop of the caller's own pays for reading the weights once a block, not once a token.
-    ends_block = (known + len(tokens)) // BLOCK_TOKENS > known // BLOCK_TOKENS
-    if not past.in_generate and (used_prefix or ends_block) and not _confirm_model(past, known) and used_prefix:
-        raise PrefixMismatch("a model that changed since `load`")
+    finish()
     return output
 
 
-def _fit_to_forward(past: TrackedCache, inputs: dict[str, Any], fits: bool) -> dict[str, Any]:
+@_outside_compiler
+def _begin_forward(
+    past: TrackedCache, module: Any, forward: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any], Callable[[], None]]:
+    """The arguments for the call, and what to do once it has succeeded."""
+    inputs = _by_name(forward, args, kwargs)
+    if past.is_undisturbed:
+        fits = _is_ours(past, module)
+    else:
+        matters = len(past.verify()) == past.get_seq_length() or past.prompt is not None
+        fits = matters and _check_model(past, module)
+    if past.prompt is not None:
+        args, kwargs = (), _fit_to_forward(past, inputs, fits, _wants_each_token(module, inputs))
+        inputs = kwargs
+    start, known, used_prefix = past.get_seq_length(), len(past.known_tokens()), past.prompt is not None
+    obstacle = _obstacle(inputs, start)
+    if obstacle:
+        past.model_state.warn(obstacle)
+    tokens = _shared_tokens(inputs["input_ids"]) if fits and not obstacle and known == start else []
+    began = time.monotonic()
+
+    def finish() -> None:
+        past.prompt = None
+        grown = not tokens or all(
+            layer.get_seq_length() == start + inputs["input_ids"].shape[-1] for layer in past.layers
+        )
+        # Timing means waiting for the device. All prompts that could hit are timed, or short ones are never declined.
+        if len(tokens) >= BLOCK_TOKENS:
+            if module.device.type == "cuda":
+                torch.cuda.synchronize(module.device)
+            past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
+        past.seal(tokens if grown and past.trial else ())
+        if not past.is_undisturbed and (used_prefix or tokens) and not _confirm_model(past, known) and used_prefix:
+            raise PrefixMismatch("a model that changed since `load`")
+
+    return args, kwargs, _outside_compiler(finish)
+
+
+def _wants_each_token(module: Any, inputs: Mapping[str, Any]) -> bool:
+    configs = module.config, module.config.get_text_config(decoder=True)
+    return any(inputs.get(name, getattr(config, name, False)) for name in _PER_TOKEN_OUTPUTS for config in configs)
+
+
+def _fit_to_forward(past: TrackedCache, inputs: dict[str, Any], fits: bool, per_token: bool) -> dict[str, Any]:
     """The inputs of the first call after a hit. It must go on where the prefix ends, or start the prompt again."""
     ids, prompt, loaded = inputs.get("input_ids"), past.prompt or (), past.get_seq_length()
     if ids is None:
@@ -139,7 +205,7 @@ def _fit_to_forward(past: TrackedCache, inputs: dict[str, Any], fits: bool) -> d
     if start == 0:
         # Assisted decoding feeds the prompt again, and wants only the last logits.
         wanted = inputs.get("logits_to_keep")
-        if obstacle or any(map(inputs.get, _PER_TOKEN_OUTPUTS)) or type(wanted) is not int:
+        if obstacle or per_token or type(wanted) is not int:
             wanted = 0
         if not 0 < wanted <= ids.shape[-1] - loaded or inputs.get("labels") is not None:
             past.reset()
@@ -166,12 +232,14 @@ def _start(inputs: Mapping[str, Any], prompt: list[int], loaded: int) -> int | N
     return min(starts, default=None)
 
 
-def _check_inner_call(past: TrackedCache, inputs: Mapping[str, Any]) -> None:
+@_outside_compiler
+def _check_inner_call(past: TrackedCache, forward: Callable[..., Any], args: tuple[Any, ...], kwargs: Any) -> None:
     """A model may make up its own positions, as one that has seen an image does."""
+    inputs = _by_name(forward, args, kwargs)
     if "position_ids" in inputs and not _counts_from(inputs["position_ids"], past.get_seq_length()):
         if past.prompt is not None:
             raise PrefixMismatch("positions that the model shifted")
-        past.keyspace = None
+        past.trial = None
 
 
 def _obstacle(inputs: Mapping[str, Any], start: int) -> str | None:
@@ -196,19 +264,22 @@ def _obstacle(inputs: Mapping[str, Any], start: int) -> str | None:
 
 def _check_model(past: TrackedCache, module: Any) -> bool:
     """Whether `module`, as it is now, computed what `past` holds. An empty cache fits any model that can be known."""
-    keyspace = past.model_state.keyspace() if _is_ours(past, module) else None
-    if not past.get_seq_length():
-        past.keyspace = keyspace
-    elif keyspace != past.keyspace:
-        past.keyspace = None
-    return past.keyspace is not None
+    state, is_ours = past.model_state, _is_ours(past, module)
+    if past.get_seq_length():
+        return is_ours and past.trial is not None and state.keyspace() == past.trial.keyspace
+    try:
+        past.trial = state.trial() if is_ours else None
+    except Unsupported as error:
+        state.warn(f"a model that `load` would refuse ({error})")
+        past.trial = None
+    return past.trial is not None
 
 
 def _confirm_model(past: TrackedCache, known: int) -> bool:
     """After a call, when it delays no token, reads the weights. If they changed, what the call added is not known."""
-    if past.keyspace is None or past.model_state.keyspace(thorough=True) == past.keyspace:
+    if past.trial is None or past.model_state.keyspace(thorough=True) == past.trial.keyspace:
         return True
-    past.forget(known - known % BLOCK_TOKENS)
+    past.forget(known)
     return False
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import threading
 from typing import Any
 
@@ -14,6 +13,11 @@ from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import checksum_tensors, digest_tensors
+from .trial import Trial, matmul_precision, try_model
+from .wrappers import Guarded
+
+#: Enough for a model that switches between many adapters.
+_KEPT_TRIALS = 64
 
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
@@ -32,8 +36,10 @@ HARMLESS = Harmless(
 
 
 class ModelState:
-    def __init__(self, model: Any, base: Keyspace) -> None:
+    def __init__(self, model: Any, base: Keyspace, *, named: bool = False) -> None:
         self.model = model
+        self._named = named
+        self._trials: dict[Keyspace, Trial | str] = {}
         self._base = base
         self._lock = threading.Lock()
         self._marks: object = None
@@ -71,6 +77,23 @@ class ModelState:
                 self._settings = self._weights, facts.values
             return self._keyspace
 
+    def trial(self, *, thorough: bool = False) -> Trial | None:
+        """That of the model as it is now. None if its state can't be shared."""
+        keyspace = self.keyspace(thorough=thorough)
+        if keyspace is not None and keyspace not in self._trials and not thorough:
+            keyspace = self.keyspace(thorough=True)
+        if keyspace is None:
+            return None
+        trial = self._trials.get(keyspace) or try_model(self.model, keyspace)
+        with self._lock:
+            self._trials[keyspace] = trial
+            if len(self._trials) > _KEPT_TRIALS:
+                del self._trials[next(iter(self._trials))]
+        if isinstance(trial, str):
+            self.warn(trial)
+            return None
+        return trial
+
     def warn(self, obstacle: str) -> None:
         """Once for each cause, since such a call is right and only gains nothing."""
         if obstacle not in self._warned:
@@ -78,23 +101,25 @@ class ModelState:
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
     def _survey(self) -> ModelFacts:
-        facts = ModelFacts(self.entries[0], self._packed)
+        facts = ModelFacts(self.entries[0], self._packed, named=self._named)
         facts.add_model("model", self.model)
         self._packed = facts.packed
         facts.add_environment(["TRANSFORMERS_"])
-        facts.add("attention", transformers.AttentionInterface().get(self.model.config._attn_implementation))
+        configs = {id(entry.config): entry.config for entry in self.entries}.values()
+        for kind in sorted({str(config._attn_implementation) for config in configs}):
+            facts.add(f"{kind} attention", transformers.AttentionInterface().get(kind))
+            facts.add(f"{kind} mask", transformers.AttentionMaskInterface().get(kind))
         device = self.model.device.type
         facts.add("autocast", torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device))
-        backend = torch.backends.cuda if device == "cuda" else torch.backends.mkldnn
-        facts.add("float32 precision", backend.matmul.fp32_precision)
+        facts.add("float32 precision", matmul_precision(device))
         return facts
 
 
 class ModelFacts(Facts):
     """`entry` is the outermost module that has guards. `known` is the `packed` of the last survey."""
 
-    def __init__(self, entry: torch.nn.Module, known: dict[int, tuple[object, str]]) -> None:
-        super().__init__(HARMLESS, engine=["accelerate"])
+    def __init__(self, entry: torch.nn.Module, known: dict[int, tuple[object, str]], *, named: bool) -> None:
+        super().__init__(HARMLESS, engine=["accelerate"], named=named)
         #: The weights that torch's quantised kernels hold, by id, with their digests. They never change in place.
         self.packed: dict[int, tuple[object, str]] = {}
         self._known = known
@@ -106,8 +131,8 @@ class ModelFacts(Facts):
         super()._add_module(path, module)
 
     def _add_hook(self, path: str, place: str, module: torch.nn.Module, hook: Any) -> None:
-        if _is_guard(hook):
-            super()._add_hook(path, place, module, hook.args[1])
+        if isinstance(hook, Guarded):
+            super()._add_hook(path, place, module, hook.method)
         # The guards see what hooks on the outermost model, and on its wrappers, do to its inputs.
         elif self._entry not in module.modules():
             super()._add_hook(path, place, module, hook)
@@ -126,7 +151,3 @@ class ModelFacts(Facts):
 
 def write_count(tensor: torch.Tensor) -> int:
     return 0 if tensor.is_inference() else int(tensor._version)
-
-
-def _is_guard(code: Any) -> bool:
-    return isinstance(code, functools.partial) and getattr(code.func, "__module__", None) == f"{__package__}.guards"

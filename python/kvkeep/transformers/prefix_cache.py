@@ -2,24 +2,27 @@
 
 from __future__ import annotations
 
+import threading
 import time
 from collections.abc import Sequence
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 import transformers
-from transformers import DynamicCache, DynamicLayer
+from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.pages import Pages
+from ..adapter.pages import Mover, Pages
+from ..adapter.probe import Reference
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Hit, Store, hits_of
-from .causality import require_causal
-from .guards import install_guards
+from .guards import install_guards, restore_guards
 from .interface import BLOCK_TOKENS
 from .model_state import ModelState
 from .tracked import TrackedCache, common_length
+from .trial import Trial, require_supported
 
 
 class PrefixCache:
@@ -27,69 +30,75 @@ class PrefixCache:
 
     def __init__(self, model: Any, masters: str | Sequence[str], **options: Any) -> None:
         settings = Settings.parse({"masters": masters, **options})
-        self._model = model
-        self._layers, self._sample = _probe_cache(model)
-        install_guards(model)
+        self._model, self._first_form = model, (model.dtype, model.device)
+        require_supported(model)
         engine = "transformers", transformers.__version__
-        self._state = ModelState(
-            model, Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
-        )
-        #: The last key space under which the model was seen to be causal.
-        self._causal: Keyspace | None = None
+        base = Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
+        self._state = ModelState(model, base, named=bool(settings.model_id))
+        self._references: WeakKeyDictionary[Trial, Reference] = WeakKeyDictionary()
+        #: By the size of an object, which autocast may change.
+        self._movers: dict[int, Mover] = {}
+        self._lock = threading.Lock()
+        install_guards(self._state.entries)
         self._check_model()
-        keyspace = self._state.keyspace(thorough=True)
-        self._check_causal(keyspace)
+        trial = self._state.trial(thorough=True)
         self._store = Store(settings)
         try:
-            self._store.announce(f"transformers {transformers.__version__}", keyspace or Keyspace())
+            self._store.reach()
+            keyspace = self._keyspace(trial) if trial else Keyspace()
+            self._store.announce(f"transformers {transformers.__version__}", keyspace)
+            if trial:
+                self._mover(trial)
         except BaseException:
             self._store.close()
             raise
-        self._object_bytes = 2 * self._layers * BLOCK_TOKENS * self._sample.nbytes
-        self._mover = mover_for(self._store, self._sample.device, self._object_bytes)
 
     def load(self, input_ids: torch.Tensor | Sequence[int], *, salt: str = "") -> DynamicCache:
         """The longest cached prefix, which is empty on a miss. It never holds the last token."""
+        _check_salt(salt)
         self._check_model()
+        restore_guards(self._state.entries)
         prompt = _tokens(input_ids)
-        keyspace = self._state.keyspace()
-        hits = self._match(keyspace, prompt, salt)
+        trial = self._state.trial()
+        hits = self._match(trial, prompt, salt)
         # Only a hit needs every weight read before the first token.
-        if hits and keyspace != (keyspace := self._state.keyspace(thorough=True)):
-            hits = self._match(keyspace, prompt, salt)
+        if hits and trial is not (trial := self._state.trial(thorough=True)):
+            hits = self._match(trial, prompt, salt)
         past = TrackedCache(self._state, self._store.costs)
-        if not hits or not (timeout := self._store.load_timeout(hits, len(hits) * BLOCK_TOKENS)):
+        if not trial or not hits or not (timeout := self._store.load_timeout(hits, len(hits) * BLOCK_TOKENS)):
             return past
         keys, deadline = [hit.key for hit in hits], time.monotonic() + timeout
-        _, heads, _, head_size = self._sample.shape
-        state = self._sample.new_empty((self._layers, 2, heads, len(keys) * BLOCK_TOKENS, head_size))
+        _, heads, _, head_size = trial.states[0].shape
+        shape = len(trial.states) // 2, 2, heads, len(keys) * BLOCK_TOKENS, head_size
+        state = torch.empty(shape, dtype=trial.stored_dtype, device=trial.states[0].device)
         pages = Pages([_by_block(state)])
         blocks = [[block] for block in range(len(keys))]
-        if loaded := self._mover.load(keys, pages, blocks, pages.written(), deadline):
-            past.fill(state[..., : loaded * BLOCK_TOKENS, :], prompt, keyspace)
+        if loaded := self._mover(trial).load(keys, pages, blocks, pages.written(), deadline):
+            past.fill(state[..., : loaded * BLOCK_TOKENS, :], prompt, trial)
         return past
 
     def save(self, token_ids: torch.Tensor | Sequence[int], past: DynamicCache, *, salt: str = "") -> int:
         """Saves the whole blocks of `token_ids` that `past` is known to hold. Returns the tokens now cached."""
+        _check_salt(salt)
         if not isinstance(past, TrackedCache) or past.model_state is not self._state:
             raise ValueError("`past` must come from this PrefixCache's `load`, which keeps track of what fills it")
-        known = past.known_tokens()
-        if past.keyspace is None:
+        known = past.verify()
+        if (trial := past.trial) is None:
             return 0
-        keys = _chain(past.keyspace, known[: common_length(known, _tokens(token_ids))], salt)
+        keys = self._chain(trial, known[: common_length(known, _tokens(token_ids))], salt)
         cached = len(self._store.match(keys))
-        if cached < len(keys):
-            # The known tokens are those that every beam shares.
-            tensors = [tensor[:1] for layer in past.layers for tensor in (layer.keys, layer.values)]
-            if not all(_alike(tensor, self._sample) for tensor in tensors):
-                raise ValueError("`past` is not in the shape and data type that the model had at first")
-            pages = Pages([_by_block(tensor.contiguous()) for tensor in tensors])
+        # The known tokens are those that every beam shares.
+        tensors = [tensor[:1] for tensor in past.tensors()]
+        if cached < len(keys) and list(map(_form, tensors)) == list(map(_form, trial.states)):
+            pages = Pages([_by_block(tensor.to(trial.stored_dtype).contiguous()) for tensor in tensors])
             blocks = [[block] for block in range(cached, len(keys))]
-            cached += self._mover.save(keys, pages, blocks, pages.written(), time.monotonic() + self._store.timeout)
+            deadline = time.monotonic() + self._store.timeout
+            cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline)
         return cached * BLOCK_TOKENS
 
     def close(self) -> None:
-        self._mover.close()
+        for mover in self._movers.values():
+            mover.close()
         self._store.close()
 
     def __enter__(self) -> PrefixCache:
@@ -101,50 +110,40 @@ class PrefixCache:
     def _check_model(self) -> None:
         if self._model.training:
             raise Unsupported("dropout makes the cache random; call model.eval()")
-        if (self._model.dtype, self._model.device) != (self._sample.dtype, self._sample.device):
+        if (self._model.dtype, self._model.device) != self._first_form:
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
-    def _check_causal(self, keyspace: Keyspace | None) -> None:
-        if keyspace is not None and keyspace != self._causal:
-            require_causal(self._model)
-            self._causal = keyspace
+    def _keyspace(self, trial: Trial) -> Keyspace:
+        with self._lock:
+            if trial not in self._references:
+                keyspace = trial.keyspace.narrow(dtypes=trial.dtypes)
+                self._references[trial] = Reference(self._store, keyspace, trial.states, trial.rounding)
+            reference = self._references[trial]
+        return reference.keyspace()
 
-    def _match(self, keyspace: Keyspace | None, prompt: Sequence[int], salt: str) -> list[Hit]:
-        self._check_causal(keyspace)
-        keys = _chain(keyspace, prompt[:-1], salt) if keyspace else []
+    def _mover(self, trial: Trial) -> Mover:
+        with self._lock:
+            if (size := trial.object_bytes) not in self._movers:
+                self._movers[size] = mover_for(self._store, trial.states[0].device, size)
+            return self._movers[size]
+
+    def _chain(self, trial: Trial, tokens: Sequence[int], salt: str) -> list[bytes]:
+        return self._keyspace(trial).narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
+
+    def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[Hit]:
+        keys = self._chain(trial, prompt[:-1], salt) if trial else []
         self._store.record(keys)
-        return hits_of(keys, self._object_bytes, self._store.match(keys, tokens=len(prompt)))
+        return hits_of(keys, trial.object_bytes, self._store.match(keys, tokens=len(prompt))) if trial else []
 
 
-def _chain(keyspace: Keyspace, tokens: Sequence[int], salt: str) -> list[bytes]:
-    return keyspace.narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
+def _check_salt(salt: object) -> None:
+    if not isinstance(salt, str):
+        raise TypeError(f"`salt` must be a str, not {type(salt).__name__}")
 
 
-def _probe_cache(model: Any) -> tuple[int, torch.Tensor]:
-    """Runs one token to learn the number of layers and the shape of each one's keys and values."""
-    config = model.config.get_text_config(decoder=True)
-    past = DynamicCache(config=model.config)
-    rope = repr(getattr(config, "rope_parameters", None))
-    if model.config.is_encoder_decoder or not model.can_generate():
-        raise Unsupported("only decoder-only language models have a reusable prefix")
-    if "dynamic" in rope or "longrope" in rope:
-        raise Unsupported("this model's position encoding depends on the length of the prompt")
-    if any(c.is_prompt_learning for c in getattr(model, "peft_config", {}).values()):
-        raise Unsupported("prompt tuning puts tokens in the cache that are not in the prompt")
-    if kinds := {type(layer).__name__ for layer in past.layers} - {DynamicLayer.__name__}:
-        raise Unsupported(f"only full attention is supported, and this model has {min(kinds)}")
-    with torch.no_grad():
-        token = torch.zeros((1, 1), dtype=torch.long, device=model.device)
-        model(input_ids=token, past_key_values=past, use_cache=True)
-    tensors = [tensor for layer in past.layers for tensor in (layer.keys, layer.values)]
-    if not tensors or any(t is None or not _alike(t, tensors[0]) for t in tensors):
-        raise Unsupported("every layer must cache keys and values of one shape, on one device")
-    return len(past.layers), tensors[0]
-
-
-def _alike(a: torch.Tensor, b: torch.Tensor) -> bool:
-    """Whether two layers' tensors differ in nothing but their number of tokens."""
-    return (a.dtype, a.device, a.shape[:2], a.shape[3:]) == ((b.dtype, b.device, b.shape[:2], b.shape[3:]))
+def _form(state: torch.Tensor) -> object:
+    """All but its number of tokens."""
+    return state.dtype, state.device, state.shape[:2], state.shape[3:]
 
 
 def _by_block(tensor: torch.Tensor) -> torch.Tensor:

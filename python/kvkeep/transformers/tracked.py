@@ -11,16 +11,17 @@ import torch
 from transformers import DynamicCache, DynamicLayer
 
 from ..adapter.costs import Costs
-from ..adapter.identity import Keyspace
+from ..adapter.tensors import checksum_tensors
 from .interface import PrefixMismatch
 from .model_state import ModelState, write_count
+from .trial import Trial
 
 
 def _keeping_track(name: str) -> Callable[..., None]:
     """One of `Cache`'s methods that drop positions or rearrange rows, and change no value."""
 
     def method(self: TrackedCache, *args: Any, **kwargs: Any) -> None:
-        self.known_tokens()
+        self.verify()
         getattr(DynamicCache, name)(self, *args, **kwargs)
         del self._tokens[self.get_seq_length() :]
         self.prompt = self.prompt if self._tokens else None
@@ -31,34 +32,43 @@ def _keeping_track(name: str) -> Callable[..., None]:
 
 class TrackedCache(DynamicCache):  # type: ignore[misc]
     """In every row, its first positions hold the state of `known_tokens` alone: at default positions, with nothing
-    masked and no other input, from the model that `keyspace` describes. Nothing is known of the positions after them.
+    masked and no other input, from the model of `trial`. Nothing is known of the positions after them.
     """
 
     def __init__(self, model_state: ModelState, costs: Costs) -> None:
         super().__init__(config=model_state.model.config)
         self.model_state = model_state
         self.costs = costs
-        self.keyspace: Keyspace | None = None
+        self.trial: Trial | None = None
         #: What the prefix was loaded for, until a call has been found to fit it.
         self.prompt: Sequence[int] | None = None
         #: Set by the guards while the model runs.
         self.in_generate = self.in_forward = False
+        #: Whether `generate` runs, and none of the caller's code does between its steps.
+        self.is_undisturbed = False
         self._tokens: list[int] = []
         self.layers: list[Any]
         self.seal()
 
-    def fill(self, state: torch.Tensor, prompt: Sequence[int], keyspace: Keyspace | None) -> None:
+    def fill(self, state: torch.Tensor, prompt: Sequence[int], trial: Trial) -> None:
         """Takes (layers, keys and values, heads, tokens, head size) for the first tokens of `prompt`."""
-        for layer, pair in zip(self.layers, state, strict=True):
+        parts = [part[None].to(dtype) for part, dtype in zip(state.flatten(0, 1), trial.dtypes, strict=True)]
+        for layer, keys, values in zip(self.layers, parts[::2], parts[1::2], strict=True):
             # `update` would copy the whole prefix once more.
-            layer.lazy_initialization(pair[:1], pair[1:])
-            layer.keys, layer.values = pair[:1], pair[1:]
-        self.keyspace, self.prompt, self._tokens = keyspace, prompt, list(prompt[: state.shape[-2]])
+            layer.lazy_initialization(keys, values)
+            layer.keys, layer.values = keys, values
+        self.trial, self.prompt, self._tokens = trial, prompt, list(prompt[: state.shape[-2]])
         self.seal()
+
+    def verify(self) -> list[int]:
+        """`known_tokens`, after reading every value. torch counts no write through `.data`, or in inference mode."""
+        if self.known_tokens() and self._checksum is not None and self._checksum != self._sum():
+            self._tokens = []
+        return self._tokens
 
     def known_tokens(self) -> list[int]:
         """None are known any more once a tensor has been replaced or written to by other code."""
-        tensors = self._tensors()
+        tensors = self.tensors()
         if len(tensors) != len(self._seals) or any(
             reference() is not tensor or count != write_count(tensor)
             for tensor, (reference, count) in zip(tensors, self._seals, strict=True)
@@ -73,7 +83,8 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
     def seal(self, new_tokens: Sequence[int] = ()) -> None:
         """Vouches for the tensors as they are now."""
         self._tokens += new_tokens
-        self._seals = [(weakref.ref(tensor), write_count(tensor)) for tensor in self._tensors()]
+        self._seals = [(weakref.ref(tensor), write_count(tensor)) for tensor in self.tensors()]
+        self._checksum = self._sum() if self._tokens and not self.is_undisturbed else None
 
     def reset(self) -> None:
         """Some releases of transformers would fill the positions with zeros, and keep them."""
@@ -101,15 +112,18 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
 
     def __deepcopy__(self, memo: dict[int, Any]) -> TrackedCache:
         twin = TrackedCache(self.model_state, self.costs)
-        twin.layers, twin.keyspace, twin.prompt = copy.deepcopy(self.layers, memo), self.keyspace, self.prompt
-        twin.seal(self.known_tokens())
+        twin.layers, twin.trial, twin.prompt = copy.deepcopy(self.layers, memo), self.trial, self.prompt
+        twin.seal(self.verify())
         return twin
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Pickled, it is a plain cache."""
         return DynamicCache, (), {**vars(DynamicCache(config=self.model_state.model.config)), "layers": self.layers}
 
-    def _tensors(self) -> list[torch.Tensor]:
+    def _sum(self) -> str:
+        return checksum_tensors(("", tensor) for tensor in self.tensors())
+
+    def tensors(self) -> list[torch.Tensor]:
         return [tensor for layer in self.layers for tensor in (layer.keys, layer.values) if tensor is not None]
 
 
