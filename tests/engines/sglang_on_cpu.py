@@ -14,6 +14,7 @@ import torch
 import triton
 from sglang.kernels.ops.mamba import causal_conv1d_triton
 from sglang.kernels.ops.speculative import spec_tree
+from sglang.srt.disaggregation import utils as disaggregation
 from sglang.srt.distributed import bootstrap
 from sglang.srt.layers.attention import torch_native_backend as attention
 from sglang.srt.layers.attention.mamba import mamba as mixer
@@ -67,6 +68,8 @@ bootstrap._bind_threads_if_cpu = lambda device: None
 for pool in mha, mla, mamba:
     pool.transfer_kv_all_layer_direct_lf_pf = to_host
     pool.transfer_kv_per_layer_direct_pf_lf = to_device
+# A decode server takes a request from this host as prefilled, with no transfer.
+disaggregation.FAKE_BOOTSTRAP_HOST = os.environ.get("PRETEND_PREFILL_HOST", disaggregation.FAKE_BOOTSTRAP_HOST)
 sglang.__version__ = os.environ.get("PRETEND_VERSION", sglang.__version__)
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 """The backend as SGLang's real factory makes it, on SGLang's real host memory pools."""
 
+import contextlib
 import dataclasses
+from unittest import mock
 
 import pytest
 import torch
@@ -23,7 +25,7 @@ from sglang.srt.server_args import ServerArgs
 
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.sglang import untested
-from kvkeep.sglang.identity import describe_arguments
+from kvkeep.sglang.identity import describe_arguments, describe_rank
 
 KEYS = [f"{page:064x}" for page in range(4)]
 
@@ -217,3 +219,15 @@ def test_each_argument_and_variable_is_in_the_key_or_reviewed():
     assert min(len(arguments), len(variables)) > 500
     left_out = [name for name in [*arguments, "added_by_a_new_release"] if key(**{name: 1}) == key(**{name: 2})]
     assert_reviewed("sglang", [*left_out, *variables_left_out([*variables, "SGLANG_ADDED_BY_A_NEW_RELEASE"], key)])
+
+
+def test_a_patch_in_any_of_the_engines_files_counts():
+    def key(factor):
+        with mock.patch("kvkeep.sglang.identity.get_context") as context, contextlib.ExitStack() as patches:
+            context().resolved_server_args_dict.return_value = {}
+            if factor:
+                scaled = torch.no_grad()(lambda self, layer: self.k_buffer[layer] * factor)
+                patches.enter_context(mock.patch.object(MHATokenToKVPool, "get_key_buffer", scaled))
+            return describe_rank([], named=False)
+
+    assert key(None) == key(None) != key(2) == key(2) != key(3)

@@ -3,6 +3,9 @@
 import itertools
 import json
 import re
+import shutil
+import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -10,7 +13,8 @@ from harness import PATIENT, assert_feeds_the_dashboard, tiny_model, tokens, wai
 from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
-LORA = ["--enable-lora", "--max-lora-rank", "8", "--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
+FLAGS = ["--enable-lora", "--max-lora-rank", "8", "--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
+FLAGS += ["--max-device-loras", "2", "--enable-streaming-session"]
 
 
 @pytest.fixture(scope="module")
@@ -26,8 +30,8 @@ def pair(cluster, folder):
         tiny_model().save_pretrained(folder / name)
     other = ["--max-total-tokens", "6400", "--max-running-requests", "5", "--context-length", "3000"]
     other += ["--hicache-ratio", "3", "--schedule-policy", "lpm", "--log-requests", "--chunked-prefill-size", "2048"]
-    a = Sglang(folder / "a.log", folder / "a", options, *LORA)
-    b = Sglang(folder / "b.log", folder / "b", options, *LORA, *other, SGLANG_ROUTER_SERVICE_HOST="127.0.0.1")
+    a = Sglang(folder / "a.log", folder / "a", options, *FLAGS)
+    b = Sglang(folder / "b.log", folder / "b", options, *FLAGS, *other, SGLANG_ROUTER_SERVICE_HOST="127.0.0.1")
     with running(a, b) as servers:
         yield servers
 
@@ -46,7 +50,7 @@ class TestFullAttention:
     def test_a_server_that_hooks_steer_shares_nothing(self, pair, cluster, folder):
         (a, _), prompt, later = pair, tokens(9, LENGTH), tokens(10, LENGTH)
         hooks = [{"target_modules": ["*.0.mlp"], "hook_factory": "steering:scale_output", "config": {"factor": 2}}]
-        options, flags = {"masters": cluster.masters, **PATIENT}, [*LORA, "--forward-hooks", json.dumps(hooks)]
+        options, flags = {"masters": cluster.masters, **PATIENT}, [*FLAGS, "--forward-hooks", json.dumps(hooks)]
         with running(Sglang(folder / "steered.log", folder / "a", options, *flags)) as (steered,):
             assert not torch.allclose(steered.fill(prompt), a.fill(prompt), atol=0.01)
             a.fill(later)
@@ -72,6 +76,32 @@ class TestFullAttention:
             load(b, "tuned", **change)
             b.fill(prompt, lora_path="tuned")
             b.call("/unload_lora_adapter", {"lora_name": "tuned"})
+
+    def test_an_adapter_stays_what_it_was_when_its_file_is_overwritten(self, pair, folder):
+        from peft import LoraConfig, get_peft_model
+
+        (a, b), prompt = pair, tokens(11, LENGTH)
+        for name, seed in {"live": 3, "kept": 3, "next": 4, "other1": 5, "other2": 6}.items():
+            config = LoraConfig(target_modules=["o_proj"], init_lora_weights=False)
+            get_peft_model(tiny_model(seed), config).save_pretrained(folder / name)
+        for server, name in (a, "live"), (a, "other1"), (a, "other2"), (b, "kept"):
+            server.call("/load_lora_adapter", {"lora_name": name, "lora_path": str(folder / name)})
+        a.fill(tokens(12, LENGTH), lora_path="live")
+        shutil.copyfile(*(folder / name / "adapter_model.safetensors" for name in ("next", "live")))
+        # These take its slot, so that it is read again.
+        for name in "other1", "other2":
+            a.fill(tokens(12, LENGTH), lora_path=name)
+        a.fill(prompt, lora_path="live")
+        b.assert_hit(prompt, b.fill(prompt, lora_path="kept", cache_salt="recomputed"), lora_path="kept")
+
+    def test_a_streaming_session_loads_its_first_turn_and_goes_on(self, pair):
+        (a, b), prompt, more = pair, tokens(13, LENGTH), tokens(14, 100)
+        first = a.fill(prompt)
+        session = {"id": json.loads(b.call("/open_session", {"capacity_of_str_len": 10000, "streaming": True}))}
+        b.assert_hit(prompt, first, session_params=session)
+        expected = a.fill(prompt + first[:, 1].int().tolist() + more, cache_salt="recomputed")
+        b.assert_hit(more, expected, 0, session_params=session)
+        b.call("/close_session", {"session_id": session["id"]})
 
     def test_keys_follow_weights_that_are_replaced_under_the_same_path(self, pair, folder):
         def replace(server, name, seed, **fields):
@@ -124,6 +154,25 @@ class TestFullAttention:
         a.flush()
         a.fill(prompt)
 
+    def test_old_state_is_not_used_after_an_update_whose_flush_failed(self, pair, folder):
+        (a, _), prompt = pair, tokens(15, LENGTH)
+        a.flush()
+        a.fill(prompt)
+        tiny_model(8).save_pretrained(folder / "a")
+        with ThreadPoolExecutor() as pool:
+            steps = a.log().count("Decode batch")
+            running_request = pool.submit(a.ask, [5], sampling_params={"max_new_tokens": 4000, "ignore_eos": True})
+            wait_for(lambda: a.log().count("Decode batch") > steps, "a request to run")
+            a.call("/pause_generation", {"mode": "in_place"})
+            with pytest.raises(urllib.error.HTTPError):
+                a.call("/update_weights_from_disk", {"model_path": str(folder / "a")})
+            a.call("/continue_generation", {})
+            a.call("/abort_request", {"abort_all": True})
+            running_request.exception()
+        a.assert_hit(prompt, a.ask(prompt, cache_salt="recomputed")[1], 0)
+        a.flush()
+        a.fill(prompt)
+
 
 def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
     tiny_model(num_hidden_layers=4).save_pretrained(model := tmp_path / "model")
@@ -139,7 +188,7 @@ def test_pipeline_stages_that_hold_other_layers_miss(options, tmp_path):
             server.assert_hit(prompt, expected)
 
 
-def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
+def test_a_slow_link_costs_no_answer_and_no_weight_update(slow_cluster, tmp_path):
     tiny_model(**slow_cluster.WIDE).save_pretrained(model := tmp_path / "model")
     with running(Sglang(tmp_path / "log", model, slow_cluster.options)) as (server,):
         expected = server.fill(prompt := tokens(0, 2 * LENGTH), pages=2 * LENGTH // PAGE)
@@ -152,6 +201,13 @@ def test_a_hit_behind_a_slow_link_is_recomputed(slow_cluster, tmp_path):
 
         wait_for(declines, "a load to be declined")
         assert server.count("failed_loads") > 0
+
+        # Their saves queue up behind the link.
+        tiny_model(1, **slow_cluster.WIDE).save_pretrained(tmp_path / "new")
+        for seed in range(1, 9):
+            server.ask(tokens(seed, LENGTH))
+        server.call("/update_weights_from_disk", {"model_path": str(tmp_path / "new")})
+        server.assert_hit(prompt, server.ask(prompt, cache_salt="recomputed")[1], 0)
 
 
 def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):

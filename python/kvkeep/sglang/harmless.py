@@ -54,3 +54,11 @@ _VARIABLES = (
 _MODULES = fields_of("Module", "*name_or_path max_*")
 
 HARMLESS = Harmless(HUB_CONFIG, *(fields_of("ServerArgs", names) for names in _ARGUMENTS), *_VARIABLES, _MODULES)
+
+#: Tensors that SGLang's own modules fill as they run, hold adapters' slots in, or make as long as the longest sequence.
+SCRATCH = Harmless(
+    fields_of(
+        "Module", "*buffer* *workspace* *scratch* *cache* *_buf expert_load* freqs_cis cos sin position_* lora_*"
+    ),
+    fields_of("BaseLayerWithLoRA", "*"),
+)

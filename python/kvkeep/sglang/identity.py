@@ -2,29 +2,22 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
 from sglang.srt.environ import EnvField, Envs
-from sglang.srt.layers.radix_attention import AttentionType, RadixAttention
-from sglang.srt.runtime_context import get_context, get_exec
+from sglang.srt.runtime_context import get_context
 from sglang.srt.server_args import ServerArgs
 
-from ..adapter.facts import BuiltModelFacts, Facts, scales_with_length
+from ..adapter.causal import scales_with_length
+from ..adapter.code import package_of
+from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.identity import Unsupported
 from ..adapter.tensors import digest_tensors
-from .harmless import HARMLESS
+from .harmless import HARMLESS, SCRATCH
 
 _ENGINE = ("sglang", "sgl_kernel")
-
-
-def require_causal(model: torch.nn.Module) -> None:
-    """The state of a prefix must not depend on the tokens after it."""
-    if get_exec().dllm.dllm_algorithm:
-        raise Unsupported("a diffusion model is not causal, so its state depends on later tokens")
-    for name, layer in model.named_modules():
-        if isinstance(layer, RadixAttention) and layer.attn_type == AttentionType.ENCODER_ONLY:
-            raise Unsupported(f"{name} is not causal, so its state depends on later tokens")
 
 
 def require_sound_attention(backend: Any) -> None:
@@ -39,8 +32,8 @@ def require_sound_attention(backend: Any) -> None:
             )
 
 
-def describe_arguments(arguments: dict[str, Any], *, has_draft: bool) -> Facts:
-    facts = Facts(HARMLESS, _ENGINE)
+def describe_arguments(arguments: dict[str, Any], *, has_draft: bool, named: bool = False) -> Facts:
+    facts = Facts(HARMLESS, _ENGINE, named=named)
     # Guesses that come from no model leave no state of their own.
     kept = {name: value for name, value in arguments.items() if has_draft or "speculative_" not in name}
     facts.add_fields("arguments", ServerArgs, kept)
@@ -50,15 +43,49 @@ def describe_arguments(arguments: dict[str, Any], *, has_draft: bool) -> Facts:
     return facts
 
 
-def describe_rank(runners: list[Any]) -> str:
+def describe_rank(runners: list[Any], *, named: bool) -> str:
     """`runners` are the model's, and then its drafts'."""
-    settings = describe_arguments(get_context().resolved_server_args_dict(), has_draft=len(runners) > 1)
-    modules = BuiltModelFacts(HARMLESS, _ENGINE)
+    settings = describe_arguments(get_context().resolved_server_args_dict(), has_draft=len(runners) > 1, named=named)
+    modules = BuiltModelFacts(HARMLESS, _ENGINE, named=named)
     for number, runner in enumerate(runners):
         name, config = f"model{number}", runner.model_config
-        tensors = [pair for pair in runner.model.state_dict().items() if isinstance(pair[1], torch.Tensor)]
-        settings.add(f"{name} weights", digest_tensors(tensors))
+        settings.add(f"{name} weights", digest_tensors(_held_tensors(runner.model).items()))
         settings.add(f"{name} config", config.hf_config)
         settings.add(f"{name} longest sequence", config.context_len if scales_with_length(config.hf_config) else None)
         modules.add_model(name, runner.model)
+    modules.add_patches(_ENGINE)
     return settings.digest_or_secret("settings") + modules.digest_or_secret("modules")
+
+
+def _held_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """With those that `state_dict` leaves out: buffers that are not persistent, and plain attributes."""
+    tensors = {name: value for name, value in model.state_dict().items() if isinstance(value, torch.Tensor)}
+    seen = set(map(_place, filter(_has_values, tensors.values())))
+    for path, module in model.named_modules():
+        kind: type = type(module)
+        fields = vars(module) | module._buffers
+        for name in sorted(fields.keys() - {"_parameters", "_buffers"}):
+            is_private = name.startswith("_") and name not in module._buffers
+            if package_of(kind) in _ENGINE and (is_private or SCRATCH.covers_field(kind, name)):
+                continue
+            for index, tensor in enumerate(_tensors_in(fields[name])):
+                if _has_values(tensor) and _place(tensor) not in seen:
+                    seen.add(_place(tensor))
+                    tensors[f"{path}.{name}[{index}]"] = tensor
+    return tensors
+
+
+def _tensors_in(value: object, depth: int = 3) -> Iterator[torch.Tensor]:
+    if isinstance(value, torch.Tensor):
+        yield value
+    elif depth and isinstance(value, (list, tuple, dict)):
+        for item in value.values() if isinstance(value, Mapping) else value:
+            yield from _tensors_in(item, depth - 1)
+
+
+def _has_values(tensor: torch.Tensor) -> bool:
+    return bool(tensor.layout == torch.strided and not tensor.is_meta and tensor.numel())
+
+
+def _place(tensor: torch.Tensor) -> object:
+    return tensor.device, tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()

@@ -7,23 +7,24 @@ happens from then on. The wrappers run on the scheduler's thread, and `for_loads
 
 from __future__ import annotations
 
-import secrets
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import sglang
 import torch
-from sglang.srt.runtime_context import get_mm
+from sglang.srt.disaggregation.utils import DisaggregationMode
+from sglang.srt.runtime_context import get_disagg, get_mm
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import intercept
-from ..adapter.tensors import digest_tensors
-from .identity import describe_rank, require_causal, require_sound_attention
+from .backups import finish_backups
+from .causality import require_causal
+from .identity import describe_rank, require_sound_attention
+from .requests import Requests
 
 #: The messages that are known to leave the weights alone. After any other, the weights are hashed again.
 _HARMLESS = {
@@ -39,12 +40,14 @@ _HARMLESS = {
     *("ProfileReq", "FreezeGCReq", "SlowDownReqInput", "ConfigureLoggingReq", "PdRoleSwitchReqInput", "ShutdownReq"),
     *("AddExternalCorpusReqInput", "RemoveExternalCorpusReqInput", "ListExternalCorporaReqInput"),
 }
+#: Like a flush, these fail while a save is queued.
+_NEED_IDLE = {"ReleaseMemoryOccupationReqInput", "DetachHiCacheStorageReqInput", "PdRoleSwitchReqInput"}
 
 
 class NamedModel:
     """Outside a server there are no weights to look at, so the user names them."""
 
-    is_starting = False
+    is_starting = is_decoding = False
 
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
@@ -78,10 +81,12 @@ class Server:
         self._on_reset = on_reset
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)
         self._wrappers = ExitStack()
-        self._adapters: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
+        self._named = bool(model_id)
+        self._requests = Requests(scheduler)
         #: The weights as last hashed. They describe the model unless `_changing`.
         self._keyspace = self._base
         self._changing = False
+        self._flushing = False
         self._shares = True
         #: Attached to a running server, the backend has not seen what filled the cache.
         self._running = hasattr(scheduler, "weight_updater")
@@ -97,16 +102,28 @@ class Server:
     def is_starting(self) -> bool:
         return not self._running
 
+    @property
+    def is_decoding(self) -> bool:
+        """The prefill server may have other weights, or another adapter of the same name. Roles can change."""
+        mode = getattr(self._scheduler, "disaggregation_mode", None) or get_disagg().disaggregation_mode
+        return bool(DisaggregationMode(mode) == DisaggregationMode.DECODE)
+
     def start(self, costs: Costs) -> Keyspace:
         self._costs = costs
         if (keyspace := self._identify()) is None:
             raise Unsupported("this server's ranks don't take requests together, so name the backend at its launch")
         self._keyspace = keyspace
         self._wrap(self._scheduler, "_process_input_request", self._on_message)
-        self._wrap(self._scheduler, "_maybe_namespace_elastic_radix_cache", self._on_request)
+        self._wrap(self._scheduler, "_maybe_namespace_elastic_radix_cache", self._requests.on_arrival)
+        self._wrap(self._scheduler, "_bind_pp_arrival_prefetch", self._requests.before_match)
+        self._wrap(self._scheduler, "_add_request_to_queue", self._requests.before_match)
+        self._wrap(self._scheduler, "_prefetch_kvcache", self._requests.on_prefetch)
         self._wrap(self._scheduler, "run_batch", self._on_batch)
         self._wrap(self._scheduler, "process_batch_result", self._on_result)
+        self._requests.hold_adapters()
         self._warn_if_mixed()
+        if self.is_decoding:
+            log.info("kvkeep: a decode server saves nothing, as its state is built on what another server sent")
         return keyspace
 
     def for_loads(self) -> Keyspace | None:
@@ -116,7 +133,7 @@ class Server:
 
     def for_saves(self) -> Keyspace | None:
         keyspace = self.for_loads()
-        return None if self._mixed else keyspace
+        return None if self._mixed or self._flushing or self.is_decoding else keyspace
 
     def stop_sharing(self, reason: str) -> None:
         """Other servers may be using the same pages, so this one only stops seeing them."""
@@ -136,11 +153,24 @@ class Server:
             # The tree is made after the backend.
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
-        if type(message).__name__ in _HARMLESS:
-            return handle(message)
-        self._changing = True
+        kind = type(message).__name__
+        self._changing |= kind not in _HARMLESS
+        # A flush with a timeout waits for the saves by itself.
+        is_flush = kind == "FlushCacheReqInput" and not message.timeout_s
+        wants_flush = kind not in _HARMLESS and getattr(message, "flush_cache", False)
+        if is_flush or wants_flush or kind in _NEED_IDLE:
+            self._flushing = True
+            finish_backups(self._scheduler)
+            self._flushing = False
         result = handle(message)
-        self._settle()
+        if kind.startswith("LoadLoRAAdapter"):
+            self._requests.hold_adapters()
+        if kind not in _HARMLESS:
+            before = self._keyspace
+            self._settle()
+            if wants_flush and self._used and (self._changing or self._keyspace != before):
+                # The flush failed, and SGLang's own cache would answer with the old weights' state.
+                self._requests.mark += "'"
         return result
 
     @never_raises(None)
@@ -167,51 +197,33 @@ class Server:
     def _on_flush(self, reset: Callable[[], None]) -> None:
         reset()
         self._used = self._mixed = False
+        self._requests.mark = ""
         self._on_reset()
 
     def _on_batch(self, run: Callable[..., Any], batch: Any, *args: Any, **kwargs: Any) -> Any:
         self._used = True
-        self._mixed |= self._changing
+        self._mixed |= self._changing or self.is_decoding
         result = run(batch, *args, **kwargs)
-        if batch.forward_mode.is_extend_without_speculative() and batch.extend_num_tokens:
-            self._prefills[batch.launch_ts] = batch.extend_num_tokens
+        self._note_prefill(batch)
         return result
 
     def _on_result(self, process: Callable[..., Any], batch: Any, *args: Any, **kwargs: Any) -> Any:
         result = process(batch, *args, **kwargs)
+        self._time_prefill(batch)
+        return result
+
+    @never_raises(None)
+    def _note_prefill(self, batch: Any) -> None:
+        if batch.forward_mode.is_extend_without_speculative() and batch.extend_num_tokens:
+            self._prefills[batch.launch_ts] = batch.extend_num_tokens
+
+    @never_raises(None)
+    def _time_prefill(self, batch: Any) -> None:
         now = time.monotonic()
         if tokens := self._prefills.pop(batch.launch_ts, None):
             # A batch is launched while the one before it still runs.
             self._costs.computed(tokens, now - max(batch.launch_ts, self._last_result))
         self._last_result = now
-        return result
-
-    def _on_request(self, namespace: Callable[[Any], None], request: Any) -> None:
-        """Puts the adapter's contents in the request's extra key, in place of an id that is random or names a path."""
-        if request.extra_key:
-            adapter = ""
-            if request.lora_id:
-                request.extra_key = request.extra_key.removesuffix(request.lora_id)
-                adapter = self._adapter_digest(request.lora_id) or secrets.token_hex(16)
-            # Also without an adapter, so that no extra key of the caller's can pass for one.
-            request.extra_key += f"|lora={adapter}"
-        namespace(request)
-
-    @never_raises(None)
-    def _adapter_digest(self, lora_id: str) -> str | None:
-        if (adapter := self._scheduler.tp_worker.model_runner.lora_manager.loras.get(lora_id)) is None:
-            return None
-        if adapter not in self._adapters:
-            tensors = adapter.embedding_layers | adapter.added_tokens_embeddings
-            for layer in adapter.layers:
-                tensors |= layer.weights
-            config = {**adapter.config.hf_config, "base_model_name_or_path": None}
-            # PEFT writes this set in any order.
-            if isinstance(targets := config.get("target_modules"), list):
-                config["target_modules"] = sorted(targets)
-            facts = Keyspace().narrow(weights=digest_tensors(tensors.items()), config=config)
-            self._adapters[adapter] = facts.digest.hex()
-        return self._adapters[adapter]
 
     def _identify(self) -> Keyspace | None:
         """A rank's state depends on every rank's weights. None if they can't all be asked."""
@@ -235,4 +247,4 @@ class Server:
     def _describe_rank(self) -> str:
         workers = filter(None, (self._scheduler.tp_worker, self._scheduler.draft_worker))
         runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
-        return describe_rank(runners)
+        return describe_rank(runners, named=self._named)

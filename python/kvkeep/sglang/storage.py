@@ -1,7 +1,7 @@
 """The backend. Pages move straight between the host pools and the network.
 
-SGLang's page hashes cover tokens, media, the salt and the request's extra key. `server` adds the weights and the LoRA
-adapter, and `pools` the shape of a page and the rank that holds it.
+SGLang's page hashes cover tokens, media, the salt and the request's extra key. `server` adds the weights,
+`requests` the LoRA adapter, and `pools` the shape of a page and the rank that holds it.
 """
 
 from __future__ import annotations
@@ -22,6 +22,7 @@ from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
 from ..adapter.store import Store, hits_of
+from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
 from .pools import Pool
 from .server import NamedModel, Server
@@ -163,7 +164,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         pool = self._pools[name]
         # A window or a state is worth the whole prefix before it, which has been loaded by now.
         timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens) if name == _KV else self._store.timeout
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + min(timeout, LONGEST_CALL_S)
         keys = pool.keys(keyspace, names)
         loaded = self._store.load(keys, pool.pages(len(names), indices), deadline)
         self._offer(name, names, keys[:loaded], extra_info)
@@ -177,8 +178,9 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return 0
         if (keyspace := self._model.for_saves()) is None:
             counters.add(dropped_saves=len(names))
-            return 0
-        pool, deadline = self._pools[name], time.monotonic() + self._store.timeout
+            # SGLang warns of each save that fails, which on a decode server would be all of them.
+            return len(names) if self._model.is_decoding else 0
+        pool, deadline = self._pools[name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
         chain = pool.keys(keyspace, [*earlier, *names])
         saved = self._store.save(chain, pool.pages(len(names), indices), deadline)
         self._offer(name, names, chain[len(earlier) :][:saved], extra_info)

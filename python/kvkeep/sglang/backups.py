@@ -1,0 +1,32 @@
+"""SGLang refuses to flush its cache while a save is queued, even after it has swapped the weights."""
+
+from __future__ import annotations
+
+import time
+from typing import Any
+
+from ..adapter.errors import never_raises
+
+#: The longest that a load or a save may take. SGLang ends the scheduler if a flush waits 60 s for one.
+LONGEST_CALL_S = 30.0
+_STEP_S = 0.01
+
+
+@never_raises(None)
+def finish_backups(scheduler: Any) -> None:
+    """While the backend drops every save, lets SGLang work off its queue. That waits for the one save under way.
+
+    Each step is collective, so all that decides their number is equal on all ranks. Pipeline stages take theirs apart.
+    """
+    tree = scheduler.tree_cache
+    if not scheduler.enable_hierarchical_cache or tree.pp_size > 1:
+        return
+    if not scheduler.running_batch.is_empty() or (scheduler.waiting_queue and not scheduler.pause_state.paused):
+        return
+    for _ in range(round(2 * LONGEST_CALL_S / _STEP_S)):
+        pipeline = tree.buffer_pipeline
+        is_saving = tree.queued_backups or tree.ongoing_write_through or tree.ongoing_backup
+        if not is_saving and (pipeline is None or pipeline.is_idle() or scheduler.waiting_queue):
+            return
+        tree.check_hicache_events()
+        time.sleep(_STEP_S)
