@@ -67,6 +67,23 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 }
 
 #[test]
+fn one_lane_that_drops_large_packets_fails_no_call() -> Result<()> {
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
+    let (firewall, objects) = (&firewalls[0], rig.put("large", 4, &[4 * MB])?);
+    eventually("several connections", || Ok(firewall.flows().open.len() > 1))?;
+    let second = firewall.flows().open[1];
+    firewall.flows().narrow = Some(second);
+    let mut round = 0;
+    eventually("the client to leave that lane", || {
+        round += 1;
+        assert_eq!(Objects::new(&round.to_string(), 1, &[MB]).try_put(&rig.client)?[0].status, Status::Saved);
+        assert_eq!(count(&objects.try_get(&rig.client)?, Status::Hit), objects.len());
+        Ok(!firewall.flows().open.contains(&second))
+    })?;
+    rig.finish()
+}
+
+#[test]
 fn a_node_that_heartbeats_but_cannot_be_reached_is_avoided_and_named_until_it_can() -> Result<()> {
     let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(3))?)?;
     let (disk, series) = (rig.disk_of(0)?, Objects::new("block", 0, &[20 * KB]));

@@ -267,6 +267,9 @@ impl Machine {
     /// A transfer has ended, and will not touch its buffer again.
     pub fn transferred(&mut self, now: Time, id: TransferId, result: Result<(), Failure>) {
         self.cx.now = now;
+        if matches!(result, Ok(()) | Err(Failure::Refused(_))) {
+            self.cx.transfers.heard_of(id);
+        }
         if result.is_ok() {
             self.offer_to_serve(id);
         }
@@ -321,9 +324,11 @@ impl Machine {
         }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {
-            match self.calls[&call].deadline <= now {
-                true => self.give_up(call, self.is_disputed.then_some(Cause::Disputed), None),
-                false => self.advance(call),
+            if self.calls[&call].deadline <= now {
+                self.cx.transfers.ran_out(call);
+                self.give_up(call, self.is_disputed.then_some(Cause::Disputed), None);
+            } else {
+                self.advance(call);
             }
         }
     }

@@ -7,6 +7,7 @@
 mod lookups;
 mod pace;
 mod route;
+mod suspicion;
 
 use std::{
     cmp::Reverse,
@@ -25,7 +26,8 @@ use kvkeep_protocol::{
 use self::{
     lookups::Lookups,
     pace::{LastAnswer, Pace},
-    route::{DETOUR_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Route},
+    route::{DETOUR_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Relayed, Route},
+    suspicion::Suspicion,
 };
 use crate::{
     CallId, Effect,
@@ -47,9 +49,8 @@ pub(crate) struct Masters {
     route: Option<Route>,
     /// How many standbys have been slow to relay, and until when they are passed over.
     slow_relays: usize,
-    detour_until: Time,
-    /// When each relayed sending should have been answered.
-    relayed: BTreeSet<(Time, RequestId)>,
+    detour: Suspicion,
+    relayed: Relayed,
     pace: Pace,
     lookups: Lookups,
     last_reserve: LastAnswer,
@@ -81,8 +82,6 @@ struct Ask {
     began: Time,
     sent: Time,
     sending: Option<RequestId>,
-    /// When that should have been answered, if it was relayed.
-    due: Time,
     /// Whether an earlier sending may have taken effect.
     resent: bool,
 }
@@ -119,8 +118,7 @@ impl Masters {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let relay_due = self.relayed.first().map(|&(due, _)| due);
-        earliest([self.queues[0].retry_at, self.queues[1].retry_at, relay_due, self.lookups.wake_at()])
+        earliest([self.queues[0].retry_at, self.queues[1].retry_at, self.relayed.first_due(), self.lookups.wake_at()])
     }
 
     pub fn announced(&mut self, now: Time, connection: ConnectionId, announce: Announce, out: &mut Vec<Effect>) {
@@ -141,7 +139,7 @@ impl Masters {
         masters.into_iter().map(|(link, _)| link).collect()
     }
 
-    /// It is starting, or has not heard that it was replaced, and so is probably frozen or cut off.
+    /// It says that it can't serve, or has not heard that it was replaced, and so is probably frozen or cut off.
     fn is_behind(&self, link: ConnectionId) -> bool {
         let mut its_word = self.finder.masters().filter(|&(it, _)| it == link);
         !self.is_primary(link) && its_word.any(|(_, announce)| announce.abstains || announce.leads.is_some())
@@ -180,14 +178,15 @@ impl Masters {
     }
 
     fn choose_route(&mut self) {
-        let standby = self.ranked().into_iter().filter(|&link| !self.is_primary(link)).nth(self.slow_relays);
+        let may_relay = |&link: &ConnectionId| !self.is_primary(link) && !self.is_behind(link);
+        let standby = self.ranked().into_iter().filter(may_relay).nth(self.slow_relays);
         let route = Route::choose(&self.finder, standby);
         if self.route == route {
             return;
         }
         self.route = route;
         self.sendings.clear();
-        self.relayed.clear();
+        self.relayed = Relayed::default();
         // Thousands of clients would otherwise send all that they have gathered at once.
         let shut = if self.pace.is_crowded && !self.asks.is_empty() { REQUEST_WINDOW } else { 0 };
         self.queues = [(); 2].map(|()| Queue { shut, ..Queue::default() });
@@ -203,12 +202,12 @@ impl Masters {
     /// Leaves a standby that is slow to relay for the next, and the last for the primary itself.
     /// It goes back only when that makes it send nothing again.
     fn review_route(&mut self, now: Time) {
-        if self.relayed.first().is_some_and(|&(due, _)| due <= now) {
+        if self.relayed.first_due().is_some_and(|due| due <= now) {
             probe::reached("client: left a slow relay");
             self.slow_relays += 1;
-            self.detour_until = now + DETOUR_FOR;
+            self.detour.failed(now, DETOUR_FOR);
             self.choose_route();
-        } else if self.slow_relays > 0 && self.sendings.is_empty() && self.detour_until <= now {
+        } else if self.slow_relays > 0 && self.sendings.is_empty() && !self.detour.lasts_at(now) {
             self.slow_relays = 0;
             self.choose_route();
         }
@@ -220,7 +219,7 @@ impl Masters {
         if let Request::Lookup(lookup) = request {
             self.lookups.begin(now, id, call, lookup);
         } else {
-            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, due: now, resent: false });
+            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, resent: false });
             self.send_due(now, out);
         }
         id
@@ -263,19 +262,21 @@ impl Masters {
         queue.unsent.remove(&(Reverse(ask.call), id));
         if let Some(sending) = ask.sending {
             self.sendings.remove(&sending);
-            self.relayed.remove(&(ask.due, sending));
             queue.sent_keys -= ask.request.batch_len();
         }
         ask.sending.is_some() || ask.resent
     }
 
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
+        let was_relayed = self.relayed.remove(sending);
+        if was_relayed && self.slow_relays == 0 {
+            self.detour.answered();
+        }
         if reply == Reply::Queued {
-            let ask = self.asks.get_mut(self.sendings.get(&sending)?)?;
+            let ask = self.asks.get(self.sendings.get(&sending)?)?;
             self.queues[ask.queue()].shut = REQUEST_WINDOW;
-            if self.relayed.remove(&(ask.due, sending)) {
-                ask.due = now + QUEUED_PATIENCE;
-                self.relayed.insert((ask.due, sending));
+            if was_relayed {
+                self.relayed.expect(sending, now + QUEUED_PATIENCE);
             }
             return None;
         }
@@ -283,7 +284,6 @@ impl Masters {
             return self.lookups.replied(now, from, sending, reply, &mut self.pace);
         };
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
-        self.relayed.remove(&(ask.due, sending));
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
@@ -333,8 +333,7 @@ impl Masters {
                 ask.sent = now;
                 self.sendings.insert(sending, id);
                 if route.is_relayed() {
-                    ask.due = now + RELAY_PATIENCE;
-                    self.relayed.insert((ask.due, sending));
+                    self.relayed.expect(sending, now + RELAY_PATIENCE);
                 }
                 out.push(route.send(sending, ask.to_send(now)));
             }

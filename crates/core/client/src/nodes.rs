@@ -2,12 +2,14 @@
 //!
 //! A node with transfers says something at least every other tick, however busy it is, so silence means that it or the way to it is
 //! dead. Silence is counted in ticks, not read off a clock, so a client that was itself paused blames no one.
+//! It adds up over calls until something is heard, so calls of any deadline find it.
 //!
 //! Those messages are short, and a path with a wrong MTU drops only large packets. So a node whose transfers wait is also
 //! sent a large ping, and one that has been in doubt is trusted again only once it has answered one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -91,11 +93,13 @@ struct Node {
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
     has_session: bool,
-    /// Some transfer has run for [`QUIET_AFTER`], as of this tick.
+    /// Since the last tick, some transfer has run for [`QUIET_AFTER`], or run out of time sooner.
     is_slow: bool,
     next_ping: Time,
     /// While a ping is unanswered: how long the node has been alive with nothing moving either way.
     ping_ignored_for: Option<Duration>,
+    /// The session has been idle since that ping, so the driver may have closed it.
+    ping_may_be_lost: bool,
 }
 
 /// What to do about a node.
@@ -113,27 +117,33 @@ impl Node {
     fn ping(&mut self, now: Time) -> Action {
         self.next_ping = now + PROBE_PERIOD;
         self.ping_ignored_for = Some(Duration::ZERO);
+        self.ping_may_be_lost = false;
         Action::Ping
     }
 
     fn redial(&mut self, now: Time, failure: Failure) -> Action {
         self.ping(now);
         self.has_session = false;
+        self.quiet_for = Duration::ZERO;
         Action::Redial(failure)
     }
 
     /// For a node with transfers. One that is unreachable is left to [`Nodes::probe`] to ping.
     fn tick(&mut self, now: Time, is_unreachable: bool) -> Option<Action> {
         self.quiet_for += TRANSFER_TICK;
-        let needs_proof = std::mem::take(&mut self.is_slow) || self.is_silent;
+        let needs_proof = mem::take(&mut self.is_slow) || self.is_silent;
         let waited = self.quiet_for.max(self.ping_ignored_for.unwrap_or_default());
         if self.is_silent && waited >= QUIET_AFTER {
+            self.quiet_for = Duration::ZERO;
             Some(Action::Fail(Failure::Silent))
         } else if waited >= SILENT_AFTER {
             self.is_silent = true;
             Some(self.redial(now, Failure::Broken))
         } else if needs_proof && !is_unreachable && self.ping_ignored_for.is_none() && now >= self.next_ping {
             Some(self.ping(now))
+        } else if !self.is_silent && self.ping_ignored_for.is_some() && mem::take(&mut self.ping_may_be_lost) {
+            self.next_ping = now + PROBE_PERIOD;
+            Some(Action::Ping)
         } else {
             None
         }
@@ -207,11 +217,7 @@ impl Nodes {
 
     pub fn begin(&mut self, now: Time, address: &Address, bytes: u64) {
         let node = self.nodes.entry(address.clone()).or_default();
-        if node.transfers == 0 {
-            node.quiet_for = Duration::ZERO;
-            // The driver may have closed the idle session, with a ping on it.
-            node.ping_ignored_for.take_if(|_| !node.is_silent && now >= node.next_ping);
-        }
+        node.ping_may_be_lost |= node.transfers == 0 && now >= node.next_ping;
         if node.bytes == 0 {
             node.counted_to = now;
         }
@@ -224,7 +230,7 @@ impl Nodes {
         node.transfers -= 1;
         if bytes >= BULK_BYTES {
             node.bytes -= bytes;
-            node.rate.add(if finished { bytes } else { 0 }, now - std::mem::replace(&mut node.counted_to, now));
+            node.rate.add(if finished { bytes } else { 0 }, now - mem::replace(&mut node.counted_to, now));
         }
     }
 
@@ -247,10 +253,16 @@ impl Nodes {
         }
     }
 
+    /// A transfer to it was still running at its call's deadline.
+    pub fn ran_out(&mut self, address: &Address) {
+        self.nodes.get_mut(address).expect("it began").is_slow = true;
+    }
+
     /// Its session has broken or could not be opened, and any ping is lost with it.
     pub fn closed(&mut self, address: &Address) {
         if let Some(node) = self.nodes.get_mut(address) {
             node.has_session = false;
+            node.quiet_for = Duration::ZERO;
             node.ping_ignored_for = None;
         }
     }

@@ -13,7 +13,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallId, Effect, Failure, Job,
+    CallId, Effect, Failure, Job, Sign,
     nodes::{Action, Nodes},
     timing::Terms,
 };
@@ -178,9 +178,23 @@ impl Transfers {
 
     /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.
     pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) -> Option<(CallId, usize)> {
+        self.heard_of(id);
         let transfer = self.all.get(&id)?;
         self.nodes.set_backlog(now, transfer.job.node.as_ref()?, transfer.bytes(), backlog);
         Some((transfer.job.call, transfer.job.buffer))
+    }
+
+    /// The transfer's node has said something of it. That may be its only word between two ticks.
+    pub fn heard_of(&mut self, id: TransferId) {
+        if let Some(node) = self.all.get(&id).and_then(|transfer| transfer.job.node.as_ref()) {
+            self.nodes.heard(node, Sign::Bytes);
+        }
+    }
+
+    /// Call it at a call's deadline, before its transfers are stopped.
+    pub fn ran_out(&mut self, call: CallId) {
+        let running = self.all.values().filter(|it| it.job.call == call && it.running.is_some());
+        running.flat_map(|it| &it.job.node).for_each(|node| self.nodes.ran_out(node));
     }
 
     /// Ends a transfer that its call no longer wants.

@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
     io, mem,
     ops::RangeInclusive,
@@ -63,6 +63,8 @@ struct State {
     /// Each open lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
     width: u8,
+    /// The lanes on which the last ping has yet to be answered.
+    unproven: BTreeSet<u8>,
 }
 
 impl State {
@@ -109,9 +111,11 @@ impl Session {
         best
     }
 
-    /// Nothing is sent until [`Self::flush`].
+    /// The node answers on every lane, since each may take a path of its own. Nothing is sent until [`Self::flush`].
     pub fn ping(&self) {
-        self.state().unsent.push(ToNode::Ping);
+        let mut state = self.state();
+        state.unproven = state.lanes.keys().copied().chain([0]).collect();
+        state.unsent.push(ToNode::Ping);
     }
 
     /// Nothing is sent until [`Self::flush`].
@@ -163,12 +167,12 @@ impl Session {
         lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
         tokio::select! {
             biased;
-            ended = self.receive(&mut lane.receiver, on_event) => ended,
+            ended = self.receive(&mut lane.receiver, number, on_event) => ended,
             ended = self.send(&mut lane.sender, number, on_event) => ended,
         }
     }
 
-    async fn receive(&self, lane: &mut LaneReceiver, on_event: OnEvent<'_>) -> io::Result<Infallible> {
+    async fn receive(&self, lane: &mut LaneReceiver, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         loop {
             match lane.next().await? {
                 FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
@@ -201,7 +205,11 @@ impl Session {
                 FromNode::Alive { has_heard: false } => self.said_alive.store(true, Relaxed),
                 FromNode::Pong => {
                     lane.body(&mut Scratch::take()[..PING_PADDING.len()]).await?;
-                    on_event(Event::Ponged);
+                    let mut state = self.state();
+                    if state.unproven.remove(&number) && state.unproven.is_empty() {
+                        drop(state);
+                        on_event(Event::Ponged);
+                    }
                 }
             }
         }

@@ -117,7 +117,12 @@ impl<F: Future> ReadAhead<F> {
 async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
     let work = session.join(number);
     let mut ahead = ReadAhead { by_drive: BTreeMap::new(), last_drive: 0 };
+    let mut pings_answered = 0;
     loop {
+        // On the first lane, a pong keeps its place among the other messages.
+        if number > 0 && session.is_pinged_since(&mut pings_answered) {
+            lane.send_with(&FromNode::Pong, PING_PADDING).await?;
+        }
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
             lane.send_with(&message, if message == FromNode::Pong { PING_PADDING } else { &[] }).await?;
         }

@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -52,6 +52,7 @@ pub(crate) struct Session {
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
     pub heard: Arc<AtomicBool>,
+    pings: AtomicU64,
 }
 
 struct State {
@@ -132,6 +133,7 @@ impl Session {
             state: Mutex::new(state),
             closed: CancellationToken::new(),
             heard: Arc::default(),
+            pings: AtomicU64::new(0),
         }
     }
 
@@ -151,8 +153,18 @@ impl Session {
         self.state().lanes.entry(lane).or_default().clone()
     }
 
+    /// Every lane answers, since each may take a path of its own.
     pub fn pong(&self) {
-        self.say(self.state(), FromNode::Pong);
+        self.pings.fetch_add(1, Relaxed);
+        let state = self.state();
+        state.wake(u8::MAX);
+        self.say(state, FromNode::Pong);
+    }
+
+    /// Brings a lane's count of the pings up to date.
+    pub fn is_pinged_since(&self, answered: &mut u64) -> bool {
+        let pings = self.pings.load(Relaxed);
+        mem::replace(answered, pings) != pings
     }
 
     pub fn set_width(&self, width: u8) {

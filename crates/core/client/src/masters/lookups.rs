@@ -20,6 +20,7 @@ use kvkeep_protocol::{
 use super::{
     Answered,
     pace::{LATE_LOOKUPS, LastAnswer, Pace, TIMELY_LOOKUPS},
+    suspicion::Suspicion,
 };
 use crate::{CallId, Effect, timing::millis_after};
 
@@ -35,10 +36,10 @@ const MAX_BATCH_WEIGHT: usize = LOOKUP_WINDOW / MAX_BATCHES;
 const LEAST_BATCH_WEIGHT: usize = 32;
 /// The batches that must be sent to earn the right to move a late master's lookups to another.
 const MOVE_COST: u32 = 32;
+/// A master that has dropped a lookup is the last choice, at first for this long. It may be cut off from the others.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
 /// Two moves in a row. Every client spends them as an overload begins.
 const MAX_BUDGET: u32 = 2 * MOVE_COST;
-/// A master that has dropped a lookup is the last choice for this long. It may be starting, or cut off from the others.
-const SHUNNED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Urgency {
@@ -74,7 +75,7 @@ struct Master {
     batches: Vec<Batch>,
     last_answer: LastAnswer,
     rests_until: Time,
-    shunned_until: Time,
+    shunned: Suspicion,
     /// The weight that the next batch may reach, by [`Urgency`]. It is twice that of a batch that was answered quickly, and
     /// halves at any other answer. So what the master has no time for stays here.
     allowed: [usize; 2],
@@ -120,7 +121,7 @@ impl Master {
             batches: Vec::new(),
             last_answer: LastAnswer::default(),
             rests_until: never,
-            shunned_until: never,
+            shunned: Suspicion::default(),
             allowed: [LEAST_BATCH_WEIGHT; 2],
         }
     }
@@ -215,7 +216,7 @@ impl Lookups {
             let known = earlier.extract_if(.., |master| master.connection == connection).next();
             let mut master = known.unwrap_or_else(|| Master::new(connection));
             if connection == changed {
-                master.shunned_until = Time::default();
+                master.shunned = Suspicion::default();
             }
             // Whoever has a lookup now may be no better placed than its first master, so it may move once more.
             master.batches.iter_mut().for_each(|batch| batch.is_moved = false);
@@ -237,7 +238,7 @@ impl Lookups {
     /// The best master that is fit, and is not the one at `except`.
     fn choose(&self, now: Time, pace: Pace, except: Option<usize>) -> Option<usize> {
         let is_fit = |&at: &usize| Some(at) != except && self.masters[at].is_fit(now, pace);
-        (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned_until > now)
+        (0..self.masters.len()).filter(is_fit).min_by_key(|&at| self.masters[at].shunned.lasts_at(now))
     }
 
     pub fn flush(&mut self, now: Time, pace: Pace, out: &mut Vec<Effect>) {
@@ -320,19 +321,25 @@ impl Lookups {
         reply: Reply,
         pace: &mut Pace,
     ) -> Option<Answered> {
+        let has_other = self.masters.iter().any(|master| master.connection != from && master.shunned.is_clear());
         let master = self.masters.iter_mut().find(|master| master.connection == from)?;
         let at = master.batches.iter().position(|batch| batch.owed.contains(&id))?;
         master.batches[at].owed.remove(&id);
         if master.batches[at].owed.is_empty() {
             let batch = master.batches.remove(at);
-            self.queueing = master.answered(now, &batch, pace);
-            self.yielding_rest_until = now + LATE_LOOKUPS.after(self.queueing);
+            let queueing = master.answered(now, &batch, pace);
+            // How long one master held a lookup before it gave up says nothing of the others' queues.
+            if reply != Reply::Overloaded || !has_other {
+                self.queueing = queueing;
+                self.yielding_rest_until = now + LATE_LOOKUPS.after(queueing);
+            }
         }
         if reply == Reply::Overloaded {
-            master.shunned_until = now + SHUNNED_FOR;
+            master.shunned.failed(now, SHUNNED_FOR);
             self.take_back(id);
             return None;
         }
+        master.shunned.answered();
         self.forget(id).map(|call| Answered { call, id, reply, resent: false })
     }
 }

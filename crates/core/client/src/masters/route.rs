@@ -1,9 +1,12 @@
 //! The way that a client's requests take to the primary: straight there, or through a standby if the primary is crowded.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_protocol::{
-    Address, ConnectionId, Epoch, RequestId,
+    Address, ConnectionId, Epoch, RequestId, Time,
     control::{PrimaryFinder, ToMaster},
     objects::Request,
     relay::Relay,
@@ -16,7 +19,7 @@ use crate::Effect;
 pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(1);
 /// For a request that the primary has said is in its queue.
 pub(super) const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a client then keeps away from that standby.
+/// How long a client then keeps away from that standby, the first time.
 pub(super) const DETOUR_FOR: Duration = Duration::from_secs(5);
 
 /// When it changes, every request that has no answer is sent again.
@@ -54,5 +57,29 @@ impl Route {
             }
             None => Effect::Send(self.primary.0, ToMaster::Request(id, request)),
         }
+    }
+}
+
+/// When each relayed sending should have been answered. One stays after its call has ended, or calls with short deadlines
+/// would never find a standby that relays nothing.
+#[derive(Default)]
+pub(super) struct Relayed {
+    by_time: BTreeSet<(Time, RequestId)>,
+    by_id: BTreeMap<RequestId, Time>,
+}
+
+impl Relayed {
+    pub fn expect(&mut self, sending: RequestId, due: Time) {
+        self.by_time.insert((due, sending));
+        self.by_id.insert(sending, due);
+    }
+
+    /// Returns whether it was expected.
+    pub fn remove(&mut self, sending: RequestId) -> bool {
+        self.by_id.remove(&sending).is_some_and(|due| self.by_time.remove(&(due, sending)))
+    }
+
+    pub fn first_due(&self) -> Option<Time> {
+        self.by_time.first().map(|&(due, _)| due)
     }
 }

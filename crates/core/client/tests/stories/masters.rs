@@ -324,3 +324,70 @@ fn a_call_of_any_size_is_paced_by_the_masters_answers() {
         assert!(stage.statuses(call).iter().all(|status| *status == Miss));
     }
 }
+
+fn brief_put(stage: &mut Stage) -> Sent {
+    stage.sent.clear();
+    let put = Call::Put { keys: keys(1), sizes: vec![1], prefix: false, options: <_>::default() };
+    stage.start_within(put, std::time::Duration::from_millis(500));
+    stage.sent.pop().unwrap()
+}
+
+#[test]
+fn puts_with_short_deadlines_leave_a_standby_that_relays_nothing_and_try_it_ever_more_rarely() {
+    let mut stage = group(true);
+    let dead = brief_put(&mut stage).master;
+    let mut lost = 0;
+    for _ in 0..120 {
+        stage.wait_ms(1000);
+        match brief_put(&mut stage) {
+            sent if sent.master == dead => lost += 1,
+            sent => stage.reply(&sent, Reply::Reserved(vec![Reserved::Exists])),
+        }
+    }
+    assert!((1..=5).contains(&lost), "{lost}");
+}
+
+#[test]
+fn a_standby_whose_answer_only_came_after_the_deadline_is_kept() {
+    let mut stage = group(true);
+    let late = brief_put(&mut stage);
+    stage.wait_ms(700);
+    stage.reply(&late, Reply::Reserved(vec![Reserved::Exists]));
+    stage.wait_ms(700);
+    assert_eq!(brief_put(&mut stage).master, late.master);
+}
+
+#[test]
+fn no_put_goes_through_a_standby_that_abstains() {
+    let mut stage = group(true);
+    for master in [1, 2] {
+        let announce = Announce { abstains: true, ..announcement(master, true) };
+        stage.machine.received(stage.now, ConnectionId(master), FromMaster::Announce(announce));
+    }
+    assert_eq!(brief_put(&mut stage).master, 0);
+}
+
+#[test]
+fn a_master_that_holds_lookups_and_then_drops_them_fails_no_call() {
+    let mut stage = group(true);
+    exists(&mut stage);
+    let cut_off = asked(&stage)[0];
+    stage.answer(miss());
+    for _ in 0..40 {
+        let call = exists(&mut stage);
+        let mut held = Vec::new();
+        for _ in 0..100 {
+            for sent in Vec::from_iter(stage.sent.drain(..).filter(|sent| matches!(sent.request, Request::Lookup(_)))) {
+                if sent.master == cut_off { held.push(sent) } else { stage.reply(&sent, miss()) }
+            }
+            stage.wait_ms(10);
+        }
+        held.iter().for_each(|sent| stage.reply(sent, Reply::Overloaded));
+        for sent in Vec::from_iter(stage.sent.drain(..).filter(|sent| matches!(sent.request, Request::Lookup(_)))) {
+            assert_ne!(sent.master, cut_off);
+            stage.reply(&sent, miss());
+        }
+        assert_eq!(stage.statuses(call), [Miss]);
+        stage.wait_ms(2000);
+    }
+}

@@ -281,3 +281,42 @@ fn an_overloaded_primary_gets_one_put_at_a_time_the_newest_first_and_no_needless
     stage.wait_ms(5000);
     assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Abort(_))).count(), 2);
 }
+
+/// One load after another from node 1, each given up at its deadline.
+fn brief_loads(stage: &mut Stage, deadline_ms: u64, pass: fn(&mut Stage, u64)) {
+    let get = Call::Get { keys: keys(1), capacities: vec![MIB], prefix: true };
+    for _ in 0..3000 / deadline_ms {
+        stage.start_within(get.clone(), std::time::Duration::from_millis(deadline_ms));
+        for _ in 0..deadline_ms / 50 {
+            for sent in Vec::from_iter(stage.sent.extract_if(.., |sent| matches!(sent.request, Request::Lookup(_)))) {
+                stage.reply(&sent, Reply::Found(vec![hit(1, MIB, &[1])]));
+            }
+            pass(stage, 50);
+        }
+        stage.wait_ms(700);
+    }
+}
+
+#[test]
+fn calls_with_short_deadlines_find_a_dead_node_or_a_wrong_mtu_between_them() {
+    for deadline_ms in [100, 150, 500] {
+        for pass in [Stage::wait_ms, Stage::idle_ms] {
+            let mut stage = Stage::new();
+            brief_loads(&mut stage, deadline_ms, pass);
+            assert!(stage.disconnected.contains(&node(1)) && unreachable_lists(&stage).contains(&1), "{deadline_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_slow_or_answers_between_ticks_is_never_taken_for_dead() {
+    let mut stage = Stage::new();
+    brief_loads(&mut stage, 100, Stage::trickle_ms);
+    stage.machine.heard(&node(1), Sign::Pong);
+    for _ in 0..100 {
+        load(&mut stage, &[1]);
+        stage.wait_ms(60);
+        stage.finish_all();
+    }
+    assert!(stage.disconnected.is_empty());
+}
