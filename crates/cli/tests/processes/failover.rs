@@ -1,12 +1,14 @@
 //! The primary dies, freezes or is cut off, and nothing acknowledged is lost.
 
 use std::{
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
-use kvkeep_cluster::Cluster;
-use kvkeep_protocol::{admin::Role, mount::NodeMessage};
+use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_net::{Endpoint, LinkEvent, MasterLinks};
+use kvkeep_protocol::{admin::Role, control::FromMaster, mount::NodeMessage};
 
 use crate::support::*;
 
@@ -181,6 +183,42 @@ fn every_client_recovers_when_the_primary_is_silently_cut_off() -> Result<()> {
     board.cut_off(None);
     rig.wait_ready()?;
     loads.into_iter().try_for_each(|load| load.end_intact(&rig).map(drop))?;
+    rig.finish()
+}
+
+#[test]
+fn nodes_and_clients_that_cannot_reach_the_primary_go_through_a_standby() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(2))?;
+    let keeper = Gatekeeper::install(&mut cluster)?;
+    let rig = Rig::start(cluster)?;
+    let old = rig.put("old", 50, &[KB])?;
+    keeper.admit_only_masters(&rig, rig.primary()?);
+
+    let new = rig.put("new", 50, &[KB])?;
+    rig.all_hit(&old)?;
+    old.remove(&rig.new_client()?)?;
+    rig.all_miss(&old)?;
+    keeper.admit_all();
+    rig.all_hit(&new)?;
+    rig.finish()
+}
+
+#[test]
+fn a_standby_says_when_it_is_cut_off_and_when_it_is_back() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let [primary, standby, other] = rig.roles()?;
+    let (address, (sender, words)) = (rig.masters[standby].address.clone(), mpsc::channel());
+    let endpoint = Endpoint::new(&rig.security(), kvkeep_net::Role::Operator)?;
+    let _links = MasterLinks::start(endpoint, &rig.addresses(), move |_, event| match event {
+        LinkEvent::Message(_, FromMaster::Announce(it)) if it.sender == address => _ = sender.send(it.abstains),
+        _ => {}
+    })?;
+    let says = |abstains| std::iter::from_fn(|| words.recv_timeout(PATIENCE).ok()).any(|word| word == abstains);
+    assert!(says(false));
+    [primary, other].into_iter().for_each(|master| rig.masters[master].freeze());
+    assert!(says(true));
+    [primary, other].into_iter().for_each(|master| rig.masters[master].wake());
+    assert!(says(false));
     rig.finish()
 }
 

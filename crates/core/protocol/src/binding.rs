@@ -67,6 +67,11 @@ impl Binding {
         }
     }
 
+    /// The name by which the other masters know the one at this address.
+    pub fn advertised<'a>(&'a self, dialled: &'a Address) -> &'a Address {
+        self.seeds.get(dialled).and_then(Option::as_ref).unwrap_or(dialled)
+    }
+
     pub fn word(&self, dialled: &Address) -> Word {
         self.words.get(dialled).copied().unwrap_or(Word::Awaited)
     }

@@ -66,6 +66,12 @@ impl Listener {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%error, "a handshake failed"),
         };
+        if accepted.wants_tunnel() {
+            // It takes a second descriptor.
+            let Ok(_second) = self.places.try_acquire() else { return turned_away() };
+            let Err(error) = accepted.tunnel(|master| self.peers.peers.knows(master)).await;
+            return tracing::debug!(%connection, %error, "a tunnel ended");
+        }
         let served = match accepted.peer().clone() {
             Principal::Master(from) => self.peer_runtime.spawn(self.peers.clone().serve(connection, from, accepted)),
             _ => self.io_runtime.spawn(self.connections.clone().serve(connection, accepted)),

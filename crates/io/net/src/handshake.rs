@@ -41,12 +41,15 @@ pub(crate) enum Target {
     Master,
     /// A node, or a lender of this tenant. Checksums are not secret, so any other could forge the tenant's bytes.
     Data(TenantId),
+    /// A master that is to pass the connection on to another.
+    Tunnel,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Service {
     Master,
     Data,
+    Tunnel,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +67,8 @@ struct Welcome {
 
 pub(crate) struct Established<S> {
     pub transport: Transport<S>,
+    /// What the dialler asked for.
+    pub service: Service,
     pub peer: Principal,
     /// The same, with a tenant's name.
     pub role: Role,
@@ -86,6 +91,7 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
     let service = match target {
         Target::Master => Service::Master,
         Target::Data(_) => Service::Data,
+        Target::Tunnel => Service::Tunnel,
     };
     let sent = send(&mut transport, &Hello { service, role: own.role.clone(), cluster: own.cluster() }).await;
     // A listener that refused our certificate may have closed already, and its alert says more than a broken pipe.
@@ -93,11 +99,11 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
     sent?;
     let (trust, peer) = (authenticate(own, configs, &transport, &welcome.role)?, welcome.role.principal());
     match (target, &peer) {
-        (Target::Master, Principal::Master(_)) | (Target::Data(_), Principal::Node) => {}
+        (Target::Master | Target::Tunnel, Principal::Master(_)) | (Target::Data(_), Principal::Node) => {}
         (Target::Data(tenant), Principal::Tenant(lender)) if tenant == *lender => {}
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
-    Ok(Established { trust, transport, peer, role: welcome.role, plaintext_bodies: welcome.plaintext_bodies })
+    Ok(Established { trust, transport, service, peer, role: welcome.role, plaintext_bodies: welcome.plaintext_bodies })
 }
 
 pub(crate) async fn accept<S: Socket>(
@@ -140,7 +146,7 @@ async fn answer<S: Socket>(
     let plaintext_bodies = own.plaintext_bodies && service == Service::Data;
     let welcome = verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies });
     send(&mut transport, &welcome).await?;
-    Ok(Established { trust: verdict?, transport, peer, role: hello.role, plaintext_bodies })
+    Ok(Established { trust: verdict?, transport, service: hello.service, peer, role: hello.role, plaintext_bodies })
 }
 
 fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejection> {
@@ -152,7 +158,7 @@ fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejectio
     let wrong = |why: &str| Err(Rejection::WrongPeer(why.into()));
     match (service, hello.service, &own.role, &hello.role) {
         (Service::Master, Service::Data, ..) => wrong("this address is a master's, not a node's"),
-        (Service::Data, Service::Master, ..) => wrong("this address is a node's, not a master's"),
+        (Service::Data, Service::Master | Service::Tunnel, ..) => wrong("this address is a node's, not a master's"),
         (Service::Data, _, _, Role::Master(_) | Role::Operator) => wrong("only tenants and nodes may move bodies"),
         (Service::Data, _, Role::Tenant(lender), Role::Tenant(tenant)) if lender != tenant => {
             wrong("this disk is lent by another tenant")
@@ -201,14 +207,14 @@ async fn exchange_preambles(own: &Endpoint, socket: &mut impl Socket) -> Result<
     Err(rejection.into())
 }
 
-async fn send(socket: &mut impl Socket, message: &impl BorshSerialize) -> io::Result<()> {
+pub(crate) async fn send(socket: &mut impl Socket, message: &impl BorshSerialize) -> io::Result<()> {
     let mut bytes = Vec::new();
     frame::encode(message, &mut bytes);
     socket.write_all(&bytes).await?;
     socket.flush().await
 }
 
-async fn receive<M: BorshDeserialize>(socket: &mut impl Socket) -> Result<M, Error> {
+pub(crate) async fn receive<M: BorshDeserialize>(socket: &mut impl Socket) -> Result<M, Error> {
     let mut prefix = [0; PREFIX_BYTES];
     socket.read_exact(&mut prefix).await.map_err(classify)?;
     let mut body = vec![0; frame::body_length(prefix, MAX_GREETING_BYTES).map_err(bad_frame)?];

@@ -28,6 +28,7 @@ mod stream;
 mod threads;
 mod tls;
 mod trust;
+mod tunnel;
 mod web;
 
 pub use admin::{Admin, AdminError, ConnectArgs};

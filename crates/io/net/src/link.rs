@@ -73,7 +73,7 @@ pub struct Link {
 
 /// A connection that has passed the handshake, and belongs to no runtime yet.
 pub struct Accepted {
-    established: Established<Stream>,
+    pub(crate) established: Established<Stream>,
     budgets: Arc<Budgets>,
 }
 
@@ -120,7 +120,11 @@ impl Endpoint {
 }
 
 impl Link {
-    fn new(Established { transport, peer, trust, .. }: Established<Stream>, budgets: &Budgets, dialled: bool) -> Self {
+    pub(crate) fn new(
+        Established { transport, peer, trust, .. }: Established<Stream>,
+        budgets: &Budgets,
+        dialled: bool,
+    ) -> Self {
         let sender = FrameSender::spawn(transport);
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

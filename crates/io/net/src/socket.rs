@@ -56,12 +56,12 @@ impl Endpoint {
     }
 }
 
-async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     // Boxed, or every link's task would keep the handshake's kilobytes for life.
     timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| timed_out("the handshake took too long"))?
 }
 
-async fn connect(address: &Address) -> io::Result<Stream> {
+pub(crate) async fn connect(address: &Address) -> io::Result<Stream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for candidate in resolve(address).await? {
         match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {

@@ -1,6 +1,7 @@
 //! What the tests share.
 
 mod firewall;
+mod gatekeeper;
 mod lender;
 mod load;
 mod relay;
@@ -13,6 +14,7 @@ use kvkeep_cluster::Driver;
 pub use crate::common::{Ran, command, kvkeep, metric};
 pub use anyhow::Result;
 pub use firewall::Firewall;
+pub use gatekeeper::Gatekeeper;
 pub use kvkeep::Status;
 pub use kvkeep_cluster::{Objects, Spec, eventually};
 pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};

@@ -33,6 +33,10 @@ const MAX_BACKOFF_WHILE_LED: Duration = Duration::from_secs(1);
 const REJECTED_BACKOFF: Duration = Duration::from_secs(1);
 /// About as long as a dial of a host that is down takes to fail.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Longer than an election takes, or a standby to say that it hears no primary. So a failover brings no storm of tunnels.
+const TUNNEL_AFTER: Duration = Duration::from_millis(1500);
+/// How often the direct way is tried while a tunnel is in use.
+const RETRY_DIRECT_EVERY: Duration = Duration::from_secs(5);
 /// A master that is asked nothing says little, so a link that holds back more than this is dialled again.
 const MAX_HELD: usize = 64;
 
@@ -60,6 +64,8 @@ struct State {
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
     last_connection: u64,
+    /// When the link to a primary was last lost, or a dial first failed without one.
+    unled_since: Option<Instant>,
 }
 
 struct Open {
@@ -79,6 +85,20 @@ impl State {
     fn is_led(&self) -> bool {
         let mut announced = self.open.values().filter_map(|open| open.announce.as_ref());
         announced.any(|announce| announce.leads.is_some() && announce.cluster == self.cluster)
+    }
+
+    /// If the primary is out of reach and may be this master: a standby that hears the primary, and its name for this one.
+    fn way_around(&mut self, address: &Address) -> Option<(Address, Address)> {
+        if self.is_led() || self.unled_since.get_or_insert_with(Instant::now).elapsed() < TUNNEL_AFTER {
+            return None;
+        }
+        let master = self.binding.advertised(address);
+        let can_pass_on = |announce: &Announce| {
+            announce.cluster == self.cluster && !announce.abstains && announce.masters.contains(master)
+        };
+        let standbys = self.open.values().filter(|link| link.announce.as_ref().is_some_and(can_pass_on));
+        let order = RandomState::new();
+        Some((standbys.min_by_key(|link| order.hash_one(&link.address))?.address.clone(), master.clone()))
     }
 
     /// One master's refusal is not the cluster's.
@@ -130,6 +150,7 @@ impl Dialler {
                 () = self.dial(&address, &mut backoff) => {}
                 () = self.time_answer(&address) => {}
             }
+            self.tunnel_if_need_be(&address).await;
             // Jitter, so that a fleet does not dial in step.
             let fraction = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
             let _ = timeout(backoff.mul_f64(0.5 + fraction / 2.0), self.hurry.notified()).await;
@@ -158,7 +179,7 @@ impl Dialler {
         let word = match dialled {
             Ok(link) => {
                 let since = Instant::now();
-                let error = self.serve(address, link).await;
+                let error = self.serve(address, link, |_| true).await;
                 tracing::debug!(master = %address, %error, "lost the link to a master");
                 if since.elapsed() > MAX_BACKOFF {
                     *backoff = FIRST_BACKOFF;
@@ -196,6 +217,27 @@ impl Dialler {
         refusal.into_iter().for_each(|event| self.emit(event));
     }
 
+    /// Serves a link through a standby, for as long as its master leads and can't be reached directly.
+    async fn tunnel_if_need_be(self: &Rc<Self>, address: &Address) {
+        let is_unreached = self.state.borrow().binding.word(address) == Word::Nothing;
+        let Some((via, master)) = self.state.borrow_mut().way_around(address).filter(|_| is_unreached) else { return };
+        let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
+        let Ok(link) = endpoint.connect_master_via(&via, &master).await else { return };
+        tracing::warn!(%master, %via, "can't reach a master directly, so going through another");
+        let direct_way = async {
+            loop {
+                sleep(RETRY_DIRECT_EVERY).await;
+                if endpoint.connect_master(address).await.is_ok() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            _ = self.serve(address, link, |announce| announce.leads.is_some()) => {}
+            () = direct_way => {}
+        }
+    }
+
     fn heard(self: &Rc<Self>, address: &Address, word: Word) {
         let mut state = self.state.borrow_mut();
         if state.binding.word(address) != word {
@@ -210,7 +252,7 @@ impl Dialler {
         }
     }
 
-    async fn serve(self: &Rc<Self>, address: &Address, mut link: Link) -> io::Error {
+    async fn serve(self: &Rc<Self>, address: &Address, mut link: Link, is_wanted: fn(&Announce) -> bool) -> io::Error {
         self.state.borrow_mut().last_connection += 1;
         let connection = ConnectionId(self.state.borrow().last_connection);
         let open = Open { address: address.clone(), announce: None, held: Vec::new() };
@@ -220,6 +262,7 @@ impl Dialler {
         self.emit(LinkEvent::Up(connection));
         loop {
             match link.reader.next().await {
+                Ok(FromMaster::Announce(announce)) if !is_wanted(&announce) => return io::Error::other("not needed"),
                 Ok(message) => self.received(connection, message),
                 Err(error) => return error,
             }
@@ -234,10 +277,8 @@ impl Dialler {
             binding.announced(&link.address, announce);
             let earlier = link.announce.replace(announce.clone());
             link.held.push(message);
-            if earlier.is_some_and(|earlier| earlier.leads.is_some()) && !state.is_led() {
-                self.hurry.notify_waiters();
-            }
             drop(state);
+            self.note_if_primary_is_lost(earlier);
             self.review();
         } else if link.held.is_empty() {
             drop(state);
@@ -252,10 +293,15 @@ impl Dialler {
         self.links.close(connection);
         self.links.0.write().unwrap().remove(&connection);
         let Some(link) = self.state.borrow_mut().open.remove(&connection) else { return };
-        if link.announce.is_some_and(|announce| announce.leads.is_some()) && !self.state.borrow().is_led() {
+        self.note_if_primary_is_lost(link.announce);
+        self.emit(LinkEvent::Down(connection));
+    }
+
+    fn note_if_primary_is_lost(&self, withdrawn: Option<Announce>) {
+        if withdrawn.is_some_and(|announce| announce.leads.is_some()) && !self.state.borrow().is_led() {
+            self.state.borrow_mut().unled_since = Some(Instant::now());
             self.hurry.notify_waiters();
         }
-        self.emit(LinkEvent::Down(connection));
     }
 
     /// Brings the links into line with the binding.

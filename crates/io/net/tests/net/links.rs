@@ -221,3 +221,48 @@ fn dropping_the_links_drops_the_sink() {
     drop(MasterLinks::start(plain(Role::Node), &[address], move |_, event| drop(sender.send(event))).unwrap());
     assert!(matches!(events.try_recv(), Err(mpsc::TryRecvError::Disconnected)));
 }
+
+#[tokio::test]
+async fn a_tunnel_leads_only_to_a_master_and_keeps_the_diallers_own_credential() {
+    let dir = authority();
+    for security in [Security::default(), Security::new(Some(dir.path()))] {
+        let [standby, primary, outsider] = [(); 3].map(|()| Master::new(&security));
+        let client = Endpoint::new(&security, tenant("acme")).unwrap();
+        let pass_on = async || {
+            let socket = standby.listener.accept().await.unwrap().0;
+            let accepted = standby.endpoint.accept_link_if(socket, |_| true).await.unwrap();
+            assert!(accepted.wants_tunnel());
+            accepted.tunnel(|master| *master == primary.address).await
+        };
+        let (refused, _) = tokio::join!(client.connect_master_via(&standby.address, &outsider.address), pass_on());
+        assert_eq!(fault(refused), ErrorKind::HostUnreachable);
+        assert!(outsider.listener.into_std().unwrap().accept().is_err());
+
+        let talk = async {
+            let (near, far) =
+                tokio::join!(client.connect_master_via(&standby.address, &primary.address), primary.accept());
+            let (mut near, far) = (near.unwrap(), far.unwrap());
+            assert_eq!(far.peer, Principal::Tenant(TenantId::of("acme")));
+            primary.announce(&far, 1, &[&primary]);
+            assert!(matches!(near.reader.next().await, Ok(FromMaster::Announce(_))));
+        };
+        // The tunnel ends with its link.
+        let _ = tokio::join!(talk, pass_on());
+    }
+}
+
+#[tokio::test]
+async fn one_masters_refusal_is_not_reported_while_another_may_yet_accept() {
+    let dir = authority();
+    let (stale, sound) = (Master::new(&Security::default()), Master::new(&Security::new(Some(dir.path()))));
+    let (sender, mut events) = unbounded_channel();
+    let seeds = [stale.address.clone(), sound.address.clone()];
+    let _links =
+        MasterLinks::start(secured(&dir, Role::Node), &seeds, move |_, event| drop(sender.send(event))).unwrap();
+    // The second dial shows that the first one's outcome has been taken in.
+    for _ in 0..2 {
+        assert!(stale.accept().await.is_err());
+    }
+    let _link = sound.accept().await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+}
