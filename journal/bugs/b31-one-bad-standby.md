@@ -1,0 +1,23 @@
+# B31: one cut-off, removed or misconfigured standby failed many clients
+
+**Found by** independent tests of stress, of the masters, and of tenants and credentials (model-run), and by a review of the code.
+
+**How it showed.** In a crowded cluster, a third to a half of the clients lost their lookups or puts for as long as one standby was cut off, or ran on after
+its removal. With deadlines under 1 s, a client never left a dead relay or node. One standby with a stale credential made most new clients raise. One lane
+that dropped large packets cost a call its whole deadline.
+
+**Cause.** A master could say that it can't answer only while it started. The client took that master's 1 s hold for a queue, and rested for just as long as it
+shunned it. What a call had learned of a relay or a node was dropped with the call. The first rejection was taken for the cluster's. Only the first lane was pinged.
+
+**Fix.** A master announces that it abstains whenever it has been unable to serve for half a second. A dropped lookup goes to another master at once. Relayed
+requests and a node's silence are timed across calls, and a master that fails is tried ever more rarely. A rejection counts only once every address
+has been tried and none has accepted. Every lane answers a ping.
+
+**Tests.** The last four of `core/client/tests/stories/masters.rs`, `calls_with_short_deadlines_find_a_dead_node_or_a_wrong_mtu_between_them`,
+`a_standby_says_when_it_is_cut_off_and_when_it_is_back`, `one_masters_refusal_is_not_reported_while_another_may_yet_accept` and
+`one_lane_that_drops_large_packets_fails_no_call`.
+
+**Cost.** A ping brings 9 KB on each lane, at most once a second. A wrong credential is reported only once each address has answered or failed, which
+a frozen master delays by 5 s.
+
+**What is left.** A further lane that drops large packets only toward the node is not found. A ping there would wait behind a slow drive, and blame a sound node.
