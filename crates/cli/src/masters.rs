@@ -3,7 +3,7 @@
 use anyhow::{Context, bail};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, Role},
+    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, Role},
 };
 
 use crate::{
@@ -93,19 +93,20 @@ pub fn change(change: Change) -> anyhow::Result<()> {
 pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
-    let ahead =
-        |status: &ClusterStatus| status.problems.iter().filter(|problem| problem.kind == "history_lost").count();
+    let ahead = |status: &ClusterStatus| {
+        status.problems.iter().filter(|problem| ["history_lost", "master_diverged"].contains(&&*problem.kind)).count()
+    };
     let consent = |consequence: String| match args.accept_loss {
         true => Ok(()),
         false => bail!("{consequence}. Nothing was changed: add --accept-loss to go on"),
     };
     if status.primary.is_none() {
-        let master = best_informed(&mut operator, &status.masters)?;
+        let master = best_informed(&mut operator)?;
         consent("the masters within reach would go on alone. Unless they are a majority with their files intact, the cache would be emptied".into())?;
         operator.admin.request_at(&master, AdminRequest::Recover, operator.timeout).map_err(explain)?;
     } else if ahead(&status) > 0 {
         consent(format!(
-            "{} disks have seen history that the masters lack, so the whole cache would be emptied",
+            "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied",
             ahead(&status)
         ))?;
     } else {
@@ -124,11 +125,12 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
 }
 
 /// The master within reach that has applied the most, and so knows the latest membership.
-fn best_informed(operator: &mut Operator, masters: &[MasterStatus]) -> anyhow::Result<Address> {
+fn best_informed(operator: &mut Operator) -> anyhow::Result<Address> {
     let timeout = operator.timeout / 10;
-    let ask = |master: &MasterStatus| match operator.admin.request_at(&master.address, AdminRequest::Status, timeout) {
-        Ok(AdminReply::Status(view)) => Some((master.address.clone(), view.position)),
+    let masters = operator.admin.masters();
+    let ask = |master: Address| match operator.admin.request_at(&master, AdminRequest::Status, timeout) {
+        Ok(AdminReply::Status(view)) => Some((master, view.position)),
         _ => None,
     };
-    Ok(masters.iter().filter_map(ask).max_by_key(|(_, position)| *position).context("no master can be reached")?.0)
+    Ok(masters.into_iter().filter_map(ask).max_by_key(|(_, position)| *position).context("no master can be reached")?.0)
 }

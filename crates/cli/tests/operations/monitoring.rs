@@ -221,5 +221,6 @@ fn every_metric_in_the_dashboard_the_alerts_and_the_docs_is_served() {
     let code = |dir| metric_names(&sources(&Path::new(ROOT).join("crates").join(dir)));
     let counted: BTreeSet<_> = ["core", "io/master", "io/net", "io/node"].into_iter().flat_map(code).collect();
     let listed = fs::read_to_string(Path::new(ROOT).join("crates/io/telemetry/src/recorder.rs")).unwrap();
+    let counted = &counted | &metric_names(include_str!("../../../io/telemetry/src/log_queue.rs"));
     assert_eq!(metric_names(&listed).difference(&counted).collect::<Vec<_>>(), ["kvkeep_build_info"]);
 }

@@ -25,6 +25,7 @@ mod node_disks;
 mod peers;
 mod placement;
 mod purges;
+mod recoveries;
 mod replay;
 mod replicas;
 mod stalled_disk;

@@ -27,6 +27,9 @@ pub struct Config {
     /// A leader that needed every voter, or an operator's order, begins its term with this proposal, since two bad disks
     /// may have cost it history. It comes before the entry that ends its voters' recovery, so every later leader has it too.
     pub doubt: Option<Bytes>,
+    /// Makes the proposal with which a leader says that its forced election lost nothing, from the count of forced
+    /// recoveries. It is stored together with the forced membership, so no crash comes between them.
+    pub lossless: Option<fn(u32) -> Bytes>,
 }
 
 impl Config {
@@ -39,6 +42,7 @@ impl Config {
             snapshot_after_bytes: 64 << 20,
             log_memory_bytes: LOG_MEMORY_BYTES,
             doubt: None,
+            lossless: None,
         }
     }
 }

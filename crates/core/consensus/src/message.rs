@@ -35,6 +35,10 @@ pub(crate) struct Standing {
     pub loading: bool,
     /// A write to its log has stood still for too long. Its heartbeats go on, and it can acknowledge nothing.
     pub stuck: bool,
+    /// The count of forced recoveries in its log.
+    pub forced: u32,
+    /// It was still leading a majority when it heard of an election that had been forced without them.
+    pub led_apart: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

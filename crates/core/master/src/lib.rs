@@ -22,6 +22,7 @@ mod peers;
 mod primary;
 mod purge_notices;
 mod ranking;
+mod recovery;
 mod reports;
 mod requests;
 mod role;
@@ -39,7 +40,7 @@ use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
-use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, Time, control::Announce};
+use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, TenantId, Time, control::Announce};
 
 pub use clock::Boot;
 pub use config::Config;
@@ -91,6 +92,8 @@ pub struct Master {
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
     forced_at_start: u32,
+    /// Those that will end a lender's alarm, once this master has been promoted again.
+    purges_after_leap: Vec<(context::Caller, TenantId)>,
     clock: clock::Clock,
     /// The wall clock, since 1970.
     wall: Duration,
@@ -101,9 +104,7 @@ pub struct Master {
 impl Master {
     /// `seed` must be secret, and fresh at each start.
     pub fn new(config: Config, restored: Restored, seed: [u8; 32], now: Time, wall: Duration) -> Self {
-        let mut doubt = Vec::new();
-        Command::Doubt.append_to(&mut doubt);
-        let group = kvkeep_consensus::Config { doubt: Some(doubt.into()), ..config.consensus.clone() };
+        let group = recovery::with_opening_entries(config.consensus.clone());
         let mut consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
         consensus.set_wall_clock(now, wall);
         let State { catalog, ranking } = State::new(&seed);
@@ -119,6 +120,7 @@ impl Master {
                 abstains: true,
             },
             forced_at_start: consensus.forced_recoveries(),
+            purges_after_leap: Vec::new(),
             unannounced: Vec::new(),
             is_crowded: false,
             could_serve_at: now,
@@ -244,6 +246,8 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, cx| primary.tick(cx));
+        self.raise_alarm_for_a_rival();
+        self.purge_after_leap(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();
         self.slow_disks.tick(now);

@@ -2,10 +2,9 @@
 
 use std::{mem, time::Duration};
 
-use kvkeep_catalog::Command;
 use kvkeep_consensus::Refused;
 use kvkeep_protocol::{
-    ClusterId, ConnectionId, Epoch, Principal, RequestId, TenantId, Time,
+    ClusterId, ConnectionId, Principal, RequestId, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     control::ToMaster,
     limits::MAX_BATCH,
@@ -140,6 +139,11 @@ impl Master {
     fn admin(&mut self, now: Time, connection: ConnectionId, request: RequestId, body: AdminRequest) {
         self.serve_group(now);
         let caller = Caller { connection, request };
+        if let AdminRequest::Purge(tenant) = body
+            && self.leaps_for_purge(now, caller, tenant)
+        {
+            return;
+        }
         let begun = match (body, &self.role) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
             (AdminRequest::NameTenant(name), _) => {
@@ -150,13 +154,7 @@ impl Master {
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
-            (AdminRequest::Recover, _) => {
-                if let Some(lost) = self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten() {
-                    self.out.propose(&Command::Recover);
-                    self.promote(now, Epoch(lost.0 + 1));
-                }
-                Ok(())
-            }
+            (AdminRequest::Recover, _) => self.accept_loss(now),
             (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {
                 Some(()) => return,
                 None => Err(Refused::NotPrimary),

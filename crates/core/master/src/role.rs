@@ -49,7 +49,7 @@ impl Master {
         self.out.propose(&Command::Forced {
             times: self.consensus.forced_recoveries(),
             at_start: self.forced_at_start,
-            without_loss: self.consensus.forced_without_loss(),
+            without_loss: false,
         });
         self.out.propose(&Command::Promote { nonce, at_least });
         self.role = Role::Promoting { nonce };

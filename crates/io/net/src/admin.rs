@@ -134,6 +134,11 @@ impl Admin {
         }
     }
 
+    /// The masters that have answered, by the addresses that they advertise.
+    pub fn masters(&self) -> Vec<Address> {
+        self.finder.masters().map(|(_, heard)| heard.sender.clone()).collect()
+    }
+
     /// Asks the master that advertises `master`, primary or not.
     pub fn request_at(
         &mut self,

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Lifts a forced leader's term above any that the absent masters can have used.
-const FORCED_TERM_LEAP: u64 = 1 << 40;
+pub(super) const FORCED_TERM_LEAP: u64 = 1 << 40;
 /// An election that may have lost history skips up to this many terms, at random. If it used a lost term again, a master
 /// that still held that term's entries would take them for the new leader's.
 const RANDOM_TERM_LEAP: u64 = 1 << 20;
@@ -44,8 +44,6 @@ pub(super) struct Election {
     poll: Option<Poll>,
     ballot: Option<Ballot>,
     forced: Option<Forced>,
-    /// The last election that this master won was forced, and yet its voters held every committed entry.
-    pub forced_without_loss: bool,
 }
 
 struct Poll {
@@ -82,7 +80,11 @@ impl Consensus {
         if self.lead.is_some() || self.election.leader.is_some() {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
-        let known = |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who);
+        // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
+        let has_joined =
+            |who: &Address| self.log().membership().is_none() || self.peers[who].voter_since > self.log().last();
+        let known =
+            |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who) && has_joined(who);
         let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));
         let survivors = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned().collect();
         self.begin_force(survivors, true);
@@ -228,8 +230,11 @@ impl Consensus {
         self.raft.raft_log.persisted == self.log().last().index
     }
 
+    /// A forced election hears every survivor, since each one's disk may be what shows that nothing was lost.
     fn is_majority(&self, votes: &Votes) -> bool {
-        !self.me.recovering && self.members.has_quorum(|who| votes.get(who).is_some_and(|vote| !vote.recovering))
+        self.election.forced.is_none()
+            && !self.me.recovering
+            && self.members.has_quorum(|who| votes.get(who).is_some_and(|vote| !vote.recovering))
     }
 
     fn is_every_voter(&self, votes: &Votes) -> bool {
@@ -367,9 +372,8 @@ impl Consensus {
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let survivors = self.election.forced.take().map(|forced| forced.survivors);
-        self.election.forced_without_loss = survivors.is_some() && self.hold_every_commit(&ballot.votes);
-        let is_in_doubt = !by_majority || survivors.is_some();
+        let is_lossless = survivors.is_some() && self.hold_every_commit(&ballot.votes);
         let opening = self.opening_membership(survivors);
-        self.begin_leading(voted, opening, is_in_doubt);
+        self.begin_leading(voted, opening, !by_majority, is_lossless);
     }
 }

@@ -175,6 +175,7 @@ impl Consensus {
         voted: BTreeMap<Address, BootId>,
         membership: Option<Membership>,
         is_in_doubt: bool,
+        is_lossless: bool,
     ) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
@@ -185,6 +186,9 @@ impl Consensus {
         }
         if let Some(membership) = membership {
             self.append(Payload::Membership(Box::new(membership)));
+        }
+        if let Some(lossless) = self.config.lossless.filter(|_| is_lossless && !self.log().never_held_proposals()) {
+            self.append(Payload::Proposal(lossless(self.forced_recoveries())));
         }
         self.refresh_members();
         if !voted.is_empty() {
@@ -347,11 +351,7 @@ impl Consensus {
         if self.follower_mut(who).is_some_and(|follower| !std::mem::replace(&mut follower.diverged, true)) {
             tracing::error!(peer = %who, "that master holds committed history which this one lacks");
         }
-        if self
-            .log()
-            .membership_at(self.applied)
-            .is_some_and(|(_, applied)| applied.forced == self.members.forced.max(1))
-        {
+        if self.gives_way(who) {
             self.start_transfer(who);
         }
     }

@@ -146,6 +146,9 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
+        let forced = self.forced_recoveries();
+        self.me.led_apart &= forced <= self.me.forced;
+        self.me.forced = forced;
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));
         }

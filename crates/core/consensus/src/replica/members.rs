@@ -48,7 +48,7 @@ impl Consensus {
         self.membership_index() <= self.committed()
     }
 
-    fn ready_for_change(&mut self) -> Result<(), Refused> {
+    pub(super) fn ready_for_change(&mut self) -> Result<(), Refused> {
         let handing_over = self.as_primary()?.hand_over.is_some();
         if handing_over || self.members.is_joint() || !self.is_membership_committed() {
             return Err(Refused::Busy("another change of masters is under way"));
@@ -56,7 +56,7 @@ impl Consensus {
         Ok(())
     }
 
-    fn change_to(&mut self, next: Membership) {
+    pub(super) fn change_to(&mut self, next: Membership) {
         tracing::info!(voters = ?next.voters, outgoing = ?next.outgoing, learners = ?next.learners, "changing masters");
         self.append(Payload::Membership(Box::new(next)));
     }

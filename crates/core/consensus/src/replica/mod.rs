@@ -7,6 +7,7 @@
 mod durable;
 mod election;
 mod following;
+mod forced;
 mod leading;
 mod library;
 mod members;
@@ -130,6 +131,8 @@ impl Consensus {
             disk: hard.disk,
             loading: false,
             stuck: false,
+            forced: 0,
+            led_apart: false,
         };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
@@ -278,6 +281,7 @@ impl Consensus {
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
+        self.notice_a_rival(message.term);
         if restarted {
             self.leader_gone(from);
         }

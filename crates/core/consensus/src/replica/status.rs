@@ -29,11 +29,6 @@ impl Consensus {
         self.applied
     }
 
-    /// Whether this leader's own election was forced, by masters that together held every committed entry.
-    pub fn forced_without_loss(&self) -> bool {
-        self.election.forced_without_loss
-    }
-
     /// How many times an operator has forced recovery, by the latest membership in this master's log.
     pub fn forced_recoveries(&self) -> u32 {
         self.log().membership().map_or(0, |(_, membership)| membership.forced)
@@ -106,7 +101,7 @@ impl Consensus {
         let stuck = followers
             .filter(|(who, follower)| follower.diverged && follower.transfer.is_none() && self.matched(who) == 0);
         stuck.map(|(who, _)| {
-            let message = format!("{who} holds history that the primary has lost. Empty its folder to bring it back.");
+            let message = format!("{who} holds history that the primary has lost. To keep it, restore the other masters' current files too. To give it up and empty the cache, run `kvkeep recover`.");
             Problem::new("master_diverged", who, message)
         })
     }

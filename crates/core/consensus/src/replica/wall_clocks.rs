@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Address, Time};
 
 use super::Consensus;
 
@@ -75,6 +75,12 @@ impl Consensus {
         let heard = self.peers.iter().filter(|(who, _)| self.members.is_member(who) && self.is_reachable(who));
         let own = WallClock { least_ms: own_ms, most_ms: own_ms };
         [own].into_iter().chain(heard.map(|(_, peer)| read(peer.wall_clock))).collect()
+    }
+
+    /// Whether that peer has answered a message that left here this recently, stalls included.
+    pub(super) fn has_heard_us_within(&self, who: &Address, time: Duration) -> bool {
+        let echo_ms = self.peers.get(who).and_then(|peer| peer.wall_clock.stamp.echo_ms);
+        echo_ms.is_some_and(|echo_ms| echo_ms >= ms(self.last_now) - time.as_millis() as i64)
     }
 
     /// Whether this master needs no other's vote.

@@ -6,7 +6,7 @@ use kvkeep_consensus::{MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
 use kvkeep_protocol::{admin::Role, probe};
 use rand::Rng;
 
-use crate::world::{World, address};
+use crate::world::{LOSSLESS, World, address};
 
 fn voters(world: &mut World) -> Vec<String> {
     let Some(primary) = world.primary() else { return Vec::new() };
@@ -283,7 +283,11 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         let problems = world.consensus(world.primary().unwrap()).status().problems;
         assert!(problems.iter().any(|problem| problem.kind == "master_diverged"), "seed {seed}");
         assert_eq!(voters(&mut world).len(), 2);
-        world.restart_with(2, BTreeMap::new());
+        if seed % 2 == 0 {
+            world.restart_with(2, BTreeMap::new());
+        } else {
+            world.consensus(world.primary().unwrap()).accept_loss().unwrap();
+        }
         world.wait_until("three voters", |world| voters(world).len() == 3);
     }
 }
@@ -405,6 +409,70 @@ fn an_operator_can_go_on_and_the_lost_history_gives_way() {
     (0..3).for_each(|master| world.cut_power(master));
     (0..3).for_each(|master| world.start(master));
     world.wait_until_healthy();
+}
+
+#[test]
+fn a_forced_election_hears_every_survivor_and_logs_that_it_lost_nothing() {
+    for seed in 0..20 {
+        let mut world = World::new(5, seed);
+        world.delay_ms = 1..=20;
+        world.wait_until_healthy();
+        let primary = world.primary().unwrap();
+        let [returning, dead, survivor] = [1, 2, 3].map(|step| (primary + step) % 5);
+        [primary, returning, dead].into_iter().for_each(|master| world.kill(master));
+        world.start(returning);
+        world.run(3000);
+        assert_eq!(world.primary(), None);
+        world.consensus(survivor).force_recovery().unwrap();
+        let is_verdict = |bytes: &[u8]| bytes.windows(LOSSLESS.len()).any(|part| part == LOSSLESS);
+        world.wait_until("the verdict", |world| world.in_flight().any(|(_, _, bytes)| is_verdict(bytes)));
+        assert_eq!(world.primary(), None, "it is part of the election");
+        world.wait_for_progress();
+    }
+}
+
+#[test]
+fn a_removed_master_that_still_runs_is_no_survivor() {
+    let mut world = World::healthy(4);
+    let primary = world.primary().unwrap();
+    let [removed, returning, survivor] = [1, 2, 3].map(|step| (primary + step) % 4);
+    world.consensus(primary).remove_master(&address(removed)).unwrap();
+    world.run(2000);
+    [primary, returning].into_iter().for_each(|master| world.kill(master));
+    world.start(returning);
+    world.run(3000);
+    world.consensus(returning).force_recovery().unwrap();
+    world.wait_for_progress();
+    let mut expected = [returning, survivor].map(|master| address(master).to_string());
+    expected.sort();
+    assert_eq!(voters(&mut world), expected);
+}
+
+#[test]
+fn a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not() {
+    for is_frozen in [false, true] {
+        let mut world = World::healthy(3);
+        world.load = 0.0;
+        let (primary, lone) = (world.primary().unwrap(), world.standby());
+        world.run(500);
+        world.isolate(lone);
+        world.run(3000);
+        world.masters[primary].frozen = is_frozen;
+        if is_frozen {
+            world.kill(3 - primary - lone);
+        }
+        world.consensus(lone).force_recovery().unwrap();
+        world.run(5000);
+        world.cut.clear();
+        world.masters[primary].frozen = false;
+        let mut has_met = false;
+        for _ in 0..2000 {
+            world.run(1);
+            has_met |= world.consensus(lone).has_met_a_rival();
+        }
+        assert_eq!(has_met, !is_frozen);
+        assert!(!world.consensus(lone).has_met_a_rival(), "it has given way");
+    }
 }
 
 #[test]

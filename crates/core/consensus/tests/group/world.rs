@@ -13,6 +13,8 @@ use kvkeep_protocol::{Address, Time, admin::Role};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
+pub const LOSSLESS: &[u8] = b"nothing was lost";
+
 pub fn address(master: usize) -> Address {
     format!("master-{master}:7100").as_str().into()
 }
@@ -127,6 +129,7 @@ impl World {
         let mut config = Config::new(address(master), self.listed.clone());
         (config.join, config.snapshot_after_bytes) = (self.masters[master].joins, self.snapshot_after_bytes);
         config.timings = self.timings;
+        config.lossless = Some(|_| LOSSLESS.into());
         config.log_memory_bytes = self.snapshot_after_bytes / 4;
         self.masters[master].frozen = false;
         self.masters[master].process = Some(Process {

@@ -26,8 +26,9 @@ const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
 const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
-/// A mark further ahead than this is not believed, so that one disk can't use up the epochs.
-const MAX_EPOCHS_AHEAD: u32 = 4096;
+/// A mark further ahead than this is not believed, so that one disk can't use up the epochs. It leaves room for a
+/// backup that is a thousand recoveries old.
+const MAX_EPOCHS_AHEAD: u32 = 1_000_000;
 
 pub(super) struct MountRequest {
     pub connection: ConnectionId,
@@ -38,7 +39,10 @@ pub(super) struct MountRequest {
 
 impl MountRequest {
     pub fn has_seen_lost_history(&self, catalog: &Catalog) -> bool {
-        self.mount.seen.is_some_and(|mark| !catalog.has_seen(mark))
+        // A purge has killed all that a lent disk could have seen removed before it.
+        let lender = self.owner.and_then(|tenant| catalog.tenant_number(tenant));
+        let purged_in = lender.map(|number| catalog.tenant(number).purged_below.epoch());
+        self.mount.seen.is_some_and(|mark| Some(mark.epoch) >= purged_in && !catalog.has_seen(mark))
     }
 }
 
@@ -136,6 +140,8 @@ impl Mounts {
     }
 
     pub fn review_contenders(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        // Its next heartbeat draws a `Remount`.
+        self.ahead.retain(|_, ahead| ahead.has_seen_lost_history(cx.catalog));
         for contender in mem::take(&mut self.contenders) {
             self.contend(cx, namespaces, contender);
         }
@@ -258,7 +264,7 @@ pub(super) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), Mou
         || path.len() > MAX_TEXT_BYTES
         || problems.len() > Problem::MOST_PER_NODE
         || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)
-        || seen.is_some_and(|seen| seen.epoch > Epoch(epoch.0 + MAX_EPOCHS_AHEAD))
+        || seen.is_some_and(|seen| seen.epoch > Epoch(epoch.0.saturating_add(MAX_EPOCHS_AHEAD)))
     {
         return Err(MountRefusal::Invalid);
     }

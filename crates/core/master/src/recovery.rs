@@ -1,0 +1,79 @@
+//! Going on after lost history. Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which
+//! raised it never count again.
+
+use std::mem;
+
+use kvkeep_catalog::Command;
+use kvkeep_consensus::{Bytes, Refused};
+use kvkeep_protocol::{
+    Epoch, NamespaceId, TenantId, Time,
+    admin::{AdminReply, AdminRequest},
+};
+use rand::Rng;
+
+use crate::{Master, context::Caller, role::Role};
+
+/// More failovers than a lost stretch of history is likely to hold.
+const PURGE_LEAP: u32 = 1024;
+
+fn entry(command: &Command) -> Bytes {
+    let mut bytes = Vec::new();
+    command.append_to(&mut bytes);
+    bytes.into()
+}
+
+/// Adds what a leader logs with its election itself.
+pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_consensus::Config {
+    let lossless =
+        |times: u32| entry(&Command::Forced { times, at_start: times.saturating_sub(1), without_loss: true });
+    kvkeep_consensus::Config { doubt: Some(entry(&Command::Doubt)), lossless: Some(lossless), ..config }
+}
+
+impl Master {
+    fn lost_epoch(&mut self, now: Time) -> Option<Epoch> {
+        self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten()
+    }
+
+    /// On a primary. The promotion finds the count of forced recoveries raised, and forgets every disk.
+    pub(crate) fn accept_loss(&mut self, now: Time) -> Result<(), Refused> {
+        let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
+        let Some(lost) = self.lost_epoch(now).or(has_diverged.then_some(Epoch(0))) else { return Ok(()) };
+        self.consensus.accept_loss()?;
+        let nonce = self.out.rng.random();
+        self.out.propose(&Command::Promote { nonce, at_least: lost });
+        self.promote(now, Epoch(0));
+        Ok(())
+    }
+
+    /// Whether the purge waits for a promotion, which this begins. A lent disk's mark from an epoch before its tenant's
+    /// last purge proves nothing, and the tenant's disks that are away may have seen later epochs than those that are here.
+    pub(crate) fn leaps_for_purge(&mut self, now: Time, caller: Caller, tenant: TenantId) -> bool {
+        let is_alarmed = self.catalog().doubts().lost.contains_key(&Some(tenant));
+        let Some(lost) = self.lost_epoch(now).filter(|_| is_alarmed) else { return false };
+        self.promote(now, Epoch(lost.0.saturating_add(PURGE_LEAP)));
+        self.purges_after_leap.push((caller, tenant));
+        true
+    }
+
+    pub(crate) fn purge_after_leap(&mut self, now: Time) {
+        if matches!(self.role, Role::Promoting { .. }) {
+            return;
+        }
+        for (caller, tenant) in mem::take(&mut self.purges_after_leap) {
+            if self.as_primary(now, |primary, cx| primary.admin(cx, caller, AdminRequest::Purge(tenant))).is_none() {
+                self.out.answer(caller, AdminReply::NotPrimary);
+            }
+        }
+    }
+
+    /// Each of two clusters may have saved or removed any key, so nothing more is served until an operator goes on.
+    pub(crate) fn raise_alarm_for_a_rival(&mut self) {
+        let is_news = matches!(self.role, Role::Primary(_)) && self.consensus.has_met_a_rival();
+        if is_news && !self.catalog().doubts().lost.contains_key(&None) {
+            self.out.propose(&Command::HistoryLost { owner: None, witness: RIVAL });
+        }
+    }
+}
+
+/// Stands for the disk in an alarm that a master raised.
+pub(crate) const RIVAL: NamespaceId = NamespaceId([0; 16]);
