@@ -3,15 +3,11 @@
 import contextlib
 import importlib.metadata
 import json
-import os
-import re
 import select
 import signal
-import socket
 import subprocess
 import sys
 import urllib.request
-from pathlib import Path
 
 import pytest
 import torch
@@ -21,26 +17,18 @@ from harness import (
     Cluster,
     Vllm,
     assert_feeds_the_dashboard,
-    end,
-    free_port,
-    launch,
     together,
     tokens,
     wait_for,
 )
+from lmcache_harness import LMCACHE, QUIET, adapter, connector_to, count, serving
 from router import Router
 
-from kvkeep.adapter.errors import INTERNAL_ERROR
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.lmcache import Connector
 
-LMCACHE = Path(sys.executable).with_name("lmcache")
-QUIET = os.environ | {"LMCACHE_TRACK_USAGE": "false", "DO_NOT_TRACK": "1"}
-
-
-def adapter(options):
-    plugin = {"type": "native_plugin", "module_path": "kvkeep.lmcache", "class_name": "Connector"}
-    return ["--l2-adapter", json.dumps(plugin | {"adapter_params": options | {"model_id": "m@1"}})]
+#: For keys that kvkeep's connector to vLLM did not make.
+ANY = {"any_connector": True}
 
 
 def run(command, folder):
@@ -60,14 +48,14 @@ def finish(connector, number):
 
 def test_bench_l2_verifies(cluster, options, tmp_path):
     before = len(cluster.objects())
-    output = run([LMCACHE, "bench", "l2", "--no-skip-verify", *adapter(options)], tmp_path)
+    output = run([LMCACHE, "bench", "l2", "--no-skip-verify", *adapter(options | ANY)], tmp_path)
     assert "Verify" in output
     assert len(cluster.objects()) > before
 
 
 def test_basic_check(options, tmp_path):
     check = [sys.executable, "-m", "lmcache.inprocess.v1.basic_check", "--mode", "test_l2_adapter"]
-    output = run([*check, *adapter(options)], tmp_path)
+    output = run([*check, *adapter(options | ANY)], tmp_path)
     assert "FAIL" not in output
 
 
@@ -77,42 +65,12 @@ def lmcache_server(cluster):
         yield addresses
 
 
-@contextlib.contextmanager
-def serving(folder, options, store_policy="skip_l1"):
-    """The server's port, and the address of its metrics. By default it keeps nothing in its own memory."""
-    port, http = free_port(), free_port()
-    command = [LMCACHE, "server", "--host", "127.0.0.1", "--port", str(port), "--l1-size-gb", "1"]
-    command += ["--http-host", "127.0.0.1", "--http-port", str(http)]
-    command += ["--eviction-policy", "LRU", "--supported-transfer-mode", "auto"]
-    command += ["--l2-store-policy", store_policy, *adapter(options)]
-
-    def listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
-    process = launch(command, path := folder / "lmcache.log", QUIET)
-    try:
-        wait_for(listening, "LMCache", 300)
-        yield port, f"http://127.0.0.1:{http}/metrics"
-    finally:
-        end(process)
-    assert "kvkeep: reached the masters" in path.read_text()
-    assert INTERNAL_ERROR not in path.read_text()
-
-
-def count(metrics, name):
-    with urllib.request.urlopen(metrics) as reply:
-        return sum(map(float, re.findall(rf"^lmcache_kvkeep_{name}_total\S* (\S+)", reply.read().decode(), re.M)))
-
-
 def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnector", model=None, **env):
-    connector = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
-    connector["kv_connector_extra_config"] = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
-    flags = [*flags, "--dtype", "bfloat16", "--no-enable-prefix-caching"]
+    flags = ["--dtype", "bfloat16", "--no-enable-prefix-caching", *flags]
     # Rounding depends on where a step starts. With one of LMCache's chunks in each, a hit moves no step's start.
     flags += ["--max-num-batched-tokens", "256", "--max-num-seqs", "8"]
     flags += [] if model else ["--skip-tokenizer-init", "--enable-lora"]
-    flags += ["--kv-transfer-config", json.dumps(connector)]
+    flags += ["--kv-transfer-config", json.dumps(connector_to(port, module, name))]
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
     return Vllm(folder / "vllm.log", {}, *flags, model=model or models.llama(folder / "model"), env=env)
 
@@ -133,9 +91,12 @@ def miss_then_hit(cluster, server, prompt, objects=2, **fields):
     return expected
 
 
-def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_path):
-    (port, metrics), module = lmcache_server, "lmcache.integration.vllm.lmcache_mp_connector"
-    with vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server:
+def test_vllm_hits_through_lmcaches_own_connector_if_the_operator_allows_it(cluster, options, tmp_path):
+    module = "lmcache.integration.vllm.lmcache_mp_connector"
+    with (
+        serving(tmp_path, options | ANY) as (port, metrics),
+        vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server,
+    ):
         expected = miss_then_hit(cluster, server, prompt := tokens(0, 600))
 
         def has_loaded():
@@ -146,8 +107,24 @@ def test_vllm_hits_through_lmcaches_own_connector(cluster, lmcache_server, tmp_p
 
         # LMCache keeps a chunk in its memory until it has heard that the save ended.
         wait_for(has_loaded, "a load from the cluster")
-    with urllib.request.urlopen(metrics) as reply:
-        assert_feeds_the_dashboard(reply.read().decode())
+        with urllib.request.urlopen(metrics) as reply:
+            assert_feeds_the_dashboard(reply.read().decode())
+
+
+def test_keys_that_our_connector_did_not_make_are_neither_served_nor_saved(options, caplog):
+    """An engine's callers choose the salt, so a mark in that would not do."""
+    own, forged, ours = "m@0@0@00", "m@0@0@00@#kvkeep-0", "m#kvkeep-0@0@0@00@salt"
+    with (
+        contextlib.closing(Connector(**options, model_id="m@1")) as strict,
+        contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as lenient,
+    ):
+        for key, is_taken in (ours, True), (own, False), (forged, False):
+            assert finish(strict, strict.submit_batch_set([key], [memoryview(b"chunk")]))[1] == [is_taken]
+            assert finish(lenient, lenient.submit_batch_exists([key]))[1] == [is_taken]
+            assert finish(lenient, lenient.submit_batch_set([key], [memoryview(b"chunk")]))[1] == [True]
+            assert finish(strict, strict.submit_batch_exists([key]))[1] == [is_taken]
+            assert finish(strict, strict.submit_batch_get([key], [memoryview(bytearray(5))]))[1] == [is_taken]
+    assert caplog.text.count("NOT CACHING for an engine that lacks kvkeep's connector") == 1
 
 
 def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server, tmp_path):
@@ -165,29 +142,20 @@ def test_our_connector_keeps_adapters_and_weights_apart(cluster, lmcache_server,
         load("renamed", "there", seed=0)
         assert server.ask(prompt, model="renamed")[1] == 512
         load("other", "elsewhere", seed=1)
-        miss_then_hit(cluster, server, prompt, model="other")
+        expected = miss_then_hit(cluster, server, prompt, model="other")
         # The workers still hold the adapter that these files replace, so its state must not pass for theirs.
         models.adapter(tmp_path / "elsewhere", seed=2)
-        miss_then_hit(cluster, server, prompt, model="other")
+        answer, loaded = server.ask(prompt, model="other")
+        assert loaded == 512
+        assert_same(answer, expected)
+        miss_then_hit(cluster, server, second := tokens(4, 600), model="other")
         load("newer", "apart", seed=2)
         miss_then_hit(cluster, server, prompt, model="newer")
+        miss_then_hit(cluster, server, second, model="newer")
         assert "shares nothing" not in server.log()
         models.llama(tmp_path / "model", seed=1)
         server.post("/collective_rpc", method="reload_weights")
         miss_then_hit(cluster, server, prompt)
-
-
-def test_our_connector_shares_nothing_that_follows_a_workers_own_sleep(cluster, lmcache_server, tmp_path):
-    signal, prompt = tmp_path / "sleep", tokens(31, 600)
-    flags = ("--worker-extension-cls", "direct_sleep.Extension")
-    with vllm(tmp_path, lmcache_server[0], *flags, SLEEP_IF_EXISTS=str(signal)) as server:
-        miss_then_hit(cluster, server, tokens(30, 600))
-        signal.touch()
-        before = len(cluster.objects())
-        assert server.ask(prompt)[1] == 0
-        assert not signal.exists()
-        cluster.wait_for_objects(before + 2)
-        assert server.ask(prompt)[1] == 0
 
 
 def test_our_connector_knows_images_and_embeddings_by_their_contents(cluster, lmcache_server, tmp_path):
@@ -205,18 +173,20 @@ def test_our_connector_keeps_stages_and_shards_apart(cluster, lmcache_server, tm
     """Each of two workers holds half of the state either way, so LMCache gives their chunks the same keys and size."""
     model, prompt = models.llama(tmp_path / "model", num_hidden_layers=4), tokens(3, 600)
 
-    def serve(split, port):
+    def serve(split):
         (tmp_path / split).mkdir()
         flags = ("--skip-tokenizer-init", "--worker-cls", "vllm_pipeline.Worker", split, "2")
-        return vllm(tmp_path / split, port, *flags, model=model)
+        return vllm(tmp_path / split, lmcache_server[0], *flags, model=model)
 
-    # One LMCache server can't hold both, as it keeps one layout for each model and number of workers.
-    with (
-        serving(tmp_path, {"masters": cluster.masters, **PATIENT}) as (other_port, _),
-        together(serve("-tp", lmcache_server[0]), serve("-pp", other_port)) as servers,
-    ):
+    # LMCache's server keeps one layout for each model's name and number of workers.
+    with together(serve("-tp"), serve("-pp")) as servers:
         for server in servers:
             miss_then_hit(cluster, server, prompt, objects=4)
+            loaded = count(lmcache_server[1], "loaded_objects")
+            wait_for(
+                lambda s=server, n=loaded: s.complete(prompt) and count(lmcache_server[1], "loaded_objects") > n,
+                "a load",
+            )
 
 
 def test_lmcaches_prefetch_finds_what_our_connector_saved(cluster, options, tmp_path):
@@ -305,7 +275,7 @@ def test_lmcache_finds_the_keys_that_outlive_a_node(tmp_path):
     names = list(map(_object_key_to_string, keys))
     with contextlib.ExitStack() as stack:
         stack.callback((cluster := Cluster(tmp_path, nodes=4, disk_size="64MiB")).stop)
-        connector = Connector(cluster.masters, model_id="m@1", **PATIENT)
+        connector = Connector(cluster.masters, model_id="m@1", **ANY, **PATIENT)
         assert finish(connector, connector.submit_batch_set(names, [memoryview(bytes(4096))] * 24))[0]
         nodes = [cluster.node_of(extent) for extent in cluster.extents()]
         survivors = 24 - nodes.count(nodes[0])
@@ -343,7 +313,7 @@ def test_a_forced_clear_saves_no_other_chunks_bytes(cluster, options, freed):
         allocator.batched_free([chunk])
         return allocate(theirs)
 
-    connector = Connector(**options, model_id="m@1")
+    connector = Connector(**options, model_id="m@1", **ANY)
     with contextlib.closing(NativeConnectorL2Adapter(connector, memory_tags=())) as lmcache:
         chunks = [allocate(ours)]
         # The save can read nothing for good until the masters have given it room.
@@ -358,17 +328,17 @@ def test_a_forced_clear_saves_no_other_chunks_bytes(cluster, options, freed):
                 cluster.signal(master, signal.SIGCONT)
         wait_for(lmcache.pop_completed_store_tasks, "the save to end")
     chunks[-1].ref_count_down()
-    with contextlib.closing(Connector(**options, model_id="m@1")) as reader:
+    with contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as reader:
         assert finish(reader, reader.submit_batch_exists([_object_key_to_string(key)]))[1] == [False]
 
 
 def test_the_clients_options_apply(cluster, options, tmp_path):
     lent = {"disk": str(tmp_path / "lent.disk"), "disk_size": "32MiB"}
-    with contextlib.closing(Connector(**options, model_id="m@1", ttl=1, **lent)) as connector:
+    with contextlib.closing(Connector(**options, model_id="m@1", **ANY, ttl=1, **lent)) as connector:
         assert finish(connector, connector.submit_batch_set(["a"], [memoryview(b"chunk")])) == (True, [True])
         assert (tmp_path / "lent.disk").stat().st_size == 32 << 20
         wait_for(lambda: finish(connector, connector.submit_batch_exists(["a"])) == (True, [False]), "it to expire")
-    with contextlib.closing(Connector(**options, model_id="m@1", copies=2)) as connector:
+    with contextlib.closing(Connector(**options, model_id="m@1", **ANY, copies=2)) as connector:
         before = cluster.objects()
         assert finish(connector, connector.submit_batch_set(["b"], [memoryview(b"chunk")])) == (True, [True])
         first, second = (extent["object"] for extent in cluster.extents() if extent["object"] not in before)
@@ -380,14 +350,14 @@ def test_another_release_runs_without_the_cache_unless_it_is_tried(options, monk
 
     monkeypatch.setattr(importlib.metadata, "version", lambda _: "0.6.0")
     for more, is_cached in ({}, False), ({"try_release": "0.6.0"}, True), ({}, False):
-        with contextlib.closing(Connector(**options, **more, model_id="m@1")) as connector:
+        with contextlib.closing(Connector(**options, **more, model_id="m@1", **ANY)) as connector:
             assert finish(connector, connector.submit_batch_set(["a"], [memoryview(b"chunk")]))[1] == [is_cached]
             assert finish(connector, connector.submit_batch_exists(["a"]))[1] == [is_cached]
     assert "WITHOUT THE CACHE. kvkeep is tested with LMCache 0.5.7 to 0.5, and this is 0.6.0" in caplog.text
 
 
 def test_each_key_has_its_own_result(options, internal_errors):
-    connector = Connector(**options, model_id="m@1")
+    connector = Connector(**options, model_id="m@1", **ANY)
     values = [memoryview(name * 100) for name in (b"a", b"b")]
     assert finish(connector, connector.submit_batch_set(["a", "b"], values)) == (True, [True, True])
     assert finish(connector, connector.submit_batch_exists(["x", "b"])) == (True, [False, True])
@@ -400,14 +370,14 @@ def test_each_key_has_its_own_result(options, internal_errors):
     assert finish(connector, connector.submit_batch_delete(["a", "x"])) == (True, [True, False])
 
     for change, found in [({}, True), ({"model_id": "m@2"}, False), ({"tenant": "other"}, False)]:
-        other = Connector(**options | {"model_id": "m@1"} | change)
+        other = Connector(**options | ANY | {"model_id": "m@1"} | change)
         assert finish(other, other.submit_batch_exists(["b"])) == (True, [found])
         other.close()
     connector.close()
 
 
 def test_a_dead_cluster_is_a_miss(dead_options):
-    connector = Connector(**dead_options, model_id="m@1")
+    connector = Connector(**dead_options, model_id="m@1", **ANY)
     buffers = [memoryview(bytearray(10))]
     assert finish(connector, connector.submit_batch_set(["a"], buffers)) == (False, [False])
     assert finish(connector, connector.submit_batch_exists(["a"]))[1] == [False]
@@ -418,7 +388,9 @@ def test_a_dead_cluster_is_a_miss(dead_options):
 def test_lookups_stop_waiting_once_the_masters_are_gone(tmp_path, caplog):
     with contextlib.ExitStack() as stack:
         stack.callback((cluster := Cluster(tmp_path, disk_size="64MiB")).stop)
-        connector = stack.enter_context(contextlib.closing(Connector(cluster.masters, model_id="m@1", timeout=20)))
+        connector = stack.enter_context(
+            contextlib.closing(Connector(cluster.masters, model_id="m@1", **ANY, timeout=20))
+        )
         assert finish(connector, connector.submit_batch_set(["a"], [memoryview(b"chunk")]))[0]
         cluster.stop()
         assert finish(connector, connector.submit_batch_exists(["a"])) == (False, [False])

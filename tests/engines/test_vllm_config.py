@@ -2,25 +2,35 @@
 
 import copy
 import itertools
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
 import pytest
 import torch
 from harness import connector, tiny_model, wait_for
+from vllm import SamplingParams
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor.model_loader import DefaultModelLoader
 from vllm.v1.core.single_type_kv_cache_manager import CrossAttentionManager
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
+from vllm.v1.request import Request
 
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.store import Settings, Store
+from kvkeep.adapter.weights import TouchedWeights, digest_files
 from kvkeep.vllm import KvkeepConnector, identity
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
-from kvkeep.vllm.messages import Load, Plan, Save, Transfer
+from kvkeep.vllm.messages import Inspection, Load, Plan, Report, Save, Transfer, Weights
+from kvkeep.vllm.names import Medium
+from kvkeep.vllm.provenance import Provenance
+from kvkeep.vllm.tracked import Tracked
+from kvkeep.vllm.tracker import Tracker
 from kvkeep.vllm.weights import identify_weights
 
 BLOCKS = 16
@@ -62,6 +72,7 @@ def test_each_fact_of_the_model_makes_another_key(config):
     assert model_key(config) == keys[0]
     for part, name, value in [
         (config.model_config, "quantization", "fp8"),
+        (config.model_config, "enable_prompt_embeds", True),
         (config.cache_config, "cache_dtype", "fp8_e4m3"),
         (config.cache_config, "cache_dtype", "fp8_e5m2"),
         (config.model_config.hf_config, "rms_norm_eps", 0.1),
@@ -82,6 +93,113 @@ def test_files_that_were_touched_give_way_to_the_tensors(config, tmp_path, model
         return model_key(config, model_id, SimpleNamespace(collective_rpc=lambda call: [call(worker)]))
 
     assert key(files=0, memory=0) == key(files=1, memory=0) != key(files=1, memory=1)
+
+
+@pytest.mark.parametrize("place", ["another checkpoint", "a subfolder", "a pattern", "an unknown suffix"])
+def test_weights_count_wherever_the_model_reads_them(config, tmp_path, place):
+    tiny_model().save_pretrained(main := tmp_path / "main")
+    config.model_config.model = str(main)
+    folder = {"another checkpoint": tmp_path / "second", "an unknown suffix": main}.get(place, main / "part")
+    folder.mkdir(exist_ok=True)
+    model = torch.nn.Module()
+    if place == "a pattern":
+        model.allow_patterns_overrides = ["p*/*.safetensors"]
+    elif place == "a subfolder":
+        model.secondary_weights = [DefaultModelLoader.Source(str(main), None, subfolder="part")]
+    elif place == "another checkpoint":
+        model.secondary_weights = [DefaultModelLoader.Source(str(folder), None)]
+    worker = SimpleNamespace(get_model=lambda: model, get_draft_model=lambda: None)
+
+    def key(contents):
+        (folder / ("table.npy" if folder == main else "model.safetensors")).write_bytes(contents)
+        # As a data-parallel replica has it under Ray.
+        config.instance_id = f"{time.time_ns() + 10**9}_dp0"
+        return model_key(config, None, SimpleNamespace(collective_rpc=lambda call: [call(worker)]))
+
+    assert key(b"old") == key(b"old") != key(b"new")
+
+
+@pytest.mark.parametrize("switched", ["a parent", "a second link", "a link to a file's link"])
+def test_a_release_that_is_switched_during_the_start_is_noticed(tmp_path, switched):
+    for release in "live", "next":
+        (tmp_path / release / "model").mkdir(parents=True)
+        (tmp_path / release / "model/model.safetensors").write_text(release)
+        (tmp_path / f"{release}-link").symlink_to(f"{release}/model")
+    (tmp_path / "served").symlink_to("live-link")
+    (tmp_path / "linked").mkdir()
+    (tmp_path / "linked/model.safetensors").symlink_to("../served/model.safetensors")
+    path = tmp_path / {"a parent": "live/model", "a second link": "served"}.get(switched, "linked")
+    time.sleep(0.05)
+    started = time.time()
+    time.sleep(0.05)
+
+    # Parents that are merely busy change nothing.
+    before = digest_files(path, unchanged_since=started)
+    for folder in tmp_path, tmp_path / "live":
+        (folder / "server.log").touch()
+    assert digest_files(path, unchanged_since=started) == before
+
+    if switched == "a parent":
+        (tmp_path / "live").rename(tmp_path / "retired")
+        (tmp_path / "next").rename(tmp_path / "live")
+    else:
+        (tmp_path / "next-link").rename(tmp_path / "live-link")
+    with pytest.raises(TouchedWeights):
+        digest_files(path, unchanged_since=started)
+
+
+def test_a_parent_that_is_switched_and_then_written_to_is_noticed(tmp_path):
+    """In a process of its own, as the connector learns the model's place when vLLM first imports it."""
+    for seed, release in enumerate(["live", "next"]):
+        tiny_model(seed).save_pretrained(tmp_path / release / "model")
+    program = f"""
+import os
+from vllm.config import KVTransferConfig
+from vllm.engine.arg_utils import EngineArgs
+transfer = KVTransferConfig(**{connector({})})
+config = EngineArgs("live/model", skip_tokenizer_init=True, kv_transfer_config=transfer).create_engine_config()
+from kvkeep.vllm.weights import identify_weights
+assert identify_weights(config, None, None) == identify_weights(config, None, None)
+os.rename("live", "retired"), os.rename("next", "live"), open("live/ready", "w").close()
+assert identify_weights(config, None, None) != identify_weights(config, None, None)
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+
+
+def test_the_hubs_cache_names_only_what_the_engine_has_read_from_it(config, tmp_path, monkeypatch):
+    def download(commit):
+        (snapshot := tmp_path / "models--acme--chat/snapshots" / commit).mkdir(parents=True)
+        (snapshot / "config.json").write_text("{}")
+        (refs := snapshot.parents[1] / "refs").mkdir(exist_ok=True)
+        (refs / "main").write_text(commit)
+
+    config.model_config.model, config.load_config.download_dir = "acme/chat", str(tmp_path)
+    download("a" * 40)
+    assert identify_weights(config, None, None) == [("acme/chat@" + "a" * 40, None)]
+    with monkeypatch.context() as patch:
+        patch.setattr("vllm.envs.VLLM_USE_MODELSCOPE", True)
+        assert identify_weights(config, "a name", None) == [(None, "a name")]
+    # Another process moves the branch while this engine starts.
+    download("b" * 40)
+    assert identify_weights(config, None, None) != identify_weights(config, None, None)
+
+
+@pytest.mark.parametrize(("first_step", "is_saved"), [(100, True), (200, False), (300, True)])
+def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(first_step, is_saved):
+    provenance = Provenance()
+    provenance.bind(hash_tokens=32, block_tokens=32)
+
+    def admit(local_tokens):
+        request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)))
+        request.num_computed_tokens = local_tokens
+        names = SimpleNamespace(media=[Medium("image", 100, 300, "digest", is_adapted=False)])
+        tracked = Tracked(request, 0, Keyspace(), None, names, is_named=True, local_tokens=local_tokens)
+        provenance.admit(tracked, Keyspace())
+        return tracked
+
+    provenance.computes(first := admit(0), first_step, are_media_bidirectional=True)
+    hits_before_it, hits_within_it = admit(96), admit(128)
+    assert list(map(provenance.may_save, (first, hits_before_it, hits_within_it))) == [is_saved, True, is_saved]
 
 
 def test_a_draft_model_counts_by_its_weights(config, tmp_path):
@@ -130,6 +248,26 @@ def test_refuses_what_it_cannot_cache(config, dead_options):
             connect(config, dead_options, cache())
 
 
+@pytest.mark.parametrize(
+    ("rope", "by_transformers", "is_cached"),
+    [("dynamic", False, True), ("dynamic", True, False), ("default", True, True), ("unheard of", False, False)],
+)
+def test_only_position_encodings_that_ignore_later_tokens_are_cached(
+    config, monkeypatch, rope, by_transformers, is_cached
+):
+    config.model_config.hf_config.rope_parameters = {"rope_type": rope, "factor": 2.0}
+    config.model_config.max_model_len = 8192
+    monkeypatch.setattr(type(config.model_config), "using_transformers_backend", lambda _: by_transformers)
+    tracker = Tracker(config, None, "finish", on_forget=None)
+    tracker._chunk_tokens = 128
+    tracker.start_inspection({})
+    tracker.update(
+        Report(inspections=[Inspection(0, Keyspace(), {}, Weights((None, None), None, None, is_unstable=False))])
+    )
+    request = Request("request", [5] * 300, SamplingParams(), None)
+    assert (tracker.track(request).is_named, tracker.may_save(tracker.track(request))) == (is_cached, is_cached)
+
+
 def test_a_load_starts_before_the_forward_pass_and_a_save_after_it(config, options):
     """On a GPU, a transfer follows all the work that was queued when it started."""
     pool = torch.zeros(BLOCKS, 2, 32, 128, dtype=torch.float16)
@@ -171,6 +309,18 @@ def test_a_save_is_counted_by_the_step_that_reports_it(config, options):
 
     assert [end_step(), end_step()] == [(None, None), (1, [0])]
     worker.shutdown()
+
+
+def test_the_engine_waits_for_no_marker_while_an_earlier_one_is_overdue(monkeypatch):
+    lookups = Lookups(SimpleNamespace(costs=SimpleNamespace(lookup_wait=lambda tokens: 10)), [])
+    first, second, third = (Lookup(Keyspace(), [], [], most=1) for _ in range(3))
+    awaited = []
+    monkeypatch.setattr("kvkeep.vllm.lookup.wait", lambda futures, seconds: awaited.extend(futures))
+    lookups.await_marker(first)
+    lookups.await_marker(second)
+    first.marker.set_result(None)
+    lookups.await_marker(third)
+    assert awaited == [first.marker, third.marker]
 
 
 @pytest.mark.parametrize("answers_before", [1, 2, 3])

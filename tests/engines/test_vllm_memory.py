@@ -27,6 +27,7 @@ if not importlib.util.find_spec("triton"):
 
 import vllm_models as models
 from vllm import LLM, SamplingParams
+from vllm.device_allocator.cumem import CuMemAllocator
 
 from kvkeep.adapter.store import Store
 
@@ -165,6 +166,22 @@ def test_nothing_is_saved_on_top_of_blocks_that_a_direct_sleep_emptied(engine):
         engine.settle()
 
 
+def test_nothing_is_saved_on_top_of_blocks_that_a_program_emptied_with_no_call(engine):
+    (head,) = engine.new_prompts(1)
+    longer = head + tokens(next(SEEDS), engine.block)
+    longest = longer + tokens(next(SEEDS), engine.block)
+    assert engine.llm.reset_prefix_cache()
+    for prompt in head, longer:
+        engine.ask([prompt], max_tokens=1)
+        engine.settle()
+    engine.zero_cache()
+    assert engine.ask([longest], max_tokens=1)[0][1] == 2 * engine.block
+    engine.settle()
+    assert engine.llm.reset_prefix_cache()
+    assert engine.ask([longest], max_tokens=1)[0][1] == 2 * engine.block
+    engine.settle()
+
+
 def test_a_call_that_nobody_has_heard_of(engine, backlog):
     engine.llm.collective_rpc(engine.zero_cache)
 
@@ -182,6 +199,41 @@ def test_a_reset_beside_a_running_request(engine, backlog, is_forced):
         for _ in range(3):
             engine.step()
     assert was_waited_for == is_forced
+
+
+@pytest.mark.parametrize("load", ["under way", "ended", "aborted"])
+def test_a_reset_while_requests_are_parked_for_loads(engine, answers, monkeypatch, load):
+    prompts, expected = answers
+    may_write, read = threading.Event(), Store.load
+    monkeypatch.setattr(Store, "load", lambda *arguments: may_write.wait() and read(*arguments))
+    monkeypatch.setattr("kvkeep.vllm.worker.wait", lambda futures: may_write.set() or wait(futures))
+    scheduler, ended = engine.core.scheduler, {}
+    assert engine.llm.reset_prefix_cache()
+    name = engine.add(prompts[0])
+    try:
+        wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < BLOCKS - 1, "the load to start")
+        if load == "ended":
+            may_write.set()
+            wait_for(lambda: engine.step() or scheduler.finished_recving_kv_req_ids, "the load to end")
+        elif load == "aborted":
+            engine.llm.llm_engine.abort_request([name])
+        assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+        assert may_write.is_set()
+        engine.zero_cache()
+    finally:
+        may_write.set()
+        while scheduler.has_requests():
+            ended |= {output.request_id: output for output in engine.step() if output.finished}
+    assert engine.pool.get_num_free_blocks() == BLOCKS - 1
+    if load != "aborted":
+        assert ended[name].outputs[0].cumulative_logprob == pytest.approx(expected[0][0], abs=1e-3)
+
+
+def test_a_program_puts_the_allocator_to_sleep_itself(engine, backlog):
+    # Only a GPU has a real one. All that matters here is what precedes the call.
+    with contextlib.suppress(Exception):
+        CuMemAllocator.sleep(None)
+    engine.zero_cache()
 
 
 def test_saves_cause_no_preemption(engine, backlog):

@@ -68,7 +68,7 @@ def test_each_field_is_in_the_key_or_reviewed(config):
 
 
 def test_each_variable_is_in_the_key_or_reviewed(config):
-    names = [*vllm.envs.environment_variables, "VLLM_ADDED_BY_A_NEW_RELEASE", "NVIDIA_TF32_OVERRIDE"]
+    names = [*vllm.envs.environment_variables, "VLLM_ADDED_BY_A_NEW_RELEASE", "NVIDIA_TF32_OVERRIDE", "ZAYA_KERNEL"]
     assert_reviewed("vllm", variables_left_out(names, lambda: model_keyspace(config, "weights")))
 
 

@@ -1,11 +1,13 @@
 """Weights and LoRA adapters that change in a running vLLM server. Keys follow what the workers really hold."""
 
 import itertools
+import shutil
 import signal
 
 import pytest
+import torch
 import vllm_models as models
-from harness import PATIENT, Vllm, assert_same, together, tokens, wait_for
+from harness import PATIENT, Vllm, assert_same, tiny_model, together, tokens, wait_for
 
 SEEDS = itertools.count()
 CACHED = 512
@@ -24,11 +26,30 @@ class WorkerExtension:
     def stop_steering(self):
         self.steering.remove()
 
+    def negate_rope(self):
+        next(table for name, table in self.get_model().named_buffers() if "rotary_emb" in name).neg_()
+
+    def add_scratch_space(self):
+        """As some models have on a GPU. Each step writes to it."""
+        norm, runner = self.get_model().model.layers[0].input_layernorm, self.model_runner
+        norm.rows_seen, sample = torch.zeros(4), runner.sample_tokens
+        runner.sample_tokens = lambda *arguments: (norm.rows_seen.add_(1), sample(*arguments))[1]
+
+    def empty_kv_cache(self):
+        for layer in self.vllm_config.compilation_config.static_forward_context.values():
+            layer.kv_cache.zero_()
+
+    def move_first_norm(self, path):
+        """Into a file that another process can map, or with no path back out of it."""
+        weight = self.get_model().model.layers[0].input_layernorm.weight
+        memory = torch.from_file(path, True, len(weight), dtype=weight.dtype) if path else torch.empty_like(weight)
+        weight.data = memory.copy_(weight.data)
+
 
 @pytest.fixture(scope="module")
 def servers(cluster):
     options = {"masters": cluster.masters, **PATIENT}
-    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--enable-lora")
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--enable-lora", "--max-cpu-loras", "2")
     flags += ("--worker-extension-cls", f"{__name__}.WorkerExtension")
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
     with together(
@@ -55,6 +76,16 @@ def hit(server, prompt, **fields):
     loaded = server.ask(prompt, **fields)[1]
     server.settle()
     return loaded
+
+
+@pytest.fixture
+def load(cluster):
+    def load(server, name, folder, seed, dtype=torch.float32, **flags):
+        path = models.adapter(cluster.folder / folder, seed, dtype)
+        server.post("/v1/load_lora_adapter", lora_name=name, lora_path=str(path), **flags)
+        return path / "adapter_model.safetensors"
+
+    return load
 
 
 def call(server, method, *args, **kwargs):
@@ -109,6 +140,53 @@ def test_one_value_written_in_place_changes_the_keys(servers, prompt):
     assert (hit(first, other), hit(first, third)) == (CACHED, 0)
 
 
+def test_a_buffer_written_in_place_changes_the_keys(servers, prompt):
+    first, second = servers
+    call(first, "negate_rope")
+    try:
+        assert (hit(first, prompt), hit(first, prompt), hit(second, prompt)) == (0, CACHED, 0)
+    finally:
+        call(first, "negate_rope")
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
+def test_a_tensor_to_which_steps_write_changes_no_key(servers, prompt):
+    first, second = servers
+    call(first, "add_scratch_space")
+    assert [hit(second, prompt), *(hit(first, prompt) for _ in range(3))] == [0, CACHED, CACHED, CACHED]
+
+
+def test_nothing_is_cached_while_another_process_can_write_a_weight(servers, prompt, tmp_path):
+    first, second = servers
+    other = tokens(next(SEEDS), 600)
+    assert hit(second, other) == 0
+    call(first, "move_first_norm", path := str(tmp_path / "norm"))
+    first.complete([5])
+    norm = torch.from_file(path, True, 256, dtype=torch.bfloat16).mul_(2)
+    try:
+        assert (first.ask(other)[1], first.ask(prompt)[1]) == (0, 0)
+        first.settle()
+        assert hit(second, prompt) == 0
+        assert "nothing is cached while another process can write to model.model.layers.0.input_l" in first.log()
+    finally:
+        norm.div_(2)
+        call(first, "move_first_norm", "")
+    assert hit(first, prompt) == CACHED
+
+
+def test_state_on_top_of_blocks_that_a_call_has_emptied_is_not_saved(servers, prompt):
+    first, second = servers
+    first.complete(prompt[:300])
+    first.settle()
+    call(first, "empty_kv_cache")
+    first.complete(prompt)
+    first.settle()
+    assert hit(second, prompt) == 256
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
 def test_a_server_shares_nothing_while_a_hook_steers_it(servers, prompt):
     first, second = servers
     other = tokens(next(SEEDS), 600)
@@ -134,13 +212,8 @@ def test_state_on_top_of_vllms_stale_cache_is_not_saved(servers, prompt):
         call(server, "scale_first_norm", "0.25")
 
 
-def test_an_adapter_loaded_at_run_time_counts_by_its_contents(cluster, servers, prompt):
+def test_an_adapter_loaded_at_run_time_counts_by_its_contents(cluster, servers, prompt, load):
     first, second = servers
-
-    def load(server, name, folder, seed, **flags):
-        path = models.adapter(cluster.folder / folder, seed)
-        server.post("/v1/load_lora_adapter", lora_name=name, lora_path=str(path), **flags)
-
     load(first, "tuned", "here", seed=0)
     load(second, "renamed", "there", seed=0)
     assert (hit(first, prompt), hit(first, prompt, model="tuned")) == (0, 0)
@@ -158,6 +231,46 @@ def test_an_adapter_loaded_at_run_time_counts_by_its_contents(cluster, servers, 
     load(second, "other", "elsewhere", seed=1)
     assert hit(second, longer, model="other") == 0
     assert hit(first, longer, model="tuned") == 896
+
+
+def test_what_a_scoring_request_left_in_vllms_cache_is_on_record(servers, prompt, load):
+    """vLLM runs it without waiting for the workers to say what they hold."""
+    first, second = servers
+    load(first, "scored", "scored", seed=2)
+    first.complete(prompt, model="scored", prompt_logprobs=0, max_tokens=1)
+    load(first, "scored", "scored", seed=3, load_inplace=True)
+    first.complete(prompt, model="scored")
+    first.settle()
+    load(second, "scored", "scored-elsewhere", seed=3)
+    assert (hit(second, prompt, model="scored"), hit(first, prompt, model="scored")) == (0, CACHED)
+
+
+def test_an_adapter_whose_file_is_overwritten_stays_what_was_read(servers, prompt, load):
+    """In the server's own data type vLLM would go on mapping the file, and copy from it into each new slot."""
+    first, second = servers
+    file = load(first, "mapped", "mapped", seed=4, dtype=torch.bfloat16)
+    load(second, "mapped", "mapped-elsewhere", seed=4, dtype=torch.bfloat16)
+    shutil.copyfile(load(first, "takes the slot", "next", seed=5, dtype=torch.bfloat16), file)
+    assert (hit(first, prompt, model="mapped"), hit(second, prompt, model="mapped")) == (0, CACHED)
+    expected = [second.complete(prompt, model="mapped", cache_salt="recomputed") for _ in range(2)][1]
+    assert_same(second.complete(prompt, model="mapped"), expected)
+
+
+def test_a_reload_without_a_path_reads_the_last_one_given(cluster, servers, prompt):
+    """The fine-tune differs only in a linear layer, which a CPU's kernels keep out of sight."""
+    first, second = servers
+    tuned = tiny_model()
+    tuned.model.layers[0].mlp.up_proj.weight.data *= 2
+    tuned.save_pretrained(cluster.folder / "tuned")
+    try:
+        for arguments in {"weights_path": str(cluster.folder / "tuned"), "is_checkpoint_format": True}, {}:
+            call(first, "reload_weights", **arguments)
+            hit(first, prompt)
+        assert (hit(first, prompt), hit(second, prompt)) == (CACHED, 0)
+    finally:
+        call(first, "reload_weights", weights_path=str(cluster.folder / "first"))
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
 
 
 def test_weights_reloaded_from_the_same_path(cluster, servers, prompt):

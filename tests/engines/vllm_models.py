@@ -146,7 +146,7 @@ def embeddings(seed):
     return base64.b64encode(file.getvalue()).decode()
 
 
-def adapter(folder, seed):
+def adapter(folder, seed, dtype=torch.float32):
     """A LoRA adapter for `llama`."""
     folder.mkdir(exist_ok=True)
     config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
@@ -154,5 +154,5 @@ def adapter(folder, seed):
     torch.manual_seed(seed)
     name = "base_model.model.model.layers.0.self_attn.v_proj.lora_{}.weight"
     weights = {name.format("A"): torch.randn(8, 256), name.format("B"): torch.randn(128, 8)}
-    save_file({k: v * 0.1 for k, v in weights.items()}, folder / "adapter_model.safetensors")
+    save_file({k: (v * 0.1).to(dtype) for k, v in weights.items()}, folder / "adapter_model.safetensors")
     return folder

@@ -2,22 +2,24 @@
 
 from __future__ import annotations
 
+import fnmatch
 import hashlib
 import json
 import os
 import re
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .identity import Unsupported
 
 _WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
-_OTHER_SUFFIXES = {".json", ".py"}
-#: These decide how text becomes tokens and how tokens are sampled, and not the state of given tokens.
-_STATELESS_FILES = {
-    *("generation_config.json", "tokenizer.json", "tokenizer_config.json", "special_tokens_map.json"),
-    *("added_tokens.json", "vocab.json", "chat_template.json"),
-}
+#: Every other file counts. These are documents, or decide how text becomes tokens and how tokens are sampled.
+_STATELESS_FILES = (
+    *("generation_config.json", "tokenizer*", "*.tiktoken", "special_tokens_map.json", "added_tokens.json", "vocab.*"),
+    *("chat_template.*", "merges.txt", ".*", "LICENSE*", "NOTICE*", "README*", "*.md", "*.pdf", "*.log", "*.out"),
+    *("*.png", "*.jpg", "*.jpeg", "*.gif", "*.svg"),
+)
 #: The load formats of vLLM and SGLang that read the checkpoint which the model's path names.
 _CHECKPOINT_FORMATS = {
     *("auto", "hf", "safetensors", "fastsafetensors", "instanttensor", "pt", "npcache", "gguf"),
@@ -41,8 +43,13 @@ def served_weights(
     load_format: str,
     started: float,
     model_id: str | None,
+    patterns: Collection[str] = (),
+    uses_hub: bool = True,
 ) -> tuple[str | None, str | None]:
     """Identifies the weights of an engine that began to load `model` at Unix time `started`.
+
+    `patterns` match the files that it reads below the checkpoint's top level. `uses_hub` says whether a name that is no
+    path is one on Hugging Face's Hub.
 
     The operator's `model_id` adds to what can be established, and stands alone if nothing can. It never stands in for
     files that were touched: that raises `TouchedWeights`.
@@ -51,8 +58,11 @@ def served_weights(
         if load_format not in _CHECKPOINT_FORMATS:
             raise UnknownWeights(f"load format {load_format!r} does not read a known checkpoint")
         if Path(model).exists():
-            return digest_files(Path(model), unchanged_since=started), model_id
-        return _hub_commit(model, revision, download_dir), model_id
+            converted = ["np/*"] if load_format == "npcache" else []
+            return digest_files(Path(model), unchanged_since=started, patterns=[*patterns, *converted]), model_id
+        if not uses_hub:
+            raise UnknownWeights("it is neither a local path nor from Hugging Face")
+        return _hub_commit(model, revision, download_dir, started), model_id
     except TouchedWeights:
         raise
     except (UnknownWeights, OSError, ValueError) as error:
@@ -67,32 +77,46 @@ def served_weights(
         ) from error
 
 
-def digest_files(path: Path, *, unchanged_since: float) -> str:
+def digest_files(path: Path, *, unchanged_since: float, patterns: Collection[str] = ()) -> str:
     """Hashes a checkpoint, which is a folder or one file."""
-    files = _checkpoint_files(path)
+    files = _checkpoint_files(path, patterns)
+    names = [file.name if file == path else os.path.relpath(file, path) for file in files]
     with ThreadPoolExecutor(16) as pool:
-        digests = list(zip((file.name for file in files), pool.map(_digest_file, files), strict=True))
-    require_unchanged(path, unchanged_since)
+        digests = list(zip(names, pool.map(_digest_file, files), strict=True))
+    _require_unchanged(path, files, unchanged_since)
     return hashlib.sha256(json.dumps(digests).encode()).hexdigest()
 
 
-def require_unchanged(path: Path, since: float) -> None:
+def _require_unchanged(path: Path, files: list[Path], since: float) -> None:
     """Files replaced after the engine may have read them don't describe what it holds."""
-    links = [parent for parent in path.absolute().parents if parent.is_symlink()]
-    for entry in [path, *links, *_checkpoint_files(path)]:
-        changed = entry.lstat().st_ctime
-        if entry not in links:
-            changed = max(changed, entry.stat().st_ctime)
-        if changed > since:
+    own = {folder.resolve() for folder in (path, *(file.parent for file in files if file != path))}
+    for entry in dict.fromkeys(entry for file in files for entry in _way_to(file.absolute())):
+        stat = entry.lstat()
+        # New entries move both times of a busy folder. A rename moves only one, and adds an entry to its parent.
+        is_passed_through = entry not in own and not entry.is_symlink() and entry.is_dir()
+        if is_passed_through and (stat.st_ctime_ns == stat.st_mtime_ns or entry.parent.stat().st_mtime <= since):
+            continue
+        if stat.st_ctime > since:
             raise TouchedWeights(f"{entry} changed after the engine started")
 
 
-def _checkpoint_files(path: Path) -> list[Path]:
+def _way_to(path: Path) -> Iterator[Path]:
+    """Each folder, link and file that opening `path` meets."""
+    for step in *reversed(path.parents), path:
+        yield (entry := step.parent.resolve() / step.name)
+        if entry.is_symlink():
+            yield from _way_to(entry.parent / entry.readlink())
+
+
+def _checkpoint_files(path: Path, patterns: Collection[str]) -> list[Path]:
     if path.is_file():
         return [path]
-    suffixes = _WEIGHT_SUFFIXES | _OTHER_SUFFIXES
-    files = {file for file in path.iterdir() if file.suffix in suffixes and file.is_file()}
-    files -= {path / name for name in _STATELESS_FILES}
+    files = {
+        file
+        for pattern in ("*", *patterns)
+        for file in path.glob(pattern)
+        if file.is_file() and not any(fnmatch.fnmatchcase(file.name, name) for name in _STATELESS_FILES)
+    }
     for index in path.glob("*.index.json"):
         shards = json.loads(index.read_bytes()).get("weight_map", {}).values()
         files.update(path / shard for shard in set(shards) if (path / shard).is_file())
@@ -109,7 +133,7 @@ def _digest_file(path: Path) -> str:
     return digest.hexdigest()
 
 
-def _hub_commit(repo: str, revision: str | None, download_dir: str | None) -> str:
+def _hub_commit(repo: str, revision: str | None, download_dir: str | None, started: float) -> str:
     """The commit that the engine downloaded, from the local Hub cache."""
     from huggingface_hub import try_to_load_from_cache
 
@@ -120,5 +144,9 @@ def _hub_commit(repo: str, revision: str | None, download_dir: str | None) -> st
     for cache_dir in (download_dir, None):
         config = try_to_load_from_cache(repo, "config.json", cache_dir, revision)
         if isinstance(config, str):
-            return f"{repo}@{Path(config).parent.name}"
+            snapshot = Path(config).parent
+            branch = snapshot.parents[1] / "refs" / (revision or "main")
+            if len(list(snapshot.parent.iterdir())) > 1 and branch.stat().st_ctime > started:
+                raise TouchedWeights(f"{branch} moved after the engine started")
+            return f"{repo}@{snapshot.name}"
     raise UnknownWeights("it is neither a local path nor in the Hugging Face cache")

@@ -19,14 +19,14 @@ from typing import Any, NamedTuple
 from .. import Completion, Origin, Result, Status
 from ..adapter.costs import Sizes
 from ..adapter.counters import SERIES, counters
-from ..adapter.errors import never_raises
+from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.releases import Release
 from ..adapter.settings import Settings
 from ..adapter.store import Hit, Store, sizes_of, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
-from .salts import PrefetchSalts
+from .salts import PrefetchSalts, is_marked
 
 __all__ = ["Connector"]
 
@@ -47,10 +47,13 @@ class _Pending(NamedTuple):
 class Connector:
     """Takes the options of every adapter.
 
-    LMCache's keys hold the model's name, rank, group, chunk hash and salt. `model_id` must name the rest.
+    LMCache's keys hold the model's name, rank, group, chunk hash and salt. kvkeep's connector puts the rest into
+    those. Any other key is a miss and is not saved, unless `any_connector` is set. Then `model_id` must name the rest.
     """
 
-    def __init__(self, masters: str | Sequence[str] = (), **options: Any) -> None:
+    def __init__(self, masters: str | Sequence[str] = (), *, any_connector: bool = False, **options: Any) -> None:
+        if not isinstance(any_connector, bool):
+            raise Unsupported(f'"any_connector" must be true or false, not {any_connector!r}')
         settings = Settings.parse({"masters": masters, **options})
         if not settings.model_id:
             raise Unsupported(
@@ -64,6 +67,8 @@ class Connector:
         engine = f"LMCache {release.version}" if release else "no LMCache"
         self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id)
         self._settings = settings
+        self._takes_any_key = any_connector
+        self._has_warned = False
         self._store = Store(settings)
         try:
             if is_admitted:
@@ -87,13 +92,15 @@ class Connector:
         return self._queue.fileno()
 
     def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
+        if not self._takes(keys):
+            return self._decline(keys)
         hits = [
             Hit(self._keyspace.key(key), buffer.nbytes, self._origins.pop(key, Origin.NODE))
             for key, buffer in zip(keys, buffers, strict=False)
         ]
         queued: Sizes = sum(list(self._loading.values()), Counter())
         if (timeout := self._store.load_timeout(hits, self._hints.tokens(keys), queued)) is None:
-            return self._submit(keys, None, lambda *_: (True, [False] * len(keys)))
+            return self._decline(keys)
         timing = ExitStack()
         arrived = timing.enter_context(self._store.load_clock.timing())
         self._loading[timing] = sizes_of(hits)
@@ -122,9 +129,11 @@ class Connector:
         def submit(ours: list[bytes]) -> int:
             return self._queue.submit_put(ours, buffers, copies=self._settings.copies, ttl=self._settings.ttl)
 
-        return self._submit(keys, submit if self._store.takes_saves else None, judge)
+        return self._submit(keys, submit if self._takes(keys) and self._store.takes_saves else None, judge)
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
+        if not self._takes(keys):
+            return self._decline(keys)
         began, wait = time.monotonic(), self._store.costs.lookup_wait(self._hints.tokens(keys))
 
         def judge(results: list[Result], origins: _Origins) -> tuple[bool, list[bool]]:
@@ -171,6 +180,20 @@ class Connector:
         self._queue.close()
         self._borrowed.close()
         self._store.close()
+
+    def _takes(self, keys: Sequence[str]) -> bool:
+        is_taken = self._takes_any_key or all(map(is_marked, keys))
+        if not is_taken and not self._has_warned:
+            self._has_warned = True
+            log.error(
+                "kvkeep: NOT CACHING for an engine that lacks kvkeep's connector, as LMCache's keys would give one "
+                "LoRA adapter, or set of weights, another's state. Connect vLLM through kvkeep.lmcache.vllm. "
+                'For LMCache\'s own checks, set "any_connector": true'
+            )
+        return is_taken
+
+    def _decline(self, keys: Sequence[str]) -> int:
+        return self._submit(keys, None, lambda *_: (True, [False] * len(keys)))
 
     def _submit(
         self,

@@ -1,41 +1,44 @@
 """LMCache's connector for vLLM, with all that its keys leave out put into each request's salt.
 
-LMCache knows state by the model's name, the tokens and the salt, in its own memory as well as in kvkeep. A request
-whose state can't be named gets a salt that no other server has.
+LMCache knows state by the model's name, the tokens and the salt, in its own memory as well as in kvkeep. What may be
+loaded and saved is decided as in kvkeep's own connector, by `Tracker` and `Inspector`.
 """
 
 from __future__ import annotations
 
 import secrets
-from collections.abc import Callable, Hashable
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 from ..adapter.costs import Ratio
 from ..adapter.errors import log, never_raises
-from ..adapter.identity import Unsupported
+from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
-from ..vllm.barrier import Barrier, before_cache_loss
-from ..vllm.identity import model_keyspace, require_causal, shard_keyspace
-from ..vllm.lora import ServerAdapters
-from ..vllm.names import describe_medium
+from ..vllm.calls import OWN_PREFIX
+from ..vllm.engine import has_draft, layer_specs, wants_every_token
+from ..vllm.identity import require_causal
+from ..vllm.inspector import Inspector
+from ..vllm.messages import Report
+from ..vllm.parking import release_parked
 from ..vllm.prefill_clock import PrefillClock
-from ..vllm.provenance import Labels
-from ..vllm.weights import HARMLESS_CALLS, digest_modules, identify_weights
+from ..vllm.tracked import Tracked
+from ..vllm.tracker import Tracker
+from .messages import Step, WorkerReport
 from .prefill import PREFILL_HINT
-from .salts import KEYSPACE_HINT, salt_for
+from .salts import KEYSPACE_HINT, marked_name, salt_for
 
-#: The name under which vLLM's worker has `_finish_copies`.
-_FINISH_METHOD = "kvkeep_finish_lmcache_copies"
-#: Tells a worker that the request's salt is this server's alone.
-_PRIVATE_HINT = "kvkeep.is_private"
-_HARMLESS_CALLS = {
-    *HARMLESS_CALLS,
-    *("add_lora", "remove_lora", "pin_lora", "get_supported_tasks", "get_kv_connector_handshake_metadata"),
-}
+#: The names under which vLLM's worker has `_finish_copies`, and tells the model's name in LMCache.
+_FINISH_METHOD = f"{OWN_PREFIX}finish_lmcache_copies"
+_NAME_METHOD = f"{OWN_PREFIX}lmcache_model_name"
+_LAZY_OFFLOAD = "lmcache.mp.lazy_offload"
+_HEALTH_POLL_S = 0.5
 
 
 def require_one_server(options: dict[str, Any]) -> None:
@@ -45,121 +48,220 @@ def require_one_server(options: dict[str, Any]) -> None:
         raise Unsupported("with several lmcache.mp.server_urls, LMCache gives different ranks' state the same keys")
 
 
-def _describe_worker(worker: Any) -> tuple[str, str]:
-    """LMCache's keys number the workers, but don't say which layers and heads each holds, or in what layout."""
-    return worker.kvkeep_shard.digest.hex(), digest_modules(worker)
+@dataclass
+class _Naming:
+    """The attribute `kvkeep` of LMCache's tracker of a request."""
 
-
-def _is_private(request: Any) -> bool:
-    return bool((request.request_configs or {}).get(_PRIVATE_HINT))
+    #: The record from which the salt was made. None for a request that has none.
+    tracked: Tracked | None
+    #: The caller's own limit on the tokens that are stored.
+    most_tokens: int | None
+    may_load: bool = False
+    may_save: bool = False
 
 
 class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
+        options = vllm_config.kv_transfer_config.kv_connector_extra_config
         require_causal(vllm_config, kv_cache_config)
-        require_one_server(vllm_config.kv_transfer_config.kv_connector_extra_config)
+        require_one_server(options)
+        if options.pop(_LAZY_OFFLOAD, False):
+            log.warning(
+                "kvkeep: %s is off, as a block may hold other weights' state by the time it is stored", _LAZY_OFFLOAD
+            )
         super().__init__(vllm_config, role, kv_cache_config)
+        model_id = options.get("kvkeep.model_id")
+        #: See `Step.never_ran`.
+        self._never_ran: set[str] = set()
         if role != KVConnectorRole.SCHEDULER:
-            self._has_lost_cache = False
+            self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)
             return
-        model_id = vllm_config.kv_transfer_config.kv_connector_extra_config.get("kvkeep.model_id")
-        executor = find_caller("EngineCore").model_executor
-        server = model_keyspace(vllm_config, identify_weights(vllm_config, model_id, executor))
-        self._keyspace = server.narrow(workers=executor.collective_rpc(_describe_worker))
-        self._private = self._keyspace.private()
-        #: vLLM's own caches know an adapter or an image by a label, and go on serving its first meaning.
-        self._labels = Labels()
+        self.scheduler_adapter.model_name = find_caller("EngineCore").model_executor.collective_rpc(_NAME_METHOD)[0]
+        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, on_forget=lambda tracked: None)
+        self._has_siblings = find_caller("MultiConnector") is not None
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
-        self._barrier = Barrier(executor, _FINISH_METHOD)
-        intercept(executor, "collective_rpc", self._call_workers)
 
-    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        config, parallel = self._vllm_config, self._vllm_config.parallel_config
-        shard = shard_keyspace(config, self._kv_cache_config, kv_caches, parallel.rank % parallel.world_size)
-        # The scheduler's connector, which is made later, can call a worker but not its connector.
-        worker = find_caller("WorkerBase")
-        worker.kvkeep_shard = shard
-        setattr(worker, _FINISH_METHOD, self._finish_copies)
-        before_cache_loss(worker, self._prepare_for_cache_loss)
-        super().register_kv_caches(kv_caches)
+    # Scheduler side.
+
+    def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._tracker.bind(kv_cache_manager, self.scheduler_adapter.lmcache_tokens_per_chunk)
+        self._engines_scheduler = find_caller("SchedulerInterface")
+        intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
+
+    def on_new_request(self, request: Any) -> None:
+        self._tracker.arrive()
+        never_raises(None)(self._tracker.track)(request)
+        if self._get_or_create_request_tracker(request).kvkeep.may_load:
+            super().on_new_request(request)
+
+    def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
+        never_raises(None)(self._tracker.ask)(request, num_computed_tokens)
+        naming = self._get_or_create_request_tracker(request).kvkeep
+        if not self._tracker.weights.settled:
+            return None, False
+        if not naming.may_load:
+            return 0, False
+        tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        return tokens, is_async
+
+    def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self._tracker.admit(request, num_external_tokens)
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
-        self._clock.step(scheduler_output.num_scheduled_tokens)
+        scheduled, barrier = scheduler_output.num_scheduled_tokens, self._tracker.barrier
+        self._clock.step(scheduled)
+        self._tracker.note_step(scheduled)
+        for request_id, tokens in scheduled.items():
+            self._limit_stores(self.request_trackers[request_id], tokens)
         plan = super().build_connector_meta(scheduler_output)
-        # LMCache ends its copies from a preempted request's blocks only after vLLM 0.32 may have zeroed them.
-        if plan.need_flush_before_forward and self._kv_cache_config.needs_kv_cache_zeroing:
-            self._barrier.wait()
-        self._barrier.next_step(starts_transfers=True)
+        stores = [self._tracker.requests[item.request_id] for item in plan.requests if item.direction == "STORE"]
+        adapters = {tracked.request.request_id: tracked.assumed_adapter for tracked in stores}
+        never_ran, self._never_ran = self._never_ran, set()
+        plan.kvkeep = Step(self._tracker.start_inspection(scheduled), adapters, never_ran)
+        if barrier is not None:
+            # LMCache ends its copies from a preempted request's blocks only after vLLM 0.32 may have zeroed them.
+            if plan.need_flush_before_forward and self._kv_cache_config.needs_kv_cache_zeroing:
+                barrier.wait()
+            barrier.next_step(starts_transfers=True)
         return plan
 
-    def wait_for_save(self) -> None:
-        for request in self._get_connector_metadata().requests:
-            if self._has_lost_cache and request.direction == "STORE" and not _is_private(request):
-                request.cache_salt = secrets.token_hex(16)
-        super().wait_for_save()
+    def update_connector_output(self, connector_output: Any) -> None:
+        super().update_connector_output(connector_output)
+        if report := connector_output.kv_connector_worker_meta:
+            self._tracker.update(report.kvkeep)
 
-    def request_finished(self, request: Any, block_ids: Any) -> Any:
+    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
         self._clock.stop(request)
-        return super().request_finished(request, block_ids)
+        self._tracker.finish(request)
+        tracker = self.request_trackers.get(request.request_id)
+        awaits_stores, parameters = super().request_finished(request, block_ids)
+        # If it was parked, vLLM frees it when its load ends, and would die of a second report.
+        if awaits_stores and not (tracker and tracker.num_scheduled_tokens):
+            self._never_ran.add(request.request_id)
+            return False, parameters
+        return awaits_stores, parameters
 
-    def _finish_copies(self, last_step: int | None = None) -> None:
-        """Returns once LMCache has copied what earlier steps gave it out of the KV cache."""
-        self.worker_adapter.handle_preemptions(need_flush_before_forward=True)
-
-    def _prepare_for_cache_loss(self) -> None:
-        """A program may have called the worker itself. Then vLLM goes on computing on top of the emptied blocks."""
-        self._finish_copies()
-        self._has_lost_cache = True
+    def has_pending_push_work(self) -> bool:
+        return self.role == KVConnectorRole.SCHEDULER and self._tracker.weights.needs_step
 
     def _get_or_create_request_tracker(self, request: Any) -> Any:
-        known = self.request_trackers.get(request.request_id)
+        """LMCache starts afresh whenever the request has a new record."""
+        tracked = self._tracker.requests.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
-        if tracker is not known:
-            tracker.cache_salt = self._salt(request) or secrets.token_hex(16)
+        had_lookup = False
+        if hasattr(tracker, "kvkeep"):
+            if tracker.kvkeep.tracked is tracked:
+                return tracker
+            had_lookup = self._drop_lookup(tracker)
+            self._cleanup_request_tracker(request.request_id)
+            tracker = super()._get_or_create_request_tracker(request)
+        naming = tracker.kvkeep = _Naming(tracked, tracker.max_offload_tokens)
+        salt = tracked and self._salt(tracked)
+        tracker.cache_salt = salt or secrets.token_hex(16)
+        if tracked and salt:
+            # LMCache's server knows a lookup by its request, so it could answer a second one with the first's result.
+            naming.may_load, naming.may_save = not had_lookup and not wants_every_token(request), True
             # Also when the rate is None, since callers too can put entries here.
-            hints = {
-                PREFILL_HINT: self._tokens_per_second.get(),
-                KEYSPACE_HINT: self._keyspace.digest.hex(),
-                _PRIVATE_HINT: self._keyspace is self._private,
-            }
+            hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: tracked.keyspace.digest.hex()}
             tracker.request_configs = (tracker.request_configs or {}) | hints
         return tracker
 
+    def _drop_lookup(self, tracker: Any) -> bool:
+        """Returns whether the request had one that it has not used."""
+        adapter, request_id = self.scheduler_adapter, tracker.request_id
+        if request_id not in adapter._lookups:
+            return False
+        if tokens := adapter.check_lookup_result(request_id):
+            adapter.free_lookup_locks(
+                tracker.packed_token_ids(), 0, tokens, request_id, tracker.cache_salt, tracker.request_configs
+            )
+        adapter.cleanup_lookup_result(request_id)
+        return True
+
     @never_raises(None)
-    def _salt(self, request: Any) -> str | None:
-        media = [describe_medium(self._vllm_config, item) for item in request.mm_features]
-        meanings: dict[Hashable, str | None] = {medium.identifier: medium.digest for medium in media}
-        adapter = self._note_adapter(request.lora_request, meanings) if request.lora_request else None
-        for medium in media:
-            self._labels.use(medium.identifier, medium.digest)
-        if None in meanings.values():
+    def _salt(self, tracked: Tracked) -> str | None:
+        request, media = tracked.request, tracked.names.media
+        if not tracked.is_named or any(medium.digest is None for medium in media):
             return None
         embeddings = request.prompt_embeds
-        keyspace = self._private if any(map(self._labels.is_ambiguous, meanings)) else self._keyspace
         return salt_for(
-            keyspace,
+            tracked.keyspace,
             request.cache_salt,
-            adapter=adapter,
+            adapter=tracked.adapter,
             media=[(medium.start, medium.end, medium.digest) for medium in media],
             embeddings=embeddings is not None and (digest_tensors([("", embeddings)]), request.prompt_is_token_ids),
         )
 
-    def _note_adapter(self, lora: Any, meanings: dict[Hashable, str | None]) -> str | None:
-        digest = ServerAdapters().expected_digest(lora)
-        for label in lora.lora_int_id, (lora.lora_name, lora.lora_path):
-            self._labels.use(label, digest)
-            meanings[label] = digest
-        return digest
+    def _limit_stores(self, tracker: Any, scheduled_tokens: int) -> None:
+        """LMCache counts all of a hit as computed, even if vLLM has thrown it away or its load has failed."""
+        naming: _Naming = tracker.kvkeep
+        # A store can't be put off: LMCache doesn't notice when a sliding window's blocks are freed.
+        naming.may_save &= naming.tracked is not None and self._tracker.may_save(naming.tracked)
+        computed = naming.tracked.request.num_computed_tokens + scheduled_tokens if naming.tracked else 0
+        most_tokens = computed if naming.most_tokens is None else min(computed, naming.most_tokens)
+        tracker.max_offload_tokens = most_tokens if naming.may_save else 0
 
-    def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
-        if method == "add_lora":
-            # The workers read its files now, which may have changed by its first request.
-            given = dict(zip(("timeout", "args"), args, strict=False)) | kwargs
-            self._note_adapter(given["args"][0], {})
-        elif method not in _HARMLESS_CALLS:
-            log.warning("kvkeep: %s may change the weights, so this server shares nothing until it restarts", method)
-            self._keyspace = self._private = self._keyspace.private()
-            for tracker in self.request_trackers.values():
-                tracker.max_offload_tokens = 0
-        return call(method, *args, **kwargs)
+    def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
+        scheduler = self._engines_scheduler
+        # Beside another connector, a request that has ended may be keeping its blocks for that one.
+        release_parked(scheduler, self._tracker, () if self._has_siblings else scheduler.requests)
+        return self._tracker.reset_prefix_cache(reset)
+
+    # Worker side.
+
+    def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
+        config, cache = self._vllm_config, self._kv_cache_config
+        layout = Keyspace().narrow(
+            groups=[layer_specs(group) for group in cache.kv_cache_groups],
+            layout=(cache.kv_cache_layout, str(config.attention_config.backend)),
+            parts=(config.parallel_config.tensor_parallel_size, config.parallel_config.pipeline_parallel_size),
+            draft=has_draft(config) and config.speculative_config.draft_model_config.model,
+        )
+        # Stages hold different layers, and all need one name.
+        name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
+        setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)
+        return super().create_lmcache_mp_worker_adapter(model_name=name, **options)
+
+    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        self._inspector.register(self._kv_cache_config, kv_caches)
+        super().register_kv_caches(kv_caches)
+
+    def bind_connector_metadata(self, connector_metadata: Any) -> None:
+        super().bind_connector_metadata(connector_metadata)
+        step: Step = connector_metadata.kvkeep
+        self._never_ran |= step.never_ran
+        if step.inspect:
+            self._inspector.inspect(block_bytes={})
+        step.inspect, step.never_ran = False, set()
+
+    def wait_for_save(self) -> None:
+        plan = self._get_connector_metadata()
+        plan.requests = [
+            item
+            for item in plan.requests
+            if item.direction != "STORE" or self._inspector.may_save(plan.kvkeep.adapters[item.request_id])
+        ]
+        super().wait_for_save()
+
+    def get_finished(self, finished_req_ids: set[str]) -> Any:
+        awaited = finished_req_ids - self._never_ran
+        self._never_ran -= finished_req_ids
+        return super().get_finished(awaited)
+
+    def build_connector_worker_meta(self) -> WorkerReport | None:
+        theirs, ours = super().build_connector_worker_meta(), self._inspector.take_report()
+        if theirs is None and ours == Report():
+            return None
+        return WorkerReport(**(vars(theirs) if theirs else {"completed_store_requests": {}}), kvkeep=ours)
+
+    def _finish_copies(self, last_step: int | None = None) -> None:
+        """Returns once LMCache has ended the copies that earlier steps began, or has been given up for dead."""
+        adapter = self.worker_adapter
+        adapter.handle_preemptions(need_flush_before_forward=True)
+        deadline = time.monotonic() + adapter._mq_timeout
+        for copy in *adapter.store_futures.values(), *(copy for copy, _ in adapter.retrieve_futures.values()):
+            while adapter.is_healthy and time.monotonic() < deadline and not copy.wait(_HEALTH_POLL_S):
+                pass

@@ -1,8 +1,9 @@
-"""Lets LMCache's prefetch find what our vLLM connector has saved.
+"""The salt and the model name that our vLLM connector gives LMCache, and how LMCache's prefetch finds them.
 
-That connector replaces each request's salt with a digest. A router asks LMCache's server for a prefetch by the caller's
-own salt, so the server has to make the same digest, from the engine's key space. The connector sends that with each
-lookup. The server also notes it in the cluster, for servers that have yet to see a lookup.
+That connector replaces each request's salt with a digest, and adds to the model's name. A router asks LMCache's server
+for a prefetch by the caller's own salt and the plain name, so the server has to make the same, from the engine's key
+space. The connector sends that with each lookup. The server also notes it in the cluster, for servers that have yet to
+see a lookup.
 """
 
 from __future__ import annotations
@@ -19,6 +20,18 @@ from ..adapter.store import Store
 
 #: The digest of the engine's key space, in hex.
 KEYSPACE_HINT = "lmcache.hint.kvkeep_key_space"
+#: In the model's name, and not in the salt, which an engine's callers choose.
+_MARK = "#kvkeep-"
+
+
+def marked_name(model: str, layout: Keyspace) -> str:
+    """An LMCache server keeps one layout for each name, so engines that lay their state out differently need two."""
+    return f"{model}{_MARK}{layout}"
+
+
+def is_marked(key: str) -> bool:
+    """Whether a key, `model@rank@group@chunk@salt`, came from our connector."""
+    return _MARK in key.partition("@")[0]
 
 
 def salt_for(
@@ -38,8 +51,9 @@ class PrefetchSalts:
     def __init__(self, store: Store, notes: Keyspace, is_hosted: bool) -> None:
         self._store = store
         self._notes = notes.narrow(note="the engine's key space")
-        #: By model. None for an engine that uses LMCache's own connector.
-        self._engines: dict[str, str | None] = {}
+        #: By the model's plain name: the key space and the marked name of the engine that last looked it up.
+        #: Empty for an engine that uses LMCache's own connector.
+        self._engines: dict[str, str] = {}
         self._thread = ThreadPoolExecutor(1, "kvkeep-notes")
         self._wrappers = ExitStack()
         if is_hosted:
@@ -55,10 +69,11 @@ class PrefetchSalts:
 
     def _note_lookup(self, should_load: Callable[[Any, Any], bool], policy: Any, lookup: Any) -> bool:
         hint = (lookup.request_configs or {}).get(KEYSPACE_HINT)
-        digest = hint if isinstance(hint, str) else None
-        if digest and digest != self._engines.get(lookup.model_name):
-            self._thread.submit(self._store.replace_note, self._notes.key(lookup.model_name), digest.encode())
-        self._engines[lookup.model_name] = digest
+        model, mark, _ = lookup.model_name.partition(_MARK)
+        engine = f"{hint} {lookup.model_name}" if mark else ""
+        if engine and engine != self._engines.get(model):
+            self._thread.submit(self._store.replace_note, self._notes.key(model), engine.encode())
+        self._engines[model] = engine
         return should_load(policy, lookup)
 
     def _prefetch(
@@ -72,13 +87,12 @@ class PrefetchSalts:
         *args: Any,
         **kwargs: Any,
     ) -> Any:
-        salt = self._engines_salt(model_name, cache_salt) or cache_salt
-        return submit(service, model_name, world_size, token_ids, salt, *args, **kwargs)
+        name, salt = self._as_the_engine_asks(model_name, cache_salt) or (model_name, cache_salt)
+        return submit(service, name, world_size, token_ids, salt, *args, **kwargs)
 
     @never_raises(None)
-    def _engines_salt(self, model_name: str, cache_salt: str) -> str | None:
-        if model_name in self._engines:
-            digest = self._engines[model_name]
-        else:
-            digest = self._store.read_note(self._notes.key(model_name)).decode()
-        return salt_for(Keyspace(bytes.fromhex(digest)), cache_salt) if digest else None
+    def _as_the_engine_asks(self, model: str, cache_salt: str) -> tuple[str, str] | None:
+        if (engine := self._engines.get(model)) is None:
+            engine = self._store.read_note(self._notes.key(model)).decode()
+        digest, _, name = engine.partition(" ")
+        return (name, salt_for(Keyspace(bytes.fromhex(digest)), cache_salt)) if engine else None

@@ -4,7 +4,7 @@ Within steps, a transfer's blocks are safe because it holds a reference to them.
 a worker's memory, such as sleeping or lending it to a weight update, is a call to that worker. So every call waits for
 the transfers first, unless it is known to leave the KV cache alone. A call that a new release adds is safe by default.
 
-A program that holds a worker can also call it directly. `before_cache_loss` covers the calls that unmap memory.
+A program can also call a worker or its allocator directly. `before_cache_loss` covers the calls that unmap memory.
 """
 
 from __future__ import annotations
@@ -12,17 +12,17 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
+from vllm.device_allocator.cumem import CuMemAllocator
+
 from ..adapter.identity import Keyspace
 from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
-from .weights import HARMLESS_CALLS
-
-_CALLS_THAT_LEAVE_BLOCKS_ALONE = {*HARMLESS_CALLS, "add_lora", "remove_lora", "pin_lora"}
+from .calls import OWN_PREFIX, leaves_cache_alone
 
 
 def finish_method(settings: Settings) -> str:
     """The name under which vLLM's worker has `Worker.finish`. It differs for each child of a `MultiConnector`."""
-    return f"kvkeep_finish_{Keyspace().narrow(masters=settings.masters, tenant=settings.tenant)}"
+    return f"{OWN_PREFIX}finish_{Keyspace().narrow(masters=settings.masters, tenant=settings.tenant)}"
 
 
 def before_cache_loss(worker: Any, prepare: Callable[[], None]) -> None:
@@ -34,6 +34,7 @@ def before_cache_loss(worker: Any, prepare: Callable[[], None]) -> None:
 
     for method in "sleep", "discard":
         intercept(worker, method, prepared)
+        intercept(CuMemAllocator, method, prepared)
 
 
 class Barrier:
@@ -62,6 +63,6 @@ class Barrier:
             self._has_transfers = False
 
     def _before_call(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
-        if not (isinstance(method, str) and method in _CALLS_THAT_LEAVE_BLOCKS_ALONE):
+        if not leaves_cache_alone(method):
             self.wait()
         return call(method, *args, **kwargs)

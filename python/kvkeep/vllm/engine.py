@@ -9,6 +9,8 @@ import vllm
 from ..adapter.releases import Release
 
 RELEASE = Release("vLLM", vllm.__version__, oldest="0.32", newest="0.36")
+#: The methods of speculative decoding that keep no KV cache of their own, and so change no key.
+_STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
 
 
 def layer_specs(group: Any) -> dict[str, Any]:
@@ -24,3 +26,15 @@ def wants_every_token(request: Any) -> bool:
     if hasattr(request, "skip_reading_external_kv"):
         return bool(request.skip_reading_external_kv)
     return bool(request.skip_reading_prefix_cache)
+
+
+def has_draft(config: Any) -> bool:
+    """Whether a draft model's layers share the KV cache."""
+    return config.speculative_config is not None and config.speculative_config.method not in _STATELESS_DRAFTERS
+
+
+def models_of(worker: Any) -> dict[str, Any]:
+    if worker is None:
+        return {}
+    models = {"model": worker.get_model(), "draft": worker.get_draft_model()}
+    return {name: model for name, model in models.items() if model is not None}

@@ -20,12 +20,12 @@ _CONFIGURATION = (
     fields_of(
         "ModelConfig",
         """model model_weights hf_config_path revision served_model_name hf_token hf_overrides trust_remote_code
-        *max_model_len tokenizer* skip_tokenizer_init allowed_*media_* renderer_num_workers enable_prompt_embeds seed
+        *max_model_len tokenizer* skip_tokenizer_init allowed_*media_* renderer_num_workers seed
         *generation_config max_logprobs logprobs_mode logits_processors return_sampling_mask use_fp64_gumbel
         masked_token_ids enable_sleep_mode sleep_* enable_cumem_allocator enable_nccl_comm_suspend _hf_revision
         _supports_multimodal_inputs_cache""",
     ),
-    # Media count by the tensors that the processor made of them.
+    # Media count by the tensors that the processor made of them. `identity` adds whether any are allowed.
     fields_of(
         "MultiModalConfig",
         """limit_per_prompt media_io_kwargs mm_processor_cache_* mm_shm_cache_* mm_tensor_ipc mm_ipc_gpu_memory_gb

@@ -11,14 +11,14 @@ import vllm
 import vllm.envs
 from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 
-from ..adapter.facts import BuiltModelFacts, Facts, scales_with_length
+from ..adapter.causal import scales_with_length, why_not_causal
+from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.weights import served_weights
-from .engine import layer_specs
+from .engine import has_draft, layer_specs
 from .harmless import HARMLESS
 
-#: The methods of speculative decoding that keep no KV cache of their own, and so change no key.
-_STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
+#: vLLM's variables, and those that single models read.
+_VARIABLES = ("VLLM_", "ZAYA_", "INKLING_", "MONO_")
 
 
 def require_supported(config: Any, cache: Any) -> None:
@@ -51,6 +51,18 @@ def require_causal(config: Any, cache: Any) -> None:
         raise Unsupported(f"vLLM can't reuse a plain prefix of {config.model_config.architecture}")
 
 
+def why_not_cached(config: Any) -> str | None:
+    """What may make a prefix's state depend on the prompt's length, although vLLM's own cache reuses it."""
+    model = config.model_config
+    # vLLM's own layers work these out once, for the longest sequence. Those of transformers do so for each batch.
+    fixed: tuple[str, ...] = ("dynamic", "longrope", "su")
+    if model.using_transformers_backend():
+        from vllm.model_executor.models.transformers import utils
+
+        fixed = ("longrope",) if hasattr(utils, "maybe_disable_dynamic_rope_update") else ()
+    return why_not_causal(model.hf_config, model.max_model_len, fixed)
+
+
 def _has_reusable_prefixes(config: Any) -> bool:
     model = config.model_config
     if model.is_diffusion or "PrefixLM" in str(config.scheduler_config.scheduler_cls):
@@ -67,44 +79,22 @@ def _has_reusable_prefixes(config: Any) -> bool:
     return bool(model.is_prefix_caching_supported and trial.cache_config.enable_prefix_caching)
 
 
-def checkpoint(
-    config: Any, model: Any, model_id: str | None, started: float | None = None
-) -> tuple[str | None, str | None]:
-    """Identifies the files of `model`, which the workers began to read at Unix time `started`."""
-    return served_weights(
-        model.model_weights or model.model,
-        revision=model.revision,
-        download_dir=config.load_config.download_dir,
-        load_format=config.load_config.load_format,
-        # vLLM names an instance by the nanosecond at which it was configured.
-        started=started or int(config.instance_id) / 1e9,
-        model_id=model_id,
-    )
-
-
-def checkpoints(config: Any, model_id: str | None) -> list[object]:
-    """The model's `checkpoint`, and its draft's."""
-    models = [config.model_config]
-    # MTP layers are part of the model's own checkpoint.
-    if _has_draft(config) and config.speculative_config.draft_model_config.model != config.model_config.model:
-        models.append(config.speculative_config.draft_model_config)
-    return [checkpoint(config, model, model_id) for model in models]
-
-
-def model_keyspace(config: Any, weights: object) -> Keyspace:
+def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:
     """What all the workers have in common."""
-    facts = Facts(HARMLESS, engine=["vllm"])
-    fields = vars(config) if _has_draft(config) else vars(config) | {"speculative_config": None}
+    facts = Facts(HARMLESS, engine=["vllm"], named=bool(model_id))
+    fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
     facts.add_fields("config", type(config), fields)
     facts.add("lookahead", config.num_prefill_lookahead_tokens)
     facts.add("weights", weights)
+    # With media allowed, a model is given every prompt as embeddings, and some compute other state from those.
+    facts.add("takes media", config.model_config.supports_multimodal_inputs)
     _add_process(facts, config)
     return Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
 
 
-def describe_models(config: Any, models: dict[str, torch.nn.Module]) -> BuiltModelFacts:
+def describe_models(config: Any, models: dict[str, torch.nn.Module], model_id: str | None) -> BuiltModelFacts:
     """What one worker has built. Under Ray, it also has an environment and plug-ins of its own."""
-    facts = BuiltModelFacts(HARMLESS, engine=["vllm"])
+    facts = BuiltModelFacts(HARMLESS, engine=["vllm"], named=bool(model_id))
     for name, model in models.items():
         facts.add_model(name, model)
     _add_process(facts, config)
@@ -112,15 +102,10 @@ def describe_models(config: Any, models: dict[str, torch.nn.Module]) -> BuiltMod
 
 
 def _add_process(facts: Facts, config: Any) -> None:
-    facts.add_environment(["VLLM_"], declared=vllm.envs.environment_variables)
+    facts.add_environment(_VARIABLES, declared=vllm.envs.environment_variables)
     facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins")
-    models = [config.model_config, *([config.speculative_config.draft_model_config] if _has_draft(config) else [])]
+    models = [config.model_config, *([config.speculative_config.draft_model_config] if has_draft(config) else [])]
     facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
-
-
-def _has_draft(config: Any) -> bool:
-    """Whether a draft model's layers share the KV cache."""
-    return config.speculative_config is not None and config.speculative_config.method not in _STATELESS_DRAFTERS
 
 
 def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> Keyspace:
@@ -129,7 +114,8 @@ def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], ra
     device = next(iter(tensors.values())).device
     parallel = config.parallel_config
     # A model may change its configuration as it is built, as Llama 4 does for long contexts.
-    built = Facts(HARMLESS, engine=["vllm"])
+    # Whether its class needs a `model_id` is for `model_keyspace` to say.
+    built = Facts(HARMLESS, engine=["vllm"], named=True)
     built.add("config", config.model_config.hf_config)
     return Keyspace().narrow(
         # Under MLA, or with fewer KV heads than ranks, neighbouring ranks hold the same bytes.

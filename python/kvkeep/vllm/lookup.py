@@ -73,6 +73,7 @@ class Lookups:
         self._partial = [group for group in groups if not group.is_full]
         self._threads = ThreadPoolExecutor(_THREADS, "kvkeep-search")
         self._prefetch_threads = ThreadPoolExecutor(_PREFETCH_THREADS, "kvkeep-prefetch")
+        self._overdue_marker: Future[bytes | None] | None = None
 
     def start(self, lookup: Lookup, *, awaits_peers: bool, is_prefill: bool) -> None:
         def run() -> bytes | None:
@@ -87,7 +88,10 @@ class Lookups:
 
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
-        wait([lookup.marker], self._store.costs.lookup_wait(0))
+        # The whole engine waits here, so it does not while the cluster is known to be slow.
+        if self._overdue_marker is None or self._overdue_marker.done():
+            wait([lookup.marker], self._store.costs.lookup_wait(0))
+            self._overdue_marker = lookup.marker
 
     def remove_marker(self, lookup: Lookup) -> None:
         def remove(marker: Future[bytes | None]) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import torch
 from vllm.lora.utils import get_adapter_absolute_path
 
 from ..adapter.errors import log
@@ -42,6 +43,7 @@ class WorkerAdapters:
         folder = Path(get_adapter_absolute_path(lora.lora_path))
         before = _digest(folder, lora)
         adapter = load(lora)
+        _copy_out_of_files(adapter)
         digest = self._digests[lora.lora_int_id] = before if before == _digest(folder, lora) else None
         if digest is None:
             log.warning("kvkeep: not caching LoRA adapter %r, whose files are missing or changing", lora.lora_name)
@@ -55,18 +57,26 @@ class ServerAdapters:
     def update(self, held: dict[int, dict[int, str | None]]) -> None:
         self._held |= held
 
-    def is_held(self, lora: Any) -> bool:
-        return any(lora.lora_int_id in held for held in self._held.values())
-
-    def held_digest(self, lora: Any) -> str | None:
-        digests = {held.get(lora.lora_int_id) for held in self._held.values()}
-        return digests.pop() if len(digests) == 1 else None
+    def held_digests(self) -> dict[int, str | None]:
+        return {number: self._held_digest(number) for held in self._held.values() for number in held}
 
     def expected_digest(self, lora: Any) -> str | None:
         """That of the adapter with which a new request will run, or None if it must stay out of the cache."""
-        if self.is_held(lora) and not lora.load_inplace:
-            return self.held_digest(lora)
+        if any(lora.lora_int_id in held for held in self._held.values()) and not lora.load_inplace:
+            return self._held_digest(lora.lora_int_id)
         return _digest(Path(lora.lora_path).expanduser(), lora)
+
+    def _held_digest(self, number: int) -> str | None:
+        digests = {held.get(number) for held in self._held.values()}
+        return digests.pop() if len(digests) == 1 else None
+
+
+def _copy_out_of_files(adapter: Any) -> None:
+    """Unless vLLM has pinned or converted them, the tensors map the file, and would change if it were overwritten."""
+    for weights in *adapter.loras.values(), *adapter.modules_to_save.values():
+        for name, value in vars(weights).items():
+            if isinstance(value, torch.Tensor) and not value.is_pinned():
+                setattr(weights, name, value.clone())
 
 
 def _digest(folder: Path, lora: Any) -> str | None:

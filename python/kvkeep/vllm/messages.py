@@ -11,6 +11,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadat
 
 from ..adapter.identity import Keyspace
 from ..adapter.load_clock import Measurement
+from .checkpoints import Checkpoints
+
+#: The id of a LoRA adapter, and the digest that a save's names assume. A worker that holds another saves nothing.
+Adapter = tuple[int, str | None]
 
 
 @dataclass
@@ -36,8 +40,7 @@ class Load:
 class Save:
     keyspace: Keyspace
     transfers: list[Transfer]
-    #: The id of the LoRA adapter, and the digest that the names assume. A worker that holds another saves nothing.
-    adapter: tuple[int, str | None] | None = None
+    adapter: Adapter | None = None
 
 
 @dataclass
@@ -53,6 +56,18 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
 
 
 @dataclass(frozen=True)
+class Weights:
+    #: For the parameters, and for the other tensors: None while they are as at the start, or else a digest.
+    changed: tuple[str | None, str | None]
+    #: Names the weights that kernels keep out of sight, once they have been replaced: by their files, or by a secret.
+    hidden: Checkpoints | str | None
+    #: The digest of the models' classes, hooks and settings, and of the worker's environment.
+    modules: str | None
+    #: Nothing can be cached: another process can write to the tensors, or they could not be read.
+    is_unstable: bool
+
+
+@dataclass(frozen=True)
 class Inspection:
     """What one worker holds."""
 
@@ -61,12 +76,7 @@ class Inspection:
     shard: Keyspace
     #: The size of one block of each group for which this worker has layers.
     block_bytes: dict[int, int]
-    #: None while the tensors are as at the start, or else their digest.
-    changed_weights: str | None
-    #: How many times the weights that a kernel keeps out of sight have been replaced.
-    hidden_reloads: int
-    #: The digest of the models' classes, hooks and settings, and of the worker's environment.
-    modules: str | None
+    weights: Weights
 
 
 @dataclass
@@ -77,7 +87,7 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     #: By rank, if they have changed: the digest of each LoRA adapter in memory, or None where it is unknown.
     adapters: dict[int, dict[int, str | None]] = field(default_factory=dict)
     loads: list[Measurement] = field(default_factory=list)
-    #: With an inspection: the KV cache has lost its contents since the last one, as in a sleep.
+    #: The KV cache has lost its contents since the last inspection, as in a sleep.
     has_lost_cache: bool = False
 
     def aggregate(self, other: Report) -> Report:

@@ -8,13 +8,12 @@ cache is cleared. State that another connector loaded is of unknown origin too, 
 
 from __future__ import annotations
 
-import math
-from collections import OrderedDict
-from collections.abc import Hashable, Iterable
+from collections import OrderedDict, defaultdict
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Any
 
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace
-from .groups import Group
 from .tracked import Tracked
 
 #: More than vLLM's caches hold. They too forget the least recently used first.
@@ -25,9 +24,6 @@ _AMBIGUOUS = object()
 class Labels:
     def __init__(self) -> None:
         self._meanings: OrderedDict[Hashable, object] = OrderedDict()
-
-    def __bool__(self) -> bool:
-        return bool(self._meanings)
 
     def use(self, label: Hashable, meaning: object) -> None:
         """The cache may now hold state that was computed with this meaning."""
@@ -52,35 +48,81 @@ class Labels:
 
 class Provenance:
     def __init__(self) -> None:
+        #: Whether a request has run since the prefix cache was cleared.
+        self._is_used = False
         self._prefix_cache = Labels()
+        #: By id, the labels of the adapters that those requests had.
+        self._adapter_labels: defaultdict[int, set[Hashable]] = defaultdict(set)
         self._media = Labels()
         self._has_warned = False
 
-    def admit(self, tracked: Tracked, hash_tokens: int, groups: list[Group]) -> None:
-        """Call it in the step in which vLLM has given the request its first blocks."""
-        request = tracked.request
-        self.runs_with(tracked, tracked.keyspace, tracked.adapter)
+    def bind(self, hash_tokens: int, block_tokens: int) -> None:
+        """vLLM hashes `hash_tokens` at a time, and every `block_tokens` end a block in each group."""
+        self._hash_tokens = hash_tokens
+        self._block_tokens = block_tokens
+
+    def admit(self, tracked: Tracked, keyspace: Keyspace | None) -> None:
+        """Call it in the step in which vLLM has given the request its first blocks.
+
+        vLLM runs a request that wants every token without waiting for the workers' inspection. Then `keyspace` is None,
+        and the labels get their meanings when that inspection is back.
+        """
+        request, hash_tokens, label = tracked.request, self._hash_tokens, _adapter_label(tracked.request)
+        self._is_used = True
+        if request.lora_request:
+            self._adapter_labels[request.lora_request.lora_int_id].add(label)
+        if keyspace is None:
+            tracked.may_save = False
+            self._spoil_media(request)
+        else:
+            self._prefix_cache.use("model", keyspace)
+            self._prefix_cache.use(label, tracked.adapter)
+            self._runs_with(tracked, keyspace, tracked.adapter)
         own_tokens = tracked.local_tokens + tracked.loaded_tokens
         # Where vLLM hashes less than a block at a time, its own hit can run on into a block that it does not mention.
-        unmentioned = math.lcm(*(group.block_tokens for group in groups)) - hash_tokens
         rest = request.num_computed_tokens - own_tokens
-        if rest > unmentioned or rest % hash_tokens:
-            tracked.may_save, tracked.foreign_block = False, own_tokens // hash_tokens
-            self.note_foreign_block(tracked)
+        if rest > self._block_tokens - hash_tokens or rest % hash_tokens:
+            self._disown(tracked, own_tokens)
         elif local_tokens := tracked.local_tokens + rest:
-            if any(map(self._prefix_cache.is_ambiguous, ("model", _adapter_label(tracked)))):
+            if any(map(self._prefix_cache.is_ambiguous, ("model", label))):
                 tracked.may_save = False
                 self._warn_of_stale_cache()
             if any(map(self._prefix_cache.is_ambiguous, request.block_hashes[: local_tokens // hash_tokens])):
                 tracked.may_save = False
 
-    def runs_with(self, tracked: Tracked, keyspace: Keyspace, adapter: str | None) -> None:
-        """The request is computing with these weights, which may not be those that it began with."""
-        tracked.may_save &= (keyspace, adapter) == (tracked.keyspace, tracked.adapter)
-        self._prefix_cache.use("model", keyspace)
-        self._prefix_cache.use(_adapter_label(tracked), adapter)
-        for medium in tracked.names.media:
-            self._media.use(medium.identifier, (medium.digest, keyspace, adapter if medium.is_adapted else None))
+    def admit_unknown(self, request: Any) -> None:
+        """For a request that has no record."""
+        self._is_used = True
+        self._prefix_cache.spoil("model")
+        self._spoil_media(request)
+
+    def computes(self, tracked: Tracked, tokens: int, are_media_bidirectional: bool) -> None:
+        """The request has `tokens` in this step."""
+        # A streaming session may have added some.
+        if tracked.request.resumable:
+            self._spoil_media(tracked.request)
+        end = tracked.request.num_computed_tokens + tokens
+        for medium in tracked.names.media if are_media_bidirectional else ():
+            # Its first tokens should attend to its last, which have no state yet.
+            if medium.start < end < medium.end:
+                self._disown(tracked, medium.start)
+        self.note_foreign_block(tracked)
+
+    def note_weights(self, keyspace: Keyspace, running: Iterable[Tracked]) -> None:
+        """What the workers hold. Requests that have ended may have run with it too."""
+        if self._is_used:
+            self._prefix_cache.use("model", keyspace)
+        for tracked in running:
+            self._runs_with(tracked, keyspace, tracked.adapter)
+
+    def note_adapters(self, digests: Mapping[int, str | None], running: Iterable[Tracked]) -> None:
+        """The same for the adapters, by id."""
+        for number, digest in digests.items():
+            for label in self._adapter_labels.get(number, ()):
+                self._prefix_cache.use(label, digest)
+        for tracked in running:
+            if (lora := tracked.request.lora_request) and lora.lora_int_id in digests:
+                self._runs_with(tracked, tracked.keyspace, digests[lora.lora_int_id])
 
     def note_foreign_block(self, tracked: Tracked) -> None:
         hashes = tracked.request.block_hashes
@@ -94,30 +136,48 @@ class Provenance:
         return tracked.may_save
 
     def cache_lost(self, requests: Iterable[Tracked]) -> None:
-        """Unless vLLM has emptied its cache since it was last used, it goes on serving blocks whose state is gone."""
-        if self._prefix_cache:
+        """Unless vLLM has emptied its cache since it was last used, it goes on serving blocks that may be emptied."""
+        if self._is_used:
             self._prefix_cache.spoil("model")
             for tracked in requests:
                 tracked.may_save &= not tracked.is_admitted
 
     def prefix_cache_cleared(self) -> None:
         self._prefix_cache.clear()
-        self._has_warned = False
+        self._adapter_labels.clear()
+        self._is_used = self._has_warned = False
 
     def encoder_cache_cleared(self) -> None:
-        if not self._prefix_cache:
+        if not self._is_used:
             self._media.clear()
+
+    def _runs_with(self, tracked: Tracked, keyspace: Keyspace, adapter: str | None) -> None:
+        """The request is computing with these weights, which may not be those that it began with."""
+        tracked.may_save &= (keyspace, adapter) == (tracked.keyspace, tracked.adapter)
+        for medium in tracked.names.media:
+            self._media.use(medium.identifier, (medium.digest, keyspace, adapter if medium.is_adapted else None))
+
+    def _disown(self, tracked: Tracked, token: int) -> None:
+        """From this token on, the request's state is not what its names say."""
+        tracked.may_save = False
+        if tracked.foreign_block is None:
+            tracked.foreign_block = token // self._hash_tokens
+        self.note_foreign_block(tracked)
+
+    def _spoil_media(self, request: Any) -> None:
+        for item in request.mm_features:
+            self._media.spoil(item.identifier)
 
     def _warn_of_stale_cache(self) -> None:
         if not self._has_warned:
             self._has_warned = True
             log.warning(
                 "kvkeep: vLLM's own prefix cache may hold the state of earlier weights or an earlier adapter, "
-                "or blocks that a sleep has emptied. "
+                "or blocks that a sleep or another call to the workers has changed. "
                 "Requests that hit it are not saved until it is reset"
             )
 
 
-def _adapter_label(tracked: Tracked) -> Hashable:
-    lora = tracked.request.lora_request
+def _adapter_label(request: Any) -> Hashable:
+    lora = request.lora_request
     return lora and (lora.lora_name, lora.lora_path)

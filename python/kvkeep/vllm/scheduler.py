@@ -19,25 +19,24 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 
 from ..adapter.costs import Sizes
 from ..adapter.counters import counters
-from ..adapter.errors import log, never_raises
+from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store, hits_of, sizes_of
-from .barrier import Barrier, finish_method
+from .barrier import finish_method
 from .engine import wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
 from .holds import Holds
 from .lookup import Found, Lookup, Lookups
-from .lora import ServerAdapters
 from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
+from .parking import release_parked
 from .prefill_clock import PrefillClock
-from .provenance import Provenance
 from .room import Room
 from .tracked import Tracked
-from .weights import ServerWeights
+from .tracker import Tracker
 
 #: The scheduler stops this long for a lookup, which nearly always ends by then. Asking again would cost a whole step.
 _LOOKUP_PAUSE_S = 0.003
@@ -52,26 +51,19 @@ class Scheduler:
         self._saves_on: bool = config.kv_transfer_config.is_kv_producer
         self._store = Store(settings, rank=None)
         self._store.reach()
-        engine = find_caller("EngineCore")
-        # A program that holds the engine itself can write to the weights between requests, with no call to see.
-        self._is_embedded = type(engine).__name__ == "EngineCore"
-        self._provenance = Provenance()
-        executor = engine and engine.model_executor
-        self._barrier = executor and Barrier(executor, finish_method(settings))
-        self._weights = ServerWeights(config, settings.model_id, executor, self._provenance.encoder_cache_cleared)
-        self._adapters = ServerAdapters()
+        self._tracker = Tracker(config, settings.model_id, finish_method(settings), self._forget)
+        self._weights, self._barrier = self._tracker.weights, self._tracker.barrier
         self._clock = PrefillClock(self._store.costs.computed)
-        self._tracked: dict[str, Tracked] = {}
-        self._admitted: list[Tracked] = []
         self._loading: dict[str, Sizes] = {}
         self._events: Events | None = None
-        self._is_asked = False
         self._plan = Plan()
 
     def bind(self, manager: Any) -> None:
         self._pool = manager.block_pool
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
+        self._tracker.bind(manager, self._chunk_tokens)
+        self._engines_scheduler = find_caller("SchedulerInterface")
         self._holds = Holds(self._pool, self._weights.worker_count)
         # One block stands for those that a group has dropped.
         self._room = Room(self._pool.num_gpu_blocks - 1, self._groups, self._config.num_speculative_tokens)
@@ -92,19 +84,17 @@ class Scheduler:
 
     @never_raises(None)
     def arrive(self, request: Any) -> None:
-        if self._is_embedded and not self._tracked:
-            self._weights.suspect()
+        self._tracker.arrive()
         if self._weights.settled:
-            self._track(request)
+            self._look_up(self._tracker.track(request))
 
     @never_raises(0)
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """None while the request should wait."""
+        tracked = self._tracker.ask(request, local_tokens)
         if not self._weights.settled:
-            self._is_asked = True
             return None
-        tracked = self._track(request)
-        tracked.local_tokens, tracked.is_admitted = local_tokens, False
+        self._look_up(tracked)
         self._room.leave(request.request_id)
         lookup = tracked.lookup
         # Beside NIXL, the prefill server has the whole prompt ready.
@@ -126,25 +116,20 @@ class Scheduler:
 
     def admit(self, request: Any, tables: tuple[list[int], ...], loaded_tokens: int) -> None:
         """vLLM has allocated the request's blocks, and waits for a load of `loaded_tokens`, if any."""
-        tracked = self._tracked.get(request.request_id)
-        if tracked is not None and not tracked.is_admitted:
-            tracked.is_admitted, tracked.loaded_tokens = True, loaded_tokens
-            self._admitted.append(tracked)
+        self._tracker.admit(request, loaded_tokens)
         if loaded_tokens:
-            load = self._plan_load(self._tracked[request.request_id], tables)
+            load = self._plan_load(self._tracker.requests[request.request_id], tables)
             self._plan.loads[request.request_id] = load or Load(self._weights.keyspace, None, 0)
 
     def take_plan(self, step: Any) -> Plan:
-        self._note_admissions()
+        self._tracker.note_step(step.num_scheduled_tokens)
         self._room.end_step(step.num_scheduled_tokens)
         self._clock.step(step.num_scheduled_tokens)
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
-            if tracked := self._tracked.get(request_id):
+            if tracked := self._tracker.requests.get(request_id):
                 self._plan_save(tracked, step.num_scheduled_tokens.get(request_id, 0), block_state)
-        # Weights that are in the middle of an update, or asleep, are left alone until something needs them.
-        if step.num_scheduled_tokens or self._is_asked or not self._weights.workers:
-            self._plan.inspect, self._is_asked = self._weights.start_inspection(), False
+        self._plan.inspect = self._tracker.start_inspection(step.num_scheduled_tokens)
         plan, self._plan = self._plan, Plan()
         if self._barrier is not None:
             plan.number = self._barrier.next_step(bool(plan.loads or plan.saves))
@@ -160,24 +145,21 @@ class Scheduler:
             self._holds.release(number)
         for load in report.loads:
             self._store.costs.loaded(load.sizes, load.seconds)
-        if report.adapters:
-            self._adapters.update(report.adapters)
-            for tracked in self._tracked.values():
-                if (lora := tracked.request.lora_request) and tracked.is_admitted and self._adapters.is_held(lora):
-                    self._provenance.runs_with(tracked, tracked.keyspace, self._adapters.held_digest(lora))
-        if report.has_lost_cache:
-            self._provenance.cache_lost(self._tracked.values())
-        if report.inspections:
-            self._note_inspections(report)
+        earlier = self._weights.keyspace if self._weights.workers else None
+        self._tracker.update(report)
+        if earlier is None and report.inspections:
+            self._store.announce(f"vLLM {vllm.__version__}", self._weights.keyspace)
+        elif earlier not in (None, self._weights.keyspace) and self._events is not None:
+            self._events.withdraw_all()
 
     @never_raises(None)
     def finish(self, request: Any) -> None:
-        if tracked := self._tracked.get(request.request_id):
+        if tracked := self._tracker.requests.get(request.request_id):
             self._clock.stop(request)
             if tracked.lookup and tracked.saves and _is_prefill(request):
                 self._lookups.await_marker(tracked.lookup)
             counters.add(dropped_saves=tracked.put_off_objects)
-            self._forget(tracked)
+        self._tracker.finish(request)
 
     def take_events(self) -> list[Any]:
         return [] if self._events is None else self._events.take()
@@ -188,29 +170,17 @@ class Scheduler:
         self._lookups.close()
         self._store.close()
 
-    def _track(self, request: Any) -> Tracked:
-        """A request is looked up again if it lost its blocks, or if the weights changed while it waited."""
-        keyspace, lora = self._weights.keyspace, request.lora_request
-        adapter = lora and self._adapters.expected_digest(lora)
-        if earlier := self._tracked.get(request.request_id):
-            if (earlier.keyspace, earlier.adapter, earlier.preemptions) == (keyspace, adapter, request.num_preemptions):
-                return earlier
-            self._forget(earlier)
-        names = Names(self._config, request, self._chunk_tokens, adapter)
-        tracked = Tracked(request, request.num_preemptions, keyspace, adapter, names)
-        self._tracked[request.request_id] = tracked
-        # A streaming session takes back tokens that it has shown.
-        if (lora and adapter is None) or request.resumable:
-            tracked.may_save = False
-            return tracked
-        tracked.lookup = self._lookup_of(names, request.num_tokens)
+    def _look_up(self, tracked: Tracked) -> None:
+        if tracked.lookup is not None or not tracked.is_named:
+            return
+        request = tracked.request
+        tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
         self._lookups.start(
             tracked.lookup, awaits_peers=self._loads_on, is_prefill=self._saves_on and _is_prefill(request)
         )
-        if earlier is None:
+        if not request.num_preemptions:
             self._store.record(tracked.lookup.names)
             self._follow_hints(tracked)
-        return tracked
 
     def _lookup_of(self, names: Names, tokens: int) -> Lookup:
         chain = names.first(names.count(tokens))
@@ -230,9 +200,7 @@ class Scheduler:
             self._lookups.prefetch(lookup if prompt is tracked.request else replace(lookup, most=len(lookup.names)))
 
     def _forget(self, tracked: Tracked) -> None:
-        del self._tracked[tracked.request.request_id]
         self._room.leave(tracked.request.request_id)
-        self._provenance.note_foreign_block(tracked)
         if lookup := tracked.lookup:
             tracked.after_saves(lambda: self._publish(tracked, lookup))
 
@@ -290,35 +258,14 @@ class Scheduler:
         return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
 
     @never_raises(None)
-    def _note_admissions(self) -> None:
-        admitted, self._admitted = self._admitted, []
-        for tracked in admitted:
-            self._provenance.admit(tracked, self._pool.hash_block_size, self._groups)
-
-    def _note_inspections(self, report: Report) -> None:
-        earlier = self._weights.keyspace if self._weights.workers else None
-        self._weights.update(report.inspections)
-        keyspace = self._weights.keyspace
-        if earlier is None:
-            self._store.announce(f"vLLM {vllm.__version__}", keyspace)
-        elif keyspace != earlier:
-            log.info("kvkeep: the weights have changed, and the key space is now %s", keyspace)
-            if self._events is not None:
-                self._events.withdraw_all()
-            for tracked in self._tracked.values():
-                if tracked.is_admitted:
-                    self._provenance.runs_with(tracked, keyspace, tracked.adapter)
-
-    @never_raises(None)
     def _plan_save(self, tracked: Tracked, scheduled_tokens: int, block_state: Any) -> None:
         request = tracked.request
-        self._provenance.note_foreign_block(tracked)
         if not (self._saves_on and tracked.may_save and self._weights.settled):
             return
         # Scheduled tokens may include guesses, which `num_tokens` leaves out.
         end = tracked.names.count(min(request.num_computed_tokens + scheduled_tokens, request.num_tokens))
         states = block_state.boundary_state_offloads.get(request.request_id, ())
-        if not (tracked.advance(end, scheduled_tokens) or states) or not self._provenance.may_save(tracked):
+        if not (tracked.advance(end, scheduled_tokens) or states) or not self._tracker.may_save(tracked):
             return
         tables = block_state.get_block_ids(request.request_id)
         objects = {
@@ -336,8 +283,7 @@ class Scheduler:
         }
         transfers = tracked.gather(objects, self._holds.spare_blocks if self._store.takes_saves else 0, self._groups)
         if transfers:
-            lora = request.lora_request
-            save = Save(tracked.keyspace, transfers, lora and (lora.lora_int_id, tracked.adapter))
+            save = Save(tracked.keyspace, transfers, tracked.assumed_adapter)
             number, ended = self._holds.take(save)
             self._plan.saves[number] = save
             tracked.saves.append(ended)
@@ -354,15 +300,12 @@ class Scheduler:
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         """vLLM resets its cache only if no block is in use."""
+        release_parked(self._engines_scheduler, self._tracker, self._loading)
         if self._barrier is not None and self._holds.are_all_that_is_in_use():
             self._barrier.wait()
             self._holds.release_all()
-        # A program resets the cache when it has changed the weights, in whatever way.
-        self._weights.suspect()
-        if is_reset := reset():
-            self._provenance.prefix_cache_cleared()
-            if self._events is not None:
-                self._events.withdraw_all()
+        if (is_reset := self._tracker.reset_prefix_cache(reset)) and self._events is not None:
+            self._events.withdraw_all()
         return is_reset
 
 

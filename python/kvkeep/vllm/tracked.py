@@ -12,7 +12,7 @@ from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
 from .groups import Group
 from .lookup import Found, Lookup
-from .messages import Transfer
+from .messages import Adapter, Transfer
 from .names import Names
 
 
@@ -24,14 +24,15 @@ class Tracked:
     keyspace: Keyspace
     adapter: str | None
     names: Names
-    #: None for a request that stays out of the cache.
+    #: False for a request that stays out of the cache.
+    is_named: bool
     lookup: Lookup | None = None
 
     is_admitted: bool = False
     #: What the request began with: tokens from vLLM's own cache, and then tokens from kvkeep.
     local_tokens: int = 0
     loaded_tokens: int = 0
-    #: The position of the first block that another connector loaded, until vLLM has a hash for it.
+    #: The position of the first block whose state is not what its tokens name, until vLLM has a hash for it.
     foreign_block: int | None = None
 
     may_load: bool = True
@@ -51,6 +52,11 @@ class Tracked:
     @property
     def found(self) -> Found | None:
         return self.lookup.found.result() if self.lookup and self.lookup.found.done() else None
+
+    @property
+    def assumed_adapter(self) -> Adapter | None:
+        lora = self.request.lora_request
+        return (lora.lora_int_id, self.adapter) if lora else None
 
     def advance(self, chunks: int, scheduled_tokens: int) -> bool:
         """Notes that `chunks` are computed after this step. Returns whether there may be something new to save."""

@@ -9,6 +9,7 @@ from __future__ import annotations
 import math
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -16,18 +17,15 @@ import torch
 from ..adapter.counters import counters
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.intercept import find_caller
 from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
-from .barrier import before_cache_loss, finish_method
+from .barrier import finish_method
 from .engine import layer_specs
 from .groups import CHUNK_TOKENS
-from .identity import shard_keyspace
-from .lora import WorkerAdapters
-from .messages import Inspection, Load, Plan, Report, Save, Transfer, object_keys
-from .weights import WorkerWeights
+from .inspector import Inspector
+from .messages import Load, Plan, Report, Save, Transfer, object_keys
 
 _LOAD_THREADS = 16
 _SAVE_THREADS = 4
@@ -39,13 +37,11 @@ _Moves = list[tuple[Transfer, Future[int]]]
 class Worker:
     def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
         parallel = config.parallel_config
-        self._config = config
         self._cache = cache
-        self._rank: int = parallel.rank % parallel.world_size
+        self._inspector = Inspector(config, settings.model_id, finish_method(settings), self.finish)
+        self._rank = self._inspector.rank
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
-        self._worker = find_caller("WorkerBase")
-        self._adapters = WorkerAdapters(self._worker)
         self._pages: dict[int, Pages] = {}
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
@@ -55,15 +51,9 @@ class Worker:
         self._failed_blocks: set[int] = set()
         self._report = Report()
         self._finished_to_step = 0
-        #: The KV cache has lost its contents, and the scheduler, which may still trust them, has yet to be told.
-        self._has_lost_cache = False
-        if self._worker is not None:
-            setattr(self._worker, finish_method(settings), self.finish)
-            before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
-        self._shard = shard_keyspace(self._config, self._cache, tensors, self._rank)
-        self._weights = WorkerWeights(self._worker)
+        self._inspector.register(self._cache, tensors)
         groups = {n: specs for n, group in enumerate(self._cache.kv_cache_groups) if (specs := layer_specs(group))}
         block_tokens = {number: next(iter(specs.values())).block_size for number, specs in groups.items()}
         chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values()))
@@ -87,15 +77,14 @@ class Worker:
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
         if plan.inspect:
-            block_bytes = {number: pages.page_bytes for number, pages in self._pages.items()}
-            self._report.inspections.append(Inspection(self._rank, self._shard, block_bytes, *self._weights.inspect()))
-            self._report.has_lost_cache |= self._has_lost_cache
-            self._has_lost_cache = False
-        for request_id, load in plan.loads.items():
+            self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
+        # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
+        is_late = plan.number <= self._finished_to_step
+        for request_id, planned in plan.loads.items():
+            load = replace(planned, transfers=None) if is_late else planned
             self._loads[request_id] = load, self._start(load.keyspace, load.transfers or [], load.timeout, saving=False)
         self._planned_saves = plan.saves
-        # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
-        if plan.number <= self._finished_to_step or self._has_lost_cache:
+        if is_late:
             self._drop_planned_saves()
         plan.loads, plan.saves, plan.inspect = {}, {}, False
 
@@ -106,7 +95,7 @@ class Worker:
         for number, save in saves.items():
             # Ranks that hold the same bytes take turns.
             transfers = save.transfers if number % replicas == self._rank % replicas else []
-            if save.adapter and self._adapters.differs(*save.adapter):
+            if not self._inspector.may_save(save.adapter):
                 counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
                 transfers = []
             self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
@@ -140,9 +129,7 @@ class Worker:
         return failed - {DISCARD}
 
     def take_report(self) -> Report | None:
-        report, self._report = self._report, Report()
-        if (adapters := self._adapters.take_changes()) is not None:
-            report.adapters[self._rank] = adapters
+        report, self._report = self._report.aggregate(self._inspector.take_report()), Report()
         return None if report == self._report else report
 
     def close(self) -> None:
@@ -150,10 +137,6 @@ class Worker:
         self._save_threads.shutdown()
         self._mover.close()
         self._store.close()
-
-    def _lose_cache(self) -> None:
-        self.finish()
-        self._has_lost_cache = True
 
     def _drop_planned_saves(self) -> None:
         saves, self._planned_saves = self._planned_saves, {}
@@ -166,7 +149,7 @@ class Worker:
         deadline = time.monotonic() + timeout
 
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
-            keys = object_keys(keyspace, self._shard, transfer.group, transfer.names)
+            keys = object_keys(keyspace, self._inspector.shard, transfer.group, transfer.names)
             return move(keys, pages, transfer.blocks, after, deadline)
 
         return [

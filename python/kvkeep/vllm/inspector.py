@@ -1,0 +1,84 @@
+"""The worker's side of `Tracker`: it reports what the worker holds, and has the last word on each save.
+
+The scheduler plans a step before it has heard of the last one, so it may not know of another adapter or a lost cache.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+
+from ..adapter.errors import never_raises
+from ..adapter.intercept import find_caller
+from ..adapter.tensors import checksum_tensors
+from .barrier import before_cache_loss
+from .calls import accept_method, idle_method
+from .identity import shard_keyspace
+from .lora import WorkerAdapters
+from .messages import Adapter, Inspection, Report
+from .worker_weights import WorkerWeights
+
+
+class Inspector:
+    def __init__(self, config: Any, model_id: str | None, finish_method: str, finish: Callable[..., None]) -> None:
+        """`finish` returns once no transfer touches the KV cache. vLLM's worker gets it as `finish_method`."""
+        self.rank: int = config.parallel_config.rank % config.parallel_config.world_size
+        self._config = config
+        self._model_id = model_id
+        self._finish = finish
+        self._worker = find_caller("WorkerBase")
+        self._adapters = WorkerAdapters(self._worker)
+        self._report = Report()
+        #: The KV cache has lost its contents, and the scheduler may have planned this step without knowing.
+        self._has_lost_cache = False
+        #: What `_sample_cache` gave as the engine went idle.
+        self._idle_sample: str | None = None
+        if self._worker is not None:
+            setattr(self._worker, finish_method, finish)
+            setattr(self._worker, accept_method(finish_method), self._accept_changes)
+            setattr(self._worker, idle_method(finish_method), self._go_idle)
+            before_cache_loss(self._worker, self._lose_cache)
+
+    def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
+        self.shard = shard_keyspace(self._config, cache, tensors, self.rank)
+        self._weights = WorkerWeights(self._worker, self._model_id, tensors.values())
+        self._tensors = tensors
+
+    def inspect(self, block_bytes: dict[int, int]) -> None:
+        """Call it before the step."""
+        sample, self._idle_sample = self._idle_sample, None
+        self._has_lost_cache |= sample is not None and sample != self._sample_cache()
+        self._report.inspections.append(Inspection(self.rank, self.shard, block_bytes, self._weights.inspect()))
+        self._report.has_lost_cache |= self._has_lost_cache
+        self._has_lost_cache = False
+
+    def may_save(self, adapter: Adapter | None) -> bool:
+        """Call it once the step has been queued, as that is when the worker reads an adapter that it lacks."""
+        return not self._has_lost_cache and not (adapter and self._adapters.differs(*adapter))
+
+    def take_report(self) -> Report:
+        report, self._report = self._report, Report()
+        report.has_lost_cache |= self._has_lost_cache
+        if (adapters := self._adapters.take_changes()) is not None:
+            report.adapters[self.rank] = adapters
+        return report
+
+    def _accept_changes(self, is_start: bool) -> None:
+        # A worker that has been put to sleep may have no memory to read.
+        if not self._has_lost_cache:
+            self._weights.tables.accept_changes(is_start)
+
+    def _go_idle(self) -> None:
+        self._idle_sample = self._sample_cache()
+
+    @never_raises("unreadable")
+    def _sample_cache(self) -> str:
+        """The first value of each block, which shows whether a program has released or cleared the memory."""
+        firsts = ((name, tensor[(slice(None), *[0] * (tensor.dim() - 1))]) for name, tensor in self._tensors.items())
+        return checksum_tensors(firsts)
+
+    def _lose_cache(self) -> None:
+        self._finish()
+        self._has_lost_cache = True

@@ -1,0 +1,179 @@
+"""Knows what each request computes with, and so under which names its state may be loaded and saved.
+
+This is the scheduler's side of both connectors, kvkeep's own and the one for LMCache. `Inspector` is the worker's.
+Every request that vLLM runs is on record, also one that stays out of the cache, since it fills vLLM's own.
+"""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from vllm.v1.request import RequestStatus
+
+from ..adapter.errors import log, never_raises
+from ..adapter.identity import Keyspace
+from ..adapter.intercept import find_caller, intercept
+from .barrier import Barrier
+from .calls import accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
+from .identity import why_not_cached
+from .lora import ServerAdapters
+from .messages import Report
+from .names import Names
+from .provenance import Provenance
+from .tracked import Tracked
+from .weights import ServerWeights
+
+_UNSETTLED = Keyspace().narrow(weights="not yet inspected")
+
+
+class Tracker:
+    def __init__(
+        self, config: Any, model_id: str | None, finish_method: str, on_forget: Callable[[Tracked], None]
+    ) -> None:
+        engine = find_caller("EngineCore")
+        executor = engine and engine.model_executor
+        self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
+        self.weights = ServerWeights(config, model_id, executor)
+        self.requests: dict[str, Tracked] = {}
+        self._config = config
+        self._on_forget = on_forget
+        # A program that holds the engine itself can write to its memory between requests, with no call to see.
+        self._is_embedded = type(engine).__name__ == "EngineCore"
+        self._adapters = ServerAdapters()
+        self._provenance = Provenance()
+        self._admitted: list[Tracked] = []
+        self._is_asked = False
+        if reason := why_not_cached(config):
+            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has %s", reason)
+        self._is_cached = reason is None
+        #: Whether the workers have computed since their last inspection began, and done nothing else.
+        self._has_only_stepped = False
+        if executor is not None:
+            self._accept_changes = functools.partial(executor.collective_rpc, accept_method(finish_method))
+            self._go_idle = functools.partial(executor.collective_rpc, idle_method(finish_method))
+            self._accept_changes(args=(True,))
+            intercept(executor, "collective_rpc", self._call_workers)
+
+    def bind(self, manager: Any, chunk_tokens: int) -> None:
+        block_tokens = math.lcm(*(group.block_size for group in manager.coordinator.single_type_managers))
+        self._provenance.bind(manager.block_pool.hash_block_size, block_tokens)
+        self._chunk_tokens = chunk_tokens
+
+    def arrive(self) -> None:
+        if self._is_embedded and not self.requests:
+            self.weights.suspect()
+
+    def track(self, request: Any) -> Tracked:
+        """A request gets a new record if it lost its blocks, or if its weights or adapter changed while it waited."""
+        is_settled, lora = self.weights.settled, request.lora_request
+        keyspace = self.weights.keyspace if is_settled else _UNSETTLED
+        adapter = self._adapters.expected_digest(lora) if lora and is_settled else None
+        if earlier := self.requests.get(request.request_id):
+            is_same = not is_settled or (earlier.keyspace, earlier.adapter) == (keyspace, adapter)
+            if is_same and earlier.preemptions == request.num_preemptions:
+                return earlier
+            self.forget(earlier)
+        names = Names(self._config, request, self._chunk_tokens, adapter)
+        is_known = is_settled and self.weights.are_stable and not (lora and adapter is None)
+        # A streaming session takes back tokens that it has shown.
+        is_named = self._is_cached and is_known and not request.resumable
+        tracked = Tracked(request, request.num_preemptions, keyspace, adapter, names, is_named, may_save=is_named)
+        self.requests[request.request_id] = tracked
+        return tracked
+
+    def ask(self, request: Any, local_tokens: int) -> Tracked:
+        """vLLM is about to admit the request, and has `local_tokens` of it in its own cache."""
+        self._is_asked |= not self.weights.settled
+        tracked = self.track(request)
+        tracked.local_tokens, tracked.is_admitted = local_tokens, False
+        return tracked
+
+    def admit(self, request: Any, loaded_tokens: int) -> None:
+        """vLLM has allocated the request's blocks, and waits for a load of `loaded_tokens`, if any."""
+        if (tracked := self.requests.get(request.request_id)) is None:
+            self._provenance.admit_unknown(request)
+        elif not tracked.is_admitted:
+            tracked.is_admitted, tracked.loaded_tokens = True, loaded_tokens
+            self._admitted.append(tracked)
+
+    def note_step(self, scheduled: Mapping[str, int]) -> None:
+        """Call it once vLLM has chosen a step's tokens, and before `may_save`."""
+        admitted, self._admitted = self._admitted, []
+        for new in admitted:
+            if not self._note_admission(new):
+                new.may_save = False
+                self._provenance.admit_unknown(new.request)
+        for request_id, tokens in scheduled.items():
+            if tracked := self.requests.get(request_id):
+                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
+
+    def may_save(self, tracked: Tracked) -> bool:
+        return self.weights.settled and self._provenance.may_save(tracked)
+
+    def start_inspection(self, scheduled: Mapping[str, int]) -> bool:
+        """Weights that are in the middle of an update, or asleep, are left alone until something needs them."""
+        is_needed, self._is_asked = scheduled or self._is_asked or not self.weights.workers, False
+        self._has_only_stepped |= bool(scheduled) and self.barrier is not None and not self._is_embedded
+        return bool(is_needed) and self.weights.start_inspection()
+
+    def update(self, report: Report) -> None:
+        if report.has_lost_cache:
+            self._provenance.cache_lost(self.requests.values())
+            # A worker saves again only after an inspection, as the plans before that may not have known.
+            if not report.inspections:
+                self.weights.suspect()
+        if report.inspections:
+            earlier = self.weights.keyspace if self.weights.workers else None
+            self.weights.update(report.inspections)
+            self._provenance.note_weights(self.weights.keyspace, self._running())
+            if earlier not in (None, self.weights.keyspace):
+                log.info("kvkeep: the weights have changed, and the key space is now %s", self.weights.keyspace)
+        if report.adapters or report.inspections:
+            self._adapters.update(report.adapters)
+            self._provenance.note_adapters(self._adapters.held_digests(), self._running())
+
+    def finish(self, request: Any) -> None:
+        if tracked := self.requests.get(request.request_id):
+            self.forget(tracked)
+        # Unless it was aborted a step has just run, so the KV cache is there to be read.
+        if self._is_embedded and not self.requests and request.status != RequestStatus.FINISHED_ABORTED:
+            self._go_idle()
+
+    def forget(self, tracked: Tracked) -> None:
+        del self.requests[tracked.request.request_id]
+        self._provenance.note_foreign_block(tracked)
+        self._on_forget(tracked)
+
+    def reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
+        # A program resets the cache when it has changed the weights, in whatever way.
+        self._suspect()
+        if is_reset := reset():
+            self._provenance.prefix_cache_cleared()
+        return is_reset
+
+    def _suspect(self) -> None:
+        if self._has_only_stepped:
+            self._has_only_stepped = False
+            self._accept_changes(args=(False,))
+        self.weights.suspect()
+
+    def _running(self) -> list[Tracked]:
+        """A preempted request keeps its record until vLLM asks about it again."""
+        return [t for t in self.requests.values() if t.is_admitted and t.preemptions == t.request.num_preemptions]
+
+    @never_raises(False)
+    def _note_admission(self, tracked: Tracked) -> bool:
+        self._provenance.admit(tracked, self.weights.keyspace if self.weights.settled else None)
+        return True
+
+    def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
+        if method == "reset_encoder_cache":
+            self._provenance.encoder_cache_cleared()
+        if not leaves_weights_alone(method):
+            self._suspect()
+        if not leaves_cache_alone(method):
+            self._provenance.cache_lost(self.requests.values())
+        return call(method, *args, **kwargs)

@@ -1,0 +1,106 @@
+"""One worker's models, compared with what they were at the start."""
+
+from __future__ import annotations
+
+import contextlib
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import torch
+
+from ..adapter.errors import log, never_raises
+from ..adapter.identity import Unsupported
+from ..adapter.intercept import intercept
+from ..adapter.tensors import checksum_tensors, digest_tensors
+from ..adapter.weights import TouchedWeights
+from .checkpoints import Checkpoints, checkpoints, other_sources
+from .engine import models_of
+from .identity import describe_models
+from .messages import Weights
+from .shared_memory import is_shared, watch_cuda_handles
+from .tables import Tables
+
+_Kernels = dict[str, list[object]]
+
+
+def digest_weights(worker: Any) -> str | None:
+    """Runs in each worker. None if some of the weights are out of sight."""
+    if _hiding_kernels(worker):
+        return None
+    states = (model.state_dict(prefix=f"{name}.") for name, model in models_of(worker).items())
+    return digest_tensors(pair for state in states for pair in state.items() if isinstance(pair[1], torch.Tensor))
+
+
+class WorkerWeights:
+    def __init__(self, worker: Any, model_id: str | None, kv_cache: Iterable[torch.Tensor]) -> None:
+        self._worker = worker
+        self._model_id = model_id
+        watch_cuda_handles()
+        self.tables = Tables(worker, kv_cache)
+        self._first_checksum = self._checksum = checksum_tensors(self._parameters())
+        self._digest: str | None = None
+        self._kernels = _hiding_kernels(worker)
+        self._hidden: Checkpoints | str | None = None
+        if self._kernels:
+            intercept(worker, "reload_weights", self._reload)
+
+    def inspect(self) -> Weights:
+        return self._inspect() or Weights((None, None), None, None, is_unstable=True)
+
+    @never_raises(None)
+    def _inspect(self) -> Weights:
+        tensors = self._parameters()
+        if (checksum := checksum_tensors(tensors)) != self._checksum:
+            self._digest = None if checksum == self._first_checksum else digest_tensors(tensors)
+            self._checksum = checksum
+        if any(self._take_replaced_kernels()):
+            self._hidden = secrets.token_hex(16)
+        if shared := next(
+            (name for name, tensor in (*tensors, *self.tables.tensors().items()) if is_shared(tensor)), None
+        ):
+            log.warning("kvkeep: nothing is cached while another process can write to %s", shared)
+        modules = None
+        if self._worker is not None:
+            facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id)
+            modules = facts.digest_or_secret("worker")
+        return Weights(
+            (self._digest, self.tables.digest_changes()), self._hidden, modules, is_unstable=shared is not None
+        )
+
+    def _parameters(self) -> list[tuple[str, torch.Tensor]]:
+        return [pair for name, model in models_of(self._worker).items() for pair in model.named_parameters(name)]
+
+    def _take_replaced_kernels(self) -> list[bool]:
+        """For each layer whose weights are out of sight, whether they have been replaced since this was last asked."""
+        before, self._kernels = self._kernels, _hiding_kernels(self._worker)
+        return [
+            list(map(id, before.get(name, ()))) != list(map(id, self._kernels.get(name, ())))
+            for name in before | self._kernels
+        ]
+
+    def _reload(self, reload: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        """Weights that are out of sight are known by the files from which all of them were last read."""
+        self._take_replaced_kernels()
+        self._hidden, began = secrets.token_hex(16), time.time()
+        result = reload(*args, **kwargs)
+        given = dict(zip(("weights_iterator", "weights_path", "is_checkpoint_format"), args, strict=False)) | kwargs
+        is_from_files = given.get("weights_iterator") is None and given.get("is_checkpoint_format", True)
+        if all(self._take_replaced_kernels()) and is_from_files:
+            with contextlib.suppress(Unsupported, TouchedWeights):
+                # vLLM has put the path that it read into its configuration.
+                files = checkpoints(self._worker.vllm_config, self._model_id, other_sources(self._worker), began)
+                self._hidden = files if all(digest for digest, _ in files) else self._hidden
+        return result
+
+
+def _hiding_kernels(worker: Any) -> _Kernels:
+    """CPU kernels pack a layer's weight into a closure of their own, and leave an empty parameter behind."""
+    return {
+        path: kernels
+        for prefix, model in models_of(worker).items()
+        for path, module in model.named_modules(prefix=prefix)
+        if any(not parameter.numel() for parameter in module.parameters(recurse=False))
+        if (kernels := [value for value in vars(module).values() if callable(value)])
+    }

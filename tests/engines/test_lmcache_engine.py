@@ -1,0 +1,237 @@
+"""kvkeep's connector to LMCache while weights and adapters change, clients hang up and vLLM discards hits.
+
+The engine runs in this process, so each test puts its event between two steps of its choice.
+"""
+
+import contextlib
+import itertools
+import os
+
+import pytest
+from harness import PATIENT, tokens, vllm_environment, wait_for
+from lmcache_harness import QUIET, connector_to, count, serving
+
+os.environ |= QUIET | vllm_environment(threads=1)
+
+import vllm_models as models
+from vllm import LLM, SamplingParams
+from vllm.distributed.kv_transfer import get_kv_transfer_group
+from vllm.lora.request import LoRARequest
+from vllm.v1.request import RequestStatus
+
+SEEDS = itertools.count(1)
+CHUNK = 256
+
+
+class Engine:
+    def __init__(self, folder, port, metrics):
+        self.folder, self.metrics = folder, metrics
+        self.llm = LLM(
+            str(models.llama(folder / "model")),
+            **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 2048},
+            **{"kv_cache_memory_bytes": 64 << 20, "async_scheduling": False, "enable_lora": True},
+            # Steps end within a block.
+            **{"block_size": 128, "max_num_batched_tokens": 200, "max_num_seqs": 4},
+            # Otherwise vLLM imports LMCache, and so numba, which its search for CPU kernels trips over.
+            disable_hybrid_kv_cache_manager=False,
+            kv_transfer_config=connector_to(port),
+        )
+        self.core = self.llm.llm_engine.engine_core.engine_core
+        self.scheduler = self.core.scheduler
+        self.worker = self.core.model_executor.driver_worker.worker
+        self.pool = self.scheduler.kv_cache_manager.block_pool
+        self.ended = {}
+
+    def add(self, prompt, salt=None, lora=None, **sampling):
+        sampling = SamplingParams(max_tokens=4, temperature=0, logprobs=0, ignore_eos=True, **sampling)
+        prompt = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
+        self.llm.llm_engine.add_request(name := str(next(SEEDS)), prompt, sampling, lora_request=lora)
+        return name
+
+    def step_until(self, condition):
+        def step():
+            self.ended |= {output.request_id: output for output in self.llm.llm_engine.step() if output.finished}
+            return condition()
+
+        wait_for(lambda: any(step() for _ in range(5)), "the engine")
+
+    def finish(self, name=None):
+        """The answer's log-probability and cached tokens."""
+        self.step_until(lambda: not self.scheduler.has_requests())
+        return name and (self.ended[name].outputs[0].cumulative_logprob, self.ended[name].num_cached_tokens)
+
+    def ask(self, prompt, **how):
+        return self.finish(self.add(prompt, **how))
+
+    def assert_loads(self, prompt, chunks, **how):
+        """With vLLM's own cache empty, the prompt loads so many chunks, and is answered as if it were computed."""
+        assert self.llm.reset_prefix_cache()
+        score, cached = self.ask(prompt, **how)
+        assert score == self.computed(prompt, **how)
+        assert cached == chunks * CHUNK
+
+    def computed(self, prompt, **how):
+        return pytest.approx(self.ask(prompt, salt=str(next(SEEDS)), **how)[0], abs=1e-3)
+
+    def cached_prompt(self, length=600):
+        self.ask(prompt := tokens(next(SEEDS), length))
+        self.assert_loads(prompt, length // CHUNK)
+        assert self.llm.reset_prefix_cache()
+        return prompt
+
+    def park(self, prompt):
+        name = self.add(prompt)
+        (request,) = self.scheduler.requests.values()
+        self.step_until(lambda: request.status == RequestStatus.WAITING_FOR_REMOTE_KVS)
+        return name
+
+    @contextlib.contextmanager
+    def queueing(self):
+        """The KV cache is full, so requests wait, and their lookups end."""
+        blocks = self.pool.get_new_blocks(self.pool.get_num_free_blocks())
+        try:
+            yield
+            lookups, steps = self.scheduler.connector.scheduler_adapter._lookups, itertools.count()
+            self.step_until(lambda: next(steps) > 3 and None not in (one.get_result() for one in lookups.values()))
+        finally:
+            self.pool.free_blocks(blocks)
+
+    def reload(self, seed):
+        path = models.llama(self.folder / f"weights-{seed}", seed)
+        self.llm.collective_rpc("reload_weights", kwargs={"weights_path": str(path)})
+
+    def adapter(self, seed, like=None):
+        """Writes an adapter's files, over those of `like` or else under a new name."""
+        number = like.lora_int_id if like else next(SEEDS)
+        (folder := self.folder / f"adapter-{number}").mkdir(exist_ok=True)
+        for file in models.adapter(self.folder / "staged", seed).iterdir():
+            file.rename(folder / file.name)
+        return LoRARequest(str(number), number, str(folder))
+
+    def load(self, lora):
+        assert self.llm.llm_engine.add_lora(
+            LoRARequest(lora.lora_name, lora.lora_int_id, lora.lora_path, load_inplace=True)
+        )
+        return lora
+
+
+@pytest.fixture(scope="module")
+def engine(cluster):
+    # LMCache keeps chunks in its own memory too, so a hit need not wait for kvkeep's save.
+    with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}, "default") as (port, metrics):
+        engine = Engine(cluster.folder, port, metrics)
+        yield engine
+        assert count(metrics, "saved_objects")
+        engine.llm.llm_engine.engine_core.shutdown()
+
+
+@pytest.fixture(autouse=True)
+def empty_cache(engine):
+    engine.finish()
+    assert engine.llm.reset_prefix_cache()
+
+
+def test_a_hit_that_vllm_discards_does_not_count_as_computed(engine):
+    prompt = engine.cached_prompt(300) + tokens(next(SEEDS), 1300)
+    with engine.queueing():
+        name = engine.add(prompt, prompt_logprobs=0)
+    engine.finish(name)
+    engine.assert_loads(prompt, 6)
+
+
+def test_an_adapter_is_what_the_worker_read_and_not_what_its_files_hold(engine):
+    prompt, lora = tokens(next(SEEDS), 600), engine.load(engine.adapter(seed=0))
+    engine.adapter(seed=1, like=lora)
+    engine.ask(prompt, lora=lora)
+    engine.assert_loads(prompt, 0, lora=engine.load(lora))
+    engine.assert_loads(prompt, 2, lora=engine.adapter(seed=0))
+
+
+def test_an_adapter_that_is_replaced_during_a_prefill(engine):
+    prompt, lora = tokens(next(SEEDS), 1100), engine.load(engine.adapter(seed=0))
+    engine.add(prompt, lora=lora)
+    (request,) = engine.scheduler.requests.values()
+    engine.step_until(lambda: request.num_computed_tokens >= CHUNK)
+    engine.load(engine.adapter(seed=1, like=lora))
+    engine.finish()
+    engine.assert_loads(prompt, 1, lora=engine.adapter(seed=0))
+
+
+def test_an_adapter_whose_files_change_between_the_lookup_and_the_step(engine, monkeypatch):
+    prompt, lora, execute = tokens(next(SEEDS), 600), engine.adapter(seed=0), engine.worker.execute_model
+
+    def replacing_first(step):
+        if step.total_num_scheduled_tokens:
+            engine.adapter(seed=1, like=lora)
+            monkeypatch.undo()
+        return execute(step)
+
+    monkeypatch.setattr(engine.worker, "execute_model", replacing_first)
+    engine.ask(prompt, lora=lora)
+    engine.assert_loads(prompt, 0, lora=engine.adapter(seed=0))
+    engine.assert_loads(prompt, 2, lora=engine.adapter(seed=0))
+
+
+def test_a_request_that_queues_through_an_update_loads_nothing_old(engine):
+    prompt = engine.cached_prompt()
+    with engine.queueing():
+        name = engine.add(prompt)
+    assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+    engine.reload(next(SEEDS))
+    assert engine.finish(name) == (engine.computed(prompt), 0)
+    engine.assert_loads(prompt, 2)
+
+
+def test_state_on_top_of_vllms_stale_cache_is_not_saved(engine):
+    prompt = tokens(next(SEEDS), 600)
+    engine.ask(prompt[:200])
+    engine.reload(next(SEEDS))
+    assert engine.ask(prompt)[1] == 128
+    engine.assert_loads(prompt, 0)
+    engine.assert_loads(prompt, 2)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_state_on_top_of_blocks_that_a_workers_own_sleep_emptied_is_not_saved(engine, is_running):
+    prompt = tokens(next(SEEDS), 600)
+    engine.add(prompt if is_running else prompt[:200])
+    (request,) = engine.scheduler.requests.values()
+    engine.step_until(lambda: request.num_computed_tokens if is_running else request.is_finished())
+    engine.worker.sleep()
+    for layer in engine.core.vllm_config.compilation_config.static_forward_context.values():
+        layer.kv_cache.zero_()
+    engine.worker.wake_up()
+    engine.finish()
+    assert engine.ask(prompt)[1] >= 128
+    engine.assert_loads(prompt, 0)
+    engine.assert_loads(prompt, 2)
+
+
+@pytest.mark.parametrize("is_reported_late", [False, True])
+def test_a_client_hangs_up_during_a_load(engine, monkeypatch, is_reported_late):
+    prompt, adapter = engine.cached_prompt(), get_kv_transfer_group().worker_adapter
+    loads, submit = {}, adapter.submit_retrieve_request
+
+    def holding_back(*arguments, **options):
+        submit(*arguments, **options)
+        loads.update(adapter.retrieve_futures)
+        adapter.retrieve_futures.clear()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(adapter, "submit_retrieve_request", holding_back)
+        engine.llm.llm_engine.abort_request([engine.park(prompt)])
+    if is_reported_late:
+        engine.core.step()
+    assert engine.pool.get_usage() > 0
+    adapter.retrieve_futures.update(loads)
+    engine.finish()
+    assert engine.pool.get_usage() == 0
+    engine.assert_loads(prompt, 2)
+
+
+def test_an_update_while_a_request_is_parked_for_its_load(engine):
+    name = engine.park(prompt := engine.cached_prompt())
+    assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+    engine.reload(next(SEEDS))
+    assert engine.finish(name)[0] == engine.computed(prompt)
+    engine.assert_loads(prompt, 2)
