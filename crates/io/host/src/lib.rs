@@ -5,7 +5,7 @@ mod fork;
 mod huge_pages;
 mod predecessor;
 
-use std::time::SystemTime;
+use std::{io, time::SystemTime};
 
 pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
@@ -15,6 +15,11 @@ use rustix::process::{Resource, getrlimit};
 /// How many descriptors this process may have open.
 pub fn open_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Whether the system has refused a thread, a descriptor or memory.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 
 /// The wall clock.

@@ -3,6 +3,7 @@
 //! Through a rotation, the files of any two consecutive steps accept each other, so they can be copied out in any order.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
@@ -14,11 +15,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::{
     Error, Holder,
-    tls::{EXPIRY_LINE, FILE_HEADER, FILE_VERSION, read_file},
+    tls::{COUNT_LINE, EXPIRY_LINE, FILE_HEADER, FILE_VERSION, parse, read_file},
 };
 
 const CURRENT: &str = "authority.pem";
@@ -26,6 +26,8 @@ const CURRENT: &str = "authority.pem";
 const NEXT: &str = "authority-next.pem";
 /// Still trusted, and no longer signing.
 const PREVIOUS: &str = "authority-previous.pem";
+/// Names the step of a rotation that has begun, until every holder's file has been written.
+const UNFINISHED: &str = "authority-unfinished-step";
 /// Every HTTPS client takes it.
 const KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
@@ -34,7 +36,7 @@ const BACKDATED_BY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(50 * 365 * 24 * 3600);
 
 /// Copy the files out after each step, before taking the next.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum RotationStep {
     /// Make a new authority, and have everyone trust it as well as the old
     Trust,
@@ -42,6 +44,16 @@ pub enum RotationStep {
     Switch,
     /// Stop trusting the old authority, which revokes all that it signed
     Retire,
+}
+
+impl RotationStep {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Trust => "trust",
+            Self::Switch => "switch",
+            Self::Retire => "retire",
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -61,6 +73,10 @@ impl Authority {
             return Err(authority.fail(format!("{name} is already there, and is left as it is")));
         }
         authority.make_key(CURRENT)?;
+        // The folder's own name must last too. Its parent need not be readable.
+        fs::File::open(dir.join(".."))
+            .map_or(Ok(()), |parent| parent.sync_all())
+            .map_err(|error| authority.fail(error))?;
         holders.iter().map(|holder| authority.issue(holder)).collect()
     }
 
@@ -86,8 +102,10 @@ impl Authority {
         let (key, certificate) = certify(holder, signer, expires).map_err(|error| self.fail(error))?;
         let expires = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         // The Prometheus Operator takes a file as a list of authorities only if its first block is a certificate.
-        let mut text = format!("{EXPIRY_LINE}{expires}\n{certificate}{key}");
-        for name in [CURRENT, NEXT, PREVIOUS].into_iter().filter(|name| self.has(name)) {
+        let other = [NEXT, PREVIOUS].into_iter().find(|name| self.has(name));
+        let trusted = Vec::from_iter([CURRENT].into_iter().chain(other));
+        let mut text = format!("{EXPIRY_LINE}{expires}\n{COUNT_LINE}{}\n{certificate}{key}", trusted.len());
+        for name in trusted {
             let secret = self.read(name)?;
             // The key comes first, and stays here.
             let public = secret.find(CERTIFICATE_BEGINS).ok_or_else(|| self.fail(format!("{name} is damaged")))?;
@@ -96,26 +114,43 @@ impl Authority {
         self.write(&holder.file_name(), &text)
     }
 
-    /// Issues every holder's file in the folder afresh, and returns their paths.
+    /// Issues the files of the fixed roles, and of every tenant in the folder, afresh. It returns their paths.
     pub fn renew(&self) -> Result<Vec<PathBuf>, Error> {
         let names = fs::read_dir(&self.dir).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
-        let mut names: Vec<_> = names.map_err(|error| self.fail(error))?;
-        names.sort();
-        names.iter().filter_map(|name| Holder::of_file(name.to_str()?)).map(|holder| self.issue(&holder)).collect()
+        let mut names: BTreeSet<_> = names.map_err(|error| self.fail(error))?;
+        names.extend(Holder::FIXED.map(|holder| holder.file_name().into()));
+        let holders = names.iter().filter_map(|name| Holder::of_file(name.to_str()?));
+        let written = holders.map(|holder| self.issue(&holder)).collect::<Result<_, _>>()?;
+        if self.has(UNFINISHED) {
+            fs::remove_file(self.dir.join(UNFINISHED)).map_err(|error| self.fail(error))?;
+        }
+        Ok(written)
     }
 
-    /// Takes one step and renews. If that is cut short, [`Self::renew`] finishes it.
+    /// Takes one step and renews. A step that was cut short has to be taken again before the next.
     pub fn rotate(&self, step: RotationStep) -> Result<Vec<PathBuf>, Error> {
+        use RotationStep::{Retire, Switch, Trust};
+        let (last, next, advice) = match (self.has(NEXT), self.has(PREVIOUS)) {
+            (true, _) => (Trust, Switch, "the next step of the rotation is `switch`"),
+            (false, true) => (Switch, Retire, "the next step of the rotation is `retire`"),
+            (false, false) => (Retire, Trust, "a rotation begins with `trust`"),
+        };
+        if self.has(UNFINISHED) && self.read(UNFINISHED)?.trim_end().ends_with(last.name()) {
+            let advice =
+                format!("the step `{}` was cut short: take it again, and then copy the files out", last.name());
+            return if step == last { self.renew() } else { Err(self.fail(advice)) };
+        } else if step != next {
+            return Err(self.fail(advice));
+        }
+        self.write(UNFINISHED, step.name())?;
         let path = |name| self.dir.join(name);
-        match (step, self.has(NEXT), self.has(PREVIOUS)) {
-            (RotationStep::Trust, false, false) => self.make_key(NEXT)?,
-            (RotationStep::Switch, true, _) => fs::copy(path(CURRENT), path(PREVIOUS))
-                .and_then(|_| fs::rename(path(NEXT), path(CURRENT)))
-                .map_err(|error| self.fail(error))?,
-            (RotationStep::Retire, false, true) => fs::remove_file(path(PREVIOUS)).map_err(|error| self.fail(error))?,
-            (_, true, _) => return Err(self.fail("the next step of the rotation is `switch`")),
-            (_, false, true) => return Err(self.fail("the next step of the rotation is `retire`")),
-            (_, false, false) => return Err(self.fail("a rotation begins with `trust`")),
+        match step {
+            Trust => self.make_key(NEXT)?,
+            Switch => {
+                self.write(PREVIOUS, self.read(CURRENT)?.split_once('\n').unwrap_or_default().1)?;
+                fs::rename(path(NEXT), path(CURRENT)).map_err(|error| self.fail(error))?;
+            }
+            Retire => fs::remove_file(path(PREVIOUS)).map_err(|error| self.fail(error))?,
         }
         self.renew()
     }
@@ -132,7 +167,7 @@ impl Authority {
 
     fn read(&self, name: &str) -> Result<String, Error> {
         let path = self.dir.join(name);
-        read_file(&path).map_err(|problem| Error::Credentials { path, problem })
+        read_file(&path).map_err(|problem| Error::Credentials { path, problem: problem.to_string() })
     }
 
     /// The file appears whole, and is private from its first byte.
@@ -153,12 +188,15 @@ impl Authority {
     }
 }
 
-/// Tells a holder's file from every other, and from its own earlier and later versions. It covers only what is public.
+/// Tells a holder's file from every other, and from its own earlier and later versions. It covers only what is public,
+/// and fails for a file that is damaged or cut short.
 pub fn fingerprint(path: &Path) -> Result<String, Error> {
-    let fail = |problem| Error::Credentials { path: path.to_owned(), problem };
-    let text = read_file(path).map_err(fail)?;
-    let own = CertificateDer::from_pem_slice(text.as_bytes()).map_err(|_| fail("it holds no certificate".into()))?;
-    Ok(blake3::hash(&own).to_hex()[..32].to_owned())
+    let parsed = read_file(path).and_then(|text| parse(&text));
+    let (_, certificates) =
+        parsed.map_err(|problem| Error::Credentials { path: path.to_owned(), problem: problem.to_string() })?;
+    let mut hasher = blake3::Hasher::new();
+    certificates.iter().for_each(|certificate| _ = hasher.update(certificate));
+    Ok(hasher.finalize().to_hex()[..32].to_owned())
 }
 
 fn params(name: String, expires: SystemTime) -> CertificateParams {

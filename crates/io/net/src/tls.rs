@@ -2,14 +2,15 @@
 //! until its chain has been verified and its name matches the role that it claims.
 
 use std::{
-    fs,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
     client::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -29,23 +30,29 @@ pub(crate) const FILE_HEADER: &str = "kvkeep credential version ";
 pub(crate) const FILE_VERSION: u16 = 1;
 /// Repeats the certificate's expiry in Unix seconds, for the metric alone.
 pub(crate) const EXPIRY_LINE: &str = "expires ";
+/// How many authorities follow, so that a copy that ends between two of them shows. Files of 0.3.0 and before lack it.
+pub(crate) const COUNT_LINE: &str = "authorities ";
+/// How often a file that could not be loaded is tried again, since the failure may pass: no free descriptor, say.
+const RETRY_PERIOD: Duration = Duration::from_secs(1);
+
+type Problem = Box<dyn std::error::Error>;
 
 /// Reads a credential file, and refuses one of an unknown version or that every user can read.
-pub(crate) fn read_file(path: &Path) -> Result<String, String> {
-    let metadata = fs::metadata(path).map_err(|error| error.to_string())?;
+pub(crate) fn read_file(path: &Path) -> Result<String, Problem> {
+    let metadata = fs::metadata(path)?;
     if !metadata.is_file() || metadata.len() > 1 << 20 {
         return Err("it is not a file made by `kvkeep credentials`".into());
     }
     if metadata.mode() & 0o007 != 0 {
         return Err("it holds a private key, and is open to all users: chmod 600 it".into());
     }
-    let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let text = fs::read_to_string(path)?;
     let version = text.trim_start_matches('\u{feff}').lines().next().and_then(|line| line.strip_prefix(FILE_HEADER));
     // Only a number is ever quoted: in a file that has lost its line breaks, the first line holds the key.
     match version.map(|version| version.trim().parse::<u16>()) {
         Some(Ok(FILE_VERSION)) => Ok(text),
         Some(Ok(version)) => {
-            Err(format!("it has format version \"{version}\", and this build reads only {FILE_VERSION}"))
+            Err(format!("it has format version \"{version}\", and this build reads only {FILE_VERSION}").into())
         }
         Some(Err(_)) => Err("its first line is damaged, as when a copy loses its line breaks".into()),
         None => Err("it is not a file made by `kvkeep credentials`".into()),
@@ -72,7 +79,14 @@ fn stamp(path: &Path) -> Stamp {
 pub(crate) struct Keyring {
     path: PathBuf,
     role: Role,
-    loaded: Mutex<(Stamp, Arc<Configs>)>,
+    loaded: Mutex<Loaded>,
+}
+
+struct Loaded {
+    stamp: Stamp,
+    configs: Arc<Configs>,
+    /// The last version of the file that could not be loaded, and when it was last tried.
+    failed: Option<(Stamp, Instant)>,
 }
 
 impl Keyring {
@@ -84,8 +98,14 @@ impl Keyring {
         })?;
         let stamp = stamp(&path);
         match load(&path, role) {
-            Ok(configs) => Ok(Self { path, role: role.clone(), loaded: Mutex::new((stamp, configs)) }),
-            Err(problem) => Err(Error::Credentials { path, problem: problem.to_string() }),
+            Ok(configs) => {
+                Ok(Self { path, role: role.clone(), loaded: Mutex::new(Loaded { stamp, configs, failed: None }) })
+            }
+            Err(problem) => Err(match problem.downcast::<io::Error>() {
+                Ok(error) if kvkeep_host::is_shortage(&error) => Error::Io(*error),
+                Ok(error) => Error::Credentials { path, problem: error.to_string() },
+                Err(problem) => Error::Credentials { path, problem: problem.to_string() },
+            }),
         }
     }
 
@@ -93,31 +113,45 @@ impl Keyring {
     pub fn current(&self) -> Arc<Configs> {
         let stamp = stamp(&self.path);
         let mut loaded = self.loaded.lock().unwrap();
-        if loaded.0 != stamp {
+        let last_try = loaded.failed.filter(|(failed, _)| *failed == stamp).map(|(_, at)| at);
+        if loaded.stamp != stamp && last_try.is_none_or(|at| at.elapsed() >= RETRY_PERIOD) {
             match load(&self.path, &self.role) {
                 Ok(configs) => {
                     tracing::info!(path = ?self.path, "loaded new credentials");
-                    *loaded = (stamp, configs);
+                    *loaded = Loaded { stamp, configs, failed: None };
                 }
-                // The stamp stays old, so a failure that passes (no free descriptor, say) is tried again.
                 Err(problem) => {
                     metrics::counter!("kvkeep_net_credential_reload_failures_total").increment(1);
-                    tracing::warn!(path = ?self.path, %problem, "keeping the previous credentials");
+                    loaded.failed = Some((stamp, Instant::now()));
+                    if last_try.is_none() {
+                        tracing::warn!(path = ?self.path, %problem, "keeping the previous credentials");
+                    }
                 }
             }
         }
-        loaded.1.clone()
+        loaded.configs.clone()
     }
 }
 
 /// The file holds a key and its certificate, in either order, and then every authority that it trusts.
-fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Box<dyn std::error::Error>> {
-    let text = read_file(path)?;
+pub(crate) fn parse(text: &str) -> Result<(PrivateKeyDer<'static>, Vec<CertificateDer<'static>>), Problem> {
     // The parser's own errors may quote the file, which is secret.
     let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| "it holds no intact private key")?;
     let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
     let certificates = certificates.map_err(|_| "it holds a damaged certificate")?;
     let (own, authorities) = certificates.split_first().ok_or("it holds no certificate")?;
+    let count = text.lines().find_map(|line| line.strip_prefix(COUNT_LINE)?.trim().parse().ok());
+    if count.is_some_and(|count: usize| authorities.len() < count) {
+        return Err("it has been cut short".into());
+    }
+    CertifiedKey::from_der(vec![own.clone()], key.clone_key(), &aws_lc_rs::default_provider())?;
+    Ok((key, certificates))
+}
+
+fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Problem> {
+    let text = read_file(path)?;
+    let (key, certificates) = parse(&text)?;
+    let (own, authorities) = (&certificates[0], &certificates[1..]);
     if !Holder::from(role).holds(own) {
         return Err(format!("it is not a credential for {role}").into());
     }
@@ -142,7 +176,7 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Box<dyn std::error::Er
         .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
-    let server = |verifier: ClientCertVerifierBuilder| -> Result<_, Box<dyn std::error::Error>> {
+    let server = |verifier: ClientCertVerifierBuilder| -> Result<_, Problem> {
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.build()?)
@@ -172,6 +206,16 @@ pub(crate) struct ChainVerifier {
 }
 
 impl ChainVerifier {
+    /// The certificate's last valid moment, which only the error of a later one tells. `None` if it is never valid.
+    pub fn expiry(&self, certificate: &CertificateDer<'_>) -> Option<UnixTime> {
+        match self.verify(certificate, UnixTime::since_unix_epoch(Duration::MAX)) {
+            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. })) => {
+                Some(not_after)
+            }
+            _ => None,
+        }
+    }
+
     pub fn verify(&self, certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), rustls::Error> {
         let parsed = ParsedCertificate::try_from(certificate)?;
         verify_server_cert_signed_by_trust_anchor(&parsed, &self.roots, &[], now, self.algorithms.all)

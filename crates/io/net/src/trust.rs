@@ -1,4 +1,4 @@
-//! A connection lasts only while its peer's certificate is trusted, so retiring an authority revokes at once.
+//! A connection lasts only while its peer's certificate is trusted, so its expiry or its authority's retirement ends it.
 //!
 //! A link outlives a rotation all the same: each end sends its new certificate, with a signature over a secret of this
 //! very TLS session to show that it holds the key.
@@ -39,6 +39,8 @@ pub(crate) struct Trust {
     looked_at: Instant,
     holder: Holder,
     certificate: CertificateDer<'static>,
+    /// The certificate's. Checking a signature at every look would cost too much.
+    expiry: Option<UnixTime>,
     looks_untrusted: u32,
     /// What this end signs in a renewal, and what the peer does. They differ, so that neither can be echoed.
     challenges: [[u8; 32]; 2],
@@ -55,8 +57,18 @@ impl Trust {
         };
         let challenges = [challenge(true).ok()?, challenge(false).ok()?];
         let certificate = tls.get_ref().1.peer_certificates()?.first().filter(|given| holder.holds(given))?.clone();
-        let looked_at = Instant::now();
-        Some(Self { keyring, configs, looked_at, holder, certificate, looks_untrusted: 0, challenges, offered: None })
+        let (looked_at, expiry) = (Instant::now(), configs.chain.expiry(&certificate));
+        Some(Self {
+            keyring,
+            configs,
+            looked_at,
+            holder,
+            certificate,
+            expiry,
+            looks_untrusted: 0,
+            challenges,
+            offered: None,
+        })
     }
 
     /// For a lane, which is cheap to replace.
@@ -83,8 +95,9 @@ impl Trust {
             && self.is_genuine(&renewal)
         {
             self.certificate = renewal.certificate.into();
+            self.expiry = self.configs.chain.expiry(&self.certificate);
         }
-        if changed || self.looks_untrusted > 0 {
+        if changed || self.looks_untrusted > 0 || self.expiry.is_none_or(|expiry| UnixTime::now() > expiry) {
             self.looks_untrusted = if self.vouches_for(&self.certificate) { 0 } else { self.looks_untrusted + 1 };
         }
         self.looked_at = Instant::now();

@@ -167,3 +167,74 @@ fn an_expired_certificate_is_refused() {
     thread::sleep(Duration::from_millis(1100));
     assert!(problem(dir.path(), Role::Node).contains("expired"));
 }
+
+#[test]
+fn an_expiry_ends_a_connection_that_is_open() {
+    let dir = authority();
+    let node = secured(&dir, Role::Node);
+    let (mut lasting, mut lasting_node) = pair(&secured(&copy_of(&dir), tenant("acme")), &node);
+    Authority::open(dir.path(), Duration::from_secs(8)).unwrap().issue(&Holder::Tenant("acme".into())).unwrap();
+    let (mut brief, mut brief_node) = pair(&secured(&dir, tenant("acme")), &node);
+    let exchange = |from: &mut Lane, to: &mut Lane| {
+        block_on(async { from.sender.send(&0u64).await.and(from.sender.flush().await) }).unwrap();
+        block_on(to.receiver.next::<u64>()).err().map(|error| error.kind())
+    };
+    let ending = (0..PATIENCE.as_millis() / 50).find_map(|_| {
+        thread::sleep(Duration::from_millis(50));
+        assert_eq!(exchange(&mut lasting, &mut lasting_node), None);
+        exchange(&mut brief, &mut brief_node)
+    });
+    assert_eq!(ending, Some(ErrorKind::ConnectionAborted));
+    assert!(problem(dir.path(), tenant("acme")).contains("expired"));
+}
+
+#[test]
+fn a_copy_that_is_cut_anywhere_is_neither_loaded_nor_called_the_latest() {
+    let dir = authority();
+    Authority::open(dir.path(), YEAR).unwrap().rotate(RotationStep::Trust).unwrap();
+    let file = dir.path().join("node.pem");
+    let text = fs::read_to_string(&file).unwrap();
+    for length in 0..text.trim_end().len() {
+        fs::write(&file, &text[..length]).unwrap();
+        assert!(Endpoint::new(&Security::new(Some(&file)), Role::Node).is_err(), "{length}");
+        assert!(kvkeep_net::fingerprint(&file).is_err(), "{length}");
+    }
+    // As 0.3.0 wrote it.
+    let older = text.replace("authorities 2\n", "");
+    assert_ne!(older, text);
+    fs::write(&file, &older).unwrap();
+    pair(&secured(&dir, tenant("acme")), &secured(&dir, Role::Node));
+    let whole = kvkeep_net::fingerprint(&file).unwrap();
+    fs::write(&file, &older[..older.rfind("-----BEGIN").unwrap()]).unwrap();
+    assert_ne!(kvkeep_net::fingerprint(&file).unwrap(), whole);
+}
+
+#[test]
+fn a_step_that_was_cut_short_is_finished_before_the_next() {
+    use RotationStep::{Retire, Switch, Trust};
+    let dir = authority();
+    let authority = Authority::open(dir.path(), YEAR).unwrap();
+    // No file can replace it, and it comes before the other tenants.
+    let obstacle = dir.path().join("tenant-a.pem");
+    for (step, next) in [(Trust, Switch), (Switch, Retire), (Retire, Trust)] {
+        let before = copy_of(&dir);
+        fs::create_dir(&obstacle).unwrap();
+        authority.rotate(step).unwrap_err();
+        fs::remove_dir(&obstacle).unwrap();
+        assert!(authority.rotate(next).unwrap_err().to_string().contains("cut short"));
+        assert_eq!(authority.rotate(step).unwrap().len(), 6);
+        pair(&secured(&dir, tenant("acme")), &secured(&before, Role::Node));
+        pair(&secured(&before, tenant("acme")), &secured(&dir, Role::Node));
+        authority.rotate(step).unwrap_err();
+    }
+}
+
+#[test]
+fn a_rotation_writes_a_roles_file_that_was_moved_out() {
+    let dir = authority();
+    for step in [RotationStep::Trust, RotationStep::Switch, RotationStep::Retire] {
+        fs::remove_file(dir.path().join("node.pem")).unwrap();
+        Authority::open(dir.path(), YEAR).unwrap().rotate(step).unwrap();
+        pair(&secured(&dir, tenant("acme")), &secured(&dir, Role::Node));
+    }
+}

@@ -1,1 +1,0 @@
-pub(crate) use kvkeep_host::ParentOnly;
