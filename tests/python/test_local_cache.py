@@ -317,3 +317,22 @@ def test_a_block_that_another_worker_was_fetching_counts_as_from_a_node(machine)
             # The blocks are sought in order, so the first has been missed by now.
             wait_for(lambda: buffers[1] == state(KEYS[1]))
         assert waiting.poll(None)[0].origins == [Origin.NODE, Origin.LOCAL]
+
+
+def test_a_prefetch_that_is_repeated_keeps_its_head(machine):
+    keys, client = [f"long-{number}" for number in range(40)], machine.client(size=24 * MIB)
+    assert machine.remote.save_prefix(keys, [value(key, MIB) for key in keys]) == [Status.SAVED] * 40
+    assert [client.prefetch(keys) for _ in range(3)] == [22] * 3
+    assert client.exists_locally(keys) == [True] * 22 + [False] * 18
+
+
+def test_a_load_does_not_wait_out_its_deadline_behind_a_neighbours_slow_fetch(machine):
+    """The neighbour is alive, and its fetch is held up on its own connection."""
+    slow, hurried = machine.client(), machine.client()
+    save(machine.remote, KEYS)
+    with slow.queue() as fetching, machine.proxy.hold("replies", after=0, connections=1) as hold:
+        fetching.submit_get(KEYS[:1], [marked(BLOCK)], timeout=10 * PATIENCE)
+        hold.wait()
+        buffers = [marked(BLOCK) for _ in KEYS]
+        assert hurried.load_prefix(KEYS, buffers, timeout=3.6) == len(KEYS)
+        assert buffers == [state(key) for key in KEYS]

@@ -1,6 +1,7 @@
 """Forks, signals, lent disks and what a client holds on to."""
 
 import contextlib
+import itertools
 import multiprocessing
 import os
 import signal
@@ -281,3 +282,47 @@ def test_forked_children_have_local_caches_of_their_own(cluster, folder):
         process.join(PATIENCE)
         process.kill()
         assert process.exitcode == 0
+
+
+@pytest.mark.parametrize("limit", ["threads", "descriptors"])
+def test_a_constructor_that_meets_a_shortage_says_so(stack, folder, limit):
+    code = """
+        import os, resource, sys, kvkeep
+        address, folder, limit, spare = sys.argv[1:]
+        if limit == "descriptors":
+            resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) - 1 + int(spare),) * 2)
+        else:
+            if os.getuid() == 0:  # The limit does not bind root, and counts all of a user's threads.
+                os.chown(folder, 100_000 + os.getpid(), 0)
+                os.setuid(100_000 + os.getpid())
+            resource.setrlimit(resource.RLIMIT_NPROC, (1 + int(spare),) * 2)
+        options = dict(disk=f"{folder}/disk", disk_size="1MiB", local_cache=f"{folder}/near", local_cache_size="1MiB")
+        try:
+            kvkeep.Client(address, streams=2, **{name: options[name] for name in options if "lent" in folder or "local" in name})
+        except BaseException as error:
+            print(type(error).__name__)
+        os._exit(0)
+    """
+    raised = set()
+    os.chmod(folder, 0o755)
+    with dead_address() as address:
+        for kind, spare in itertools.product(["lent", "served"], range(16)):
+            os.mkdir(own := f"{folder}/{kind}-{spare}")
+            raised.update(python(stack, code, address, own, limit, str(spare)).stdout.read().split())
+    assert raised == {"ResourceError"}
+
+
+def test_a_broken_credential_is_logged_once(stack, folder):
+    subprocess.run([KVKEEP, "credentials", "create", "--dir", folder, "--tenant", "acme"], check=True)
+    address, log = stack.enter_context(dead_address()), stack.enter_context(Path(folder, "log").open("w"))
+    words = ["master", "--dir", f"{folder}/master", "--listen", address, "--masters", address, "--credentials", folder]
+    master = stack.enter_context(subprocess.Popen([KVKEEP, *words], stderr=log))
+    stack.callback(master.kill)
+    for number in range(10):
+        with Client(address, "acme", PATIENCE, credentials=folder) as client:
+            assert client.get_into("key", marked(1)).status is Status.MISS
+        if number == 0:
+            os.chmod(f"{folder}/master.pem", 0o644)
+    master.terminate()
+    master.wait()
+    assert Path(log.name).read_text().count("keeping the previous credentials") == 1

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use kvkeep::{Client, Config, LocalCache};
+use kvkeep::{Client, Config, LocalCache, Operation, Queue};
 
 use crate::{
     stalled_disk::{Undo, run},
@@ -52,6 +52,13 @@ fn as_root_a_local_cache_that_hangs_costs_only_its_own_hits() -> Result<()> {
     // Every write to it now blocks in the kernel, and even a hit writes to the cache's log.
     let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
     run("fsfreeze", &[&"--freeze", &drive])?;
+    // It would wait an hour for the folder.
+    let (patient, queue) = (saver.with_timeout(Duration::from_secs(8 * 3600)), Queue::new()?);
+    let ticket = queue.submit(&patient, Operation::put_many(&["cancelled"], [vec![7; MB]]))?;
+    let plain = rig.new_client()?;
+    eventually("the put to be saved", || Ok(plain.exists(&["cancelled"])? == [true]))?;
+    patient.cancel(ticket);
+    assert_eq!(queue.poll(kvkeep_cluster::PATIENCE).len(), 1);
     save_and_load(&saver, &during)?;
     let newcomer = sharer(&rig, &drive)?;
     for client in [&loader, &leaver, &newcomer] {

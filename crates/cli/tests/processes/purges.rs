@@ -127,3 +127,34 @@ fn loads_that_are_under_way_at_a_purge_leave_no_local_copy() -> Result<()> {
     )?;
     rig.finish()
 }
+
+#[test]
+fn a_prefix_that_was_located_before_a_purge_leaves_no_local_copy() -> Result<()> {
+    let mut cluster = Cluster::plan(small_site())?;
+    let board = Switchboard::install(&mut cluster)?;
+    let rig = Rig::start(cluster)?;
+    let config = Config { timeout: kvkeep_cluster::PATIENCE, ..Config::new(rig.addresses(), "acme") };
+    assert_eq!(Client::new(config.clone())?.put("secret", body("secret"))?.status, Status::Saved);
+    let client = Client::new(Config { local_cache: Some(LocalCache::new(rig.path("near"), 16 << 20)), ..config })?;
+    assert_eq!(client.put("sign", body("sign"))?.status, Status::Saved);
+    let data = rig.path("near").join("data-v1");
+    eventually("a local copy", || has_bytes_of(&data, "sign"))?;
+    let prefix = client.locate_prefix(&["secret"])?;
+
+    // The new primary can't open the disk, so the node hears of the purge only after the client.
+    board.hold(|_, _| true);
+    rig.run(&["handover"]).succeeds();
+    std::thread::scope(|scope| {
+        let purge = scope.spawn(|| rig.run(&["purge", "acme"]));
+        let mut buffer = vec![0; SIZE];
+        let hits = eventually("the client to hear of the purge", || Ok(!has_bytes_of(&data, "sign")?))
+            .and_then(|()| Ok(client.read_prefix(&prefix, 0, [&mut buffer])?));
+        board.release();
+        assert!(hits? == 1 && buffer == body("secret"));
+        purge.join().unwrap().succeeds();
+        anyhow::Ok(())
+    })?;
+    client.close();
+    assert!(!has_bytes_of(&data, "secret")?);
+    rig.finish()
+}

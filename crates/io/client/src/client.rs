@@ -274,10 +274,10 @@ impl Client {
     /// The caller keeps the operation's borrows alive until it completes or is cancelled.
     fn start(&self, operation: Operation<'_>, on_done: OnDone) -> Result<Ticket, Error> {
         let driver = self.session.driver()?;
-        let timeout = operation.timeout(self.timeout).min(LONGEST_TIMEOUT);
-        let question = operation.question(timeout);
+        let times = operation.times(self.timeout.min(LONGEST_TIMEOUT));
+        let question = operation.question(times);
         let (call, buffers) = operation.into_call(self.session.tenant, self.options)?;
-        Ok(driver.submit(call, question, buffers, timeout, on_done)?.into())
+        Ok(driver.submit(call, question, buffers, times, on_done)?.into())
     }
 
     /// Ends a submitted operation now, with what it has so far. Once this returns, nothing touches its buffers.

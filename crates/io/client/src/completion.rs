@@ -27,7 +27,13 @@ pub struct Completion {
 pub struct Prefix {
     pub(crate) locations: Vec<Location>,
     /// The local cache keeps an object that has been removed, so only a load's own lookup may lead to it.
-    pub(crate) deadline: Option<Instant>,
+    pub(crate) times: Option<Times>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Times {
+    pub began: Instant,
+    pub deadline: Instant,
 }
 
 impl Prefix {
@@ -53,9 +59,7 @@ pub(crate) enum Question {
     Answers,
     IsLocal,
     Origins,
-    Prefix {
-        deadline: Option<Instant>,
-    },
+    Prefix(Times),
     /// Which leading objects are now in the local cache.
     Prefetched,
 }
@@ -77,8 +81,9 @@ impl Completion {
             Outcome::Located(found) => vec![Answer::hit(location.insert(found).size)],
             Outcome::Identified(objects) => {
                 let answers = judge(question, &objects, is_local);
-                if let Question::Prefix { deadline } = question {
-                    prefix = Prefix { locations: objects.into_iter().map_while(Result::ok).collect(), deadline };
+                if let Question::Prefix(times) = question {
+                    prefix =
+                        Prefix { locations: objects.into_iter().map_while(Result::ok).collect(), times: Some(times) };
                 }
                 answers
             }

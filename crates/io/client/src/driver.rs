@@ -16,6 +16,7 @@ use kvkeep_client_core::{
     Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Settings, Sign,
     chunks::{Download, Encoding},
 };
+use kvkeep_local_cache::Purge;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
@@ -28,11 +29,12 @@ use rustix::{
     rand::{GetRandomFlags, getrandom},
 };
 use tokio::{runtime::Handle, task::yield_now};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Completion, Config, Error,
     buffer::{Buffer, Owner, Spans},
-    completion::Question,
+    completion::{Question, Times},
     gate::Gate,
     local_cache::{Block, Local, Patience},
     planning::{Planning, Progress},
@@ -64,6 +66,8 @@ struct State {
     local: Option<Arc<Local>>,
     links: LinkSender,
     calls: HashMap<CallId, Pending>,
+    /// With a local cache, the calls that have not been reported. One may wait for the cache after the machine is done.
+    unreported: HashMap<CallId, CancellationToken>,
     /// With its session, unless it reads the lent disk.
     transfers: HashMap<TransferId, (Arc<Transfer>, Option<Arc<Session>>)>,
     sessions: Sessions,
@@ -137,6 +141,7 @@ impl Driver {
                 local,
                 links: LinkSender::default(),
                 calls: HashMap::new(),
+                unreported: HashMap::new(),
                 transfers: HashMap::new(),
                 sessions: Sessions::new(config.settings.streams_per_node, u128::from_le_bytes(session)),
                 alarm: None,
@@ -171,7 +176,7 @@ impl Driver {
         call: Call,
         question: Question,
         buffers: Vec<Buffer>,
-        timeout: Duration,
+        times: Times,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
         let origins = vec![Origin::Node; buffers.len()];
@@ -190,7 +195,9 @@ impl Driver {
             Call::Prefetch { keys } if state.local.is_none() => Call::Identify { keys, prefix: true },
             call => call,
         };
-        let patience = Patience::of_call(timeout);
+        let timeout = times.deadline.saturating_duration_since(Instant::now());
+        let mut patience = Patience::of_call(timeout);
+        patience.looked_up = times.began;
         // A prefetch that is cut short still has to learn what the local cache took.
         let kept_back = if question == Question::Prefetched { patience.longest_wait } else { Duration::ZERO };
         let id = state.machine.start(self.now(), call, timeout - kept_back)?;
@@ -205,6 +212,9 @@ impl Driver {
             on_done,
         };
         state.calls.insert(id, pending);
+        if state.local.is_some() {
+            state.unreported.insert(id, CancellationToken::new());
+        }
         self.carry_out(state);
         Ok(id)
     }
@@ -215,6 +225,7 @@ impl Driver {
 
     pub fn cancel(self: &Arc<Self>, call: CallId) {
         let mut state = self.lock();
+        state.unreported.get(&call).into_iter().for_each(CancellationToken::cancel);
         state.machine.cancel(self.now(), call);
         self.carry_out(state);
     }
@@ -290,7 +301,9 @@ impl Driver {
         }
         drop(state);
         deferred.to_flush.iter().for_each(|session| session.flush());
-        deferred.done.into_iter().for_each(|(call, pending, result)| pending.complete(call, result, local.as_deref()));
+        for (call, pending, result) in deferred.done {
+            self.complete(call, pending, result, local.as_deref());
+        }
         for (session, number) in to_dial {
             let driver = self.clone();
             self.threads
@@ -310,6 +323,42 @@ impl Driver {
                 state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
                 driver.carry_out(state);
             });
+        }
+    }
+
+    /// A save, a prefetch and `exists_locally` first wait for the local cache's writes, so that they agree with each other.
+    fn complete(
+        self: &Arc<Self>,
+        call: CallId,
+        mut pending: Pending,
+        result: Result<Outcome, CallError>,
+        local: Option<&Local>,
+    ) {
+        let objects = match (&result, pending.question) {
+            (_, Question::Prefix(_)) => None,
+            (Ok(Outcome::Identified(objects)), _) => {
+                Some(objects.iter().map(|object| object.as_ref().ok().map(Location::identity)).collect())
+            }
+            (Ok(_), _) if pending.planning.is_some() => Some(Vec::new()),
+            _ => None,
+        };
+        match local.zip(objects) {
+            Some((local, objects)) => {
+                let (driver, after_writes) = (self.clone(), pending.question != Question::Origins);
+                let cancelled = self.lock().unreported.get(&call).cloned().unwrap_or_default();
+                local.holds(objects, after_writes, pending.patience, cancelled, move |held| {
+                    driver.lock().unreported.remove(&call);
+                    let origins = held.into_iter().map(|is_held| if is_held { Origin::Local } else { Origin::Node });
+                    pending.report(call, result, origins.collect());
+                });
+            }
+            None => {
+                if local.is_some() {
+                    self.lock().unreported.remove(&call);
+                }
+                let origins = mem::take(&mut pending.origins);
+                pending.report(call, result, origins);
+            }
         }
     }
 
@@ -452,7 +501,9 @@ impl State {
                 let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
                 block.inspect(|block| block.leave());
             }
-            Effect::PurgeLocalCache(purge) => self.local.iter().for_each(|local| local.purge(purge)),
+            Effect::PurgeLocalCache(below) => {
+                self.local.iter().for_each(|local| local.purge(Purge { cluster: self.machine.cluster(), below }));
+            }
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),
             Effect::Ping(node) => {
@@ -519,31 +570,6 @@ impl State {
 }
 
 impl Pending {
-    /// A save, a prefetch and `exists_locally` first wait for the local cache's writes, so that they agree with each other.
-    fn complete(mut self, call: CallId, result: Result<Outcome, CallError>, local: Option<&Local>) {
-        let objects = match (&result, self.question) {
-            (_, Question::Prefix { .. }) => None,
-            (Ok(Outcome::Identified(objects)), _) => {
-                Some(objects.iter().map(|object| object.as_ref().ok().map(Location::identity)).collect())
-            }
-            (Ok(_), _) if self.planning.is_some() => Some(Vec::new()),
-            _ => None,
-        };
-        match local.zip(objects) {
-            Some((local, objects)) => {
-                let after_writes = self.question != Question::Origins;
-                local.holds(objects, after_writes, self.patience, move |held| {
-                    let origins = held.into_iter().map(|is_held| if is_held { Origin::Local } else { Origin::Node });
-                    self.report(call, result, origins.collect());
-                });
-            }
-            None => {
-                let origins = mem::take(&mut self.origins);
-                self.report(call, result, origins);
-            }
-        }
-    }
-
     fn report(self, call: CallId, result: Result<Outcome, CallError>, origins: Vec<Origin>) {
         // The callback and a shared body's drop are the caller's code, and this thread serves every other call.
         _ = panic::catch_unwind(AssertUnwindSafe(|| {

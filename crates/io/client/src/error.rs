@@ -28,6 +28,7 @@ impl From<kvkeep_net::Error> for Error {
     fn from(error: kvkeep_net::Error) -> Self {
         match error {
             kvkeep_net::Error::Credentials { .. } => CallError::Credential(error.to_string()).into(),
+            kvkeep_net::Error::Io(error) if kvkeep_host::is_shortage(&error) => Self::System(error),
             _ => Self::Config(error.to_string()),
         }
     }

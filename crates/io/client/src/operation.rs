@@ -8,7 +8,11 @@ use std::{
 use kvkeep_client_core::{Call, CallId, Location, PutOptions};
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES};
 
-use crate::{Error, Prefix, Sink, Source, buffer::Buffer, completion::Question};
+use crate::{
+    Error, Prefix, Sink, Source,
+    buffer::Buffer,
+    completion::{Question, Times},
+};
 
 /// One call and its buffers. Each constructor means what the [`Client`](crate::Client) method of its name does.
 pub struct Operation<'a> {
@@ -24,7 +28,7 @@ enum Kind {
     Origins { prefix: bool },
     Locate,
     LocatePrefix,
-    ReadPrefix { locations: Vec<Location>, deadline: Option<Instant> },
+    ReadPrefix { locations: Vec<Location>, times: Option<Times> },
     Prefetch,
     Get { prefix: bool },
     Read(Location),
@@ -72,7 +76,7 @@ impl<'a> Operation<'a> {
     pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
         let buffers = sinks(buffers);
         let locations = prefix.locations.iter().skip(first).take(buffers.len()).cloned().collect();
-        Self::new(Kind::ReadPrefix { locations, deadline: prefix.deadline }, &[] as &[&[u8]], buffers)
+        Self::new(Kind::ReadPrefix { locations, times: prefix.times }, &[] as &[&[u8]], buffers)
     }
 
     pub fn prefetch(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -103,19 +107,20 @@ impl<'a> Operation<'a> {
         Self::new(Kind::Remove, keys, Vec::new())
     }
 
-    /// How long it may take, if the client's calls take `timeout`.
-    pub(crate) fn timeout(&self, timeout: Duration) -> Duration {
+    /// Its own times if it starts now and the client's calls take `timeout`, or those of the load that it continues.
+    pub(crate) fn times(&self, timeout: Duration) -> Times {
+        let began = Instant::now();
         match self.kind {
-            Kind::ReadPrefix { deadline: Some(deadline), .. } => deadline.saturating_duration_since(Instant::now()),
-            _ => timeout,
+            Kind::ReadPrefix { times: Some(times), .. } => times,
+            _ => Times { began, deadline: began + timeout },
         }
     }
 
-    pub(crate) fn question(&self, timeout: Duration) -> Question {
+    pub(crate) fn question(&self, times: Times) -> Question {
         match self.kind {
             Kind::ExistsLocally => Question::IsLocal,
             Kind::Origins { .. } => Question::Origins,
-            Kind::LocatePrefix => Question::Prefix { deadline: Instant::now().checked_add(timeout) },
+            Kind::LocatePrefix => Question::Prefix(times),
             Kind::Prefetch => Question::Prefetched,
             _ => Question::Answers,
         }

@@ -2,8 +2,9 @@
 //!
 //! It is the same node that `kvkeep node` runs, so a lender's restart is an ordinary remount.
 
-use std::thread;
+use std::{io, thread};
 
+use kvkeep_host::is_shortage;
 use kvkeep_net::Endpoint;
 use kvkeep_node_server::{DiskConfig, Node};
 use kvkeep_protocol::Address;
@@ -25,7 +26,7 @@ pub(crate) fn start(config: &Config, endpoint: &Endpoint, local: Option<&Local>)
     node.local_cache = cache.and(local).map(Local::to_serve);
 
     if disk.is_some() {
-        return Node::start(node).map(Some).map_err(|error| Error::Disk(error.to_string()));
+        return Node::start(node).map(Some).map_err(|error| name_failure(error, Error::Disk));
     }
     if cache.is_none() {
         return Ok(None);
@@ -39,5 +40,14 @@ pub(crate) fn start(config: &Config, endpoint: &Endpoint, local: Option<&Local>)
         Node::start(node)
     })?;
     let started = starter.join().expect("starting a node does not panic");
-    started.map(Some).map_err(|error| Error::Config(format!("the local cache can't be served to peers: {error}")))
+    started.map(Some).map_err(|error| {
+        name_failure(error, |why| Error::Config(format!("the local cache can't be served to peers: {why}")))
+    })
+}
+
+fn name_failure(error: kvkeep_node_server::Error, otherwise: fn(String) -> Error) -> Error {
+    match error.io() {
+        Some(cause) if is_shortage(cause) => Error::System(io::Error::new(cause.kind(), error.to_string())),
+        _ => otherwise(error.to_string()),
+    }
 }

@@ -8,18 +8,33 @@ use std::{
     sync::Arc,
 };
 
-use kvkeep_protocol::{ExtentGeneration, TenantId};
+use kvkeep_protocol::TenantId;
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
 
-use crate::huge_pages::HugePages;
+use crate::{Purge, huge_pages::HugePages};
 
 const DATA_FILE: &str = "data-v1";
 const LOG_PREFIX: &str = "log-v2.";
 /// Such a log is one of version 2 that begins with a snapshot.
 const OLD_LOG_PREFIX: &str = "log-v1.";
 const SNAPSHOT_PREFIX: &str = "snapshot-v2.";
-const PURGE_PREFIX: &str = "purged.";
+const PURGE_PREFIX: &str = "purged-v2.";
+const SIZE_FILE: &str = "size-v1";
+
+/// A file that says that the cache has been erased for a purge.
+#[derive(PartialEq)]
+pub struct PurgeNote {
+    name: String,
+    number: u64,
+}
+
+impl PurgeNote {
+    pub fn new(tenant: TenantId, Purge { cluster, below }: Purge) -> Self {
+        let cluster = cluster.map(|cluster| cluster.to_string()).unwrap_or_default();
+        Self { name: format!("{PURGE_PREFIX}{tenant}.{cluster}"), number: below.0 }
+    }
+}
 
 /// The file of pages.
 pub struct Data {
@@ -94,18 +109,45 @@ impl Folder {
         Ok(())
     }
 
-    /// The last purge of this tenant that the cache was erased for.
-    pub fn last_purge(&self, tenant: TenantId) -> io::Result<Option<ExtentGeneration>> {
-        let mut bytes = [0; 8];
-        let file = open_own(&self.0.join(format!("{PURGE_PREFIX}{tenant}")), OFlags::empty());
-        match file.and_then(|mut file| file.read_exact(&mut bytes)) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
-            read => read.map(|()| Some(ExtentGeneration(u64::from_le_bytes(bytes)))),
+    /// For each cluster, the last purge of this tenant that the cache was erased for.
+    pub fn last_purges(&self, tenant: TenantId) -> io::Result<Vec<PurgeNote>> {
+        let mut notes = Vec::new();
+        for entry in fs::read_dir(&self.0)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if name.starts_with(&format!("{PURGE_PREFIX}{tenant}.")) {
+                notes.extend(self.read_number(&name)?.map(|number| PurgeNote { name, number }));
+            }
         }
+        Ok(notes)
     }
 
-    pub fn set_last_purge(&self, tenant: TenantId, purge: ExtentGeneration) -> io::Result<()> {
-        open_own(&self.0.join(format!("{PURGE_PREFIX}{tenant}")), OFlags::CREATE)?.write_all(&purge.0.to_le_bytes())
+    pub fn note_purge(&self, note: &PurgeNote) -> io::Result<()> {
+        self.write_number(&note.name, note.number)
+    }
+
+    /// The size that the last sharer to open the cache gave it.
+    pub fn wanted_pages(&self) -> io::Result<Option<u32>> {
+        Ok(self.read_number(SIZE_FILE)?.and_then(|pages| pages.try_into().ok()))
+    }
+
+    pub fn set_wanted_pages(&self, pages: u32) -> io::Result<()> {
+        self.write_number(SIZE_FILE, pages.into())
+    }
+
+    /// `None` if the file is missing or damaged. The number is followed by its complement.
+    fn read_number(&self, name: &str) -> io::Result<Option<u64>> {
+        let mut bytes = [[0; 8]; 2];
+        let file = open_own(&self.0.join(name), OFlags::empty());
+        match file.and_then(|mut file| file.read_exact(bytes.as_flattened_mut())) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => return Ok(None),
+            read => read?,
+        }
+        let [number, complement] = bytes.map(u64::from_le_bytes);
+        Ok((number == !complement).then_some(number))
+    }
+
+    fn write_number(&self, name: &str, number: u64) -> io::Result<()> {
+        open_own(&self.0.join(name), OFlags::CREATE)?.write_all([number, !number].map(u64::to_le_bytes).as_flattened())
     }
 
     /// Removes the files of earlier generations, and this one's drafts.

@@ -1,41 +1,36 @@
 //! A cache that is larger than its file system would never evict. So it shrinks when the file system fills, and gets
-//! its size back when there is more room.
+//! its size back when there is more room. That size is in the folder, so it does not matter which sharer shrank it, or when.
 
-use std::{fs::File, io, os::unix::fs::MetadataExt};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::MetadataExt,
+    time::{Duration, Instant},
+};
 
 use crate::{
     MIN_BYTES,
     log::{self, Log},
 };
 
-/// What the sharer that shrank the cache remembers.
-pub struct Shrunk {
-    from_pages: u32,
-    to_pages: u32,
-    /// What the data file had, and could still have got, at that moment.
-    room_bytes: u64,
-}
+/// A user's quota does not show in the free room, so a cache that has met one grows in vain. This bounds how often.
+const REGROWTH_PERIOD: Duration = Duration::from_secs(10);
 
 /// Shrinks the cache to a little less than its data file has.
-pub fn shrink(log: &mut Log, shrunk: &mut Option<Shrunk>) -> io::Result<()> {
-    let pages = log.ledger.pages();
-    let from_pages = shrunk.as_ref().filter(|it| it.to_pages == pages).map_or(pages, |it| it.from_pages);
-    let to_pages = log::pages_within(held_bytes(&log.data.file)?.max(MIN_BYTES)).min(pages);
-    let room_bytes = room_bytes(&log.data.file)?;
-    log.resize(to_pages)?;
-    *shrunk = Some(Shrunk { from_pages, to_pages, room_bytes });
-    Ok(())
+pub fn shrink(log: &mut Log) -> io::Result<()> {
+    let pages = log::pages_within(held_bytes(&log.data.file)?.max(MIN_BYTES));
+    log.resize(pages.min(log.ledger.pages()))
 }
 
-/// Gives the cache its size back once the room has grown by an eighth, which is more than the log's files come and go by.
-pub fn grow_back(log: &mut Log, shrunk: &mut Option<Shrunk>) -> io::Result<()> {
-    // A size that another sharer has set since stands.
-    shrunk.take_if(|it| it.to_pages != log.ledger.pages());
-    if let Some(Shrunk { from_pages, room_bytes: earlier, .. }) = *shrunk
-        && room_bytes(&log.data.file)? > earlier + earlier / 8
+/// Gives the cache its size back once there is room for an eighth more, which is more than the log's files come and go by.
+pub fn grow_back(log: &mut Log, grown: &mut Option<Instant>) -> io::Result<()> {
+    let (pages, wanted) = (log.ledger.pages(), log.wanted_pages()?);
+    if pages < wanted
+        && grown.is_none_or(|at| at.elapsed() > REGROWTH_PERIOD)
+        && log::pages_within(room_bytes(&log.data.file)?) > pages.saturating_add(pages / 8)
     {
-        log.resize(from_pages)?;
-        *shrunk = None;
+        *grown = Some(Instant::now());
+        log.resize(wanted)?;
     }
     Ok(())
 }
@@ -47,4 +42,23 @@ fn held_bytes(data: &File) -> io::Result<u64> {
 fn room_bytes(data: &File) -> io::Result<u64> {
     let system = rustix::fs::fstatvfs(data)?;
     Ok(held_bytes(data)? + system.f_bavail * system.f_frsize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The room is back before the shrinking, and then the sharer that did it leaves.
+    #[test]
+    fn any_sharer_gives_the_size_back_that_was_last_asked_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut stays, mut leaves] =
+            [(400, 1), (200, 2)].map(|(pages, me)| Log::open(folder.path(), pages, me).unwrap());
+        shrink(&mut leaves).unwrap();
+        drop(leaves);
+        stays.catch_up().unwrap();
+        assert_eq!(stays.ledger.pages(), log::pages_within(MIN_BYTES));
+        grow_back(&mut stays, &mut None).unwrap();
+        assert_eq!(stays.ledger.pages(), 200);
+    }
 }

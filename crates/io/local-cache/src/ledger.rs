@@ -81,6 +81,9 @@ pub struct Entry {
     pub segment: Segment,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Moment(u64);
+
 /// Names in the order of their last insertion, each with a value.
 struct Recency<T> {
     values: HashMap<Name, (u64, T)>,
@@ -137,6 +140,22 @@ impl Ledger {
     /// The room that new objects can take without evicting a protected one.
     pub fn unprotected_pages(&self) -> u32 {
         self.pages - self.segment_pages[Segment::Protected as usize]
+    }
+
+    /// The present moment, in this copy of the ledger.
+    pub fn moment(&self) -> Moment {
+        Moment(self.segments[Segment::Probation as usize].clock)
+    }
+
+    /// Whether a claim would evict only what has been on probation since before that moment.
+    pub fn has_room_from_before(&self, pages: u32, Moment(moment): Moment) -> bool {
+        let Recency { order, values, .. } = &self.segments[Segment::Probation as usize];
+        let victims = order.range(..=moment).map(|(_, name)| pages::count(&values[name].1.runs));
+        let mut room = 0;
+        [self.free.total()].into_iter().chain(victims).any(|more| {
+            room += more;
+            room >= pages
+        })
     }
 
     pub fn get(&self, name: &Name) -> Option<&Entry> {

@@ -30,11 +30,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
+use kvkeep_protocol::{ClusterId, ExtentGeneration, Identity, TenantId};
 use rustix::rand::{GetRandomFlags, getrandom};
 
-use files::Folder;
-use full::Shrunk;
+use files::{Folder, PurgeNote};
+pub use ledger::Moment;
 use ledger::{Event, Name, Segment, Sharer, Ticket};
 use log::Log;
 use object::Place;
@@ -49,6 +49,13 @@ const PULSE_PERIOD: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_millis(50);
 /// How often an idle sharer follows the log, lets go of wiped files, and frees the claims of the dead.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Names one purge of a tenant. A cluster that is made anew counts its generations again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Purge {
+    pub cluster: Option<ClusterId>,
+    pub below: ExtentGeneration,
+}
 
 pub enum Claim {
     Hit(Hit),
@@ -66,7 +73,7 @@ pub enum Claim {
 pub struct LocalCache {
     shared: Arc<Shared>,
     tenant: TenantId,
-    purge_at_opening: Option<ExtentGeneration>,
+    purges_at_opening: Vec<PurgeNote>,
 }
 
 /// The locks are the standard library's, which keep no list of threads that a forked child would inherit.
@@ -87,7 +94,8 @@ struct State {
     serial: u64,
     pulsed: Instant,
     warned: Option<Instant>,
-    shrunk: Option<Shrunk>,
+    /// When this sharer last gave a shrunk cache its size back.
+    grown: Option<Instant>,
 }
 
 impl LocalCache {
@@ -100,15 +108,15 @@ impl LocalCache {
         getrandom(&mut me, GetRandomFlags::empty())?;
         let log = Log::open(folder, log::pages_within(bytes), Sharer::from_le_bytes(me))?;
         let state =
-            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, shrunk: None };
+            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, grown: None };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             changed: Condvar::new(),
             writes: AtomicUsize::new(0),
             closed: AtomicBool::new(false),
         });
-        let purge_at_opening = Folder::new(folder).and_then(|folder| folder.last_purge(tenant)).unwrap_or_default();
-        let cache = Self { shared: shared.clone(), tenant, purge_at_opening };
+        let purges_at_opening = Folder::new(folder).and_then(|folder| folder.last_purges(tenant)).unwrap_or_default();
+        let cache = Self { shared: shared.clone(), tenant, purges_at_opening };
         thread::Builder::new().name("kvkeep-local".into()).spawn(move || shared.keep_pulse())?;
         Ok(cache)
     }
@@ -139,12 +147,20 @@ impl LocalCache {
     ///
     /// A caller that `can_wait` for room leaves half of it to what has just been filled, which others are about to read.
     pub fn claim(&self, identity: &Identity, can_wait: bool) -> Claim {
+        self.claim_sparing(identity, can_wait, None)
+    }
+
+    /// [`Self::claim`], but it is refused rather than evict what is protected, or has been filled or used `since`.
+    pub fn claim_sparing(&self, identity: &Identity, can_wait: bool, since: Option<Moment>) -> Claim {
         let (name, pages) = (self.name(identity), object::most_pages(identity));
         let claim = self.shared.with(|state| {
             state.log.catch_up()?;
             state.serial += 1;
             let ticket = Ticket { sharer: state.log.me, serial: state.serial };
             let is_held = state.check_claim(&name, PATIENCE)? || state.log.ledger.get(&name).is_some();
+            if !is_held && since.is_some_and(|since| !state.log.ledger.has_room_from_before(pages, since)) {
+                return Ok(Claim::Refused);
+            }
             if !is_held && state.log.ledger.has_room_for(pages, if can_wait { 2 } else { 1 }) {
                 state.log.append(Event::Claim { name, ticket, pages })?;
             }
@@ -180,30 +196,46 @@ impl LocalCache {
         if let Claim::Fill(fill) = self.claim(identity, false) { Some(fill) } else { None }
     }
 
-    /// How many of these leading objects could be filled without the later ones evicting the earlier.
+    /// How many of these leading objects the cache can hold at once beside what it protects. It counts none as used.
     pub fn count_that_fit<'a>(&self, objects: impl Iterator<Item = &'a Identity>) -> usize {
-        let room = self.shared.with(|state| Ok(state.log.ledger.unprotected_pages())).unwrap_or(0);
-        let room_left =
-            objects.scan(room, |room, object| room.checked_sub(object::most_pages(object)).map(|left| *room = left));
-        room_left.count()
+        let objects: Vec<_> = objects.map(|object| (self.name(object), object::most_pages(object))).collect();
+        let count = self.shared.with(|state| {
+            state.log.catch_up()?;
+            let ledger = &state.log.ledger;
+            let needs = objects.iter().map(|(name, most_pages)| match ledger.get(name) {
+                Some(entry) if entry.segment == Segment::Protected => 0,
+                Some(entry) => pages::count(&entry.runs),
+                None => *most_pages,
+            });
+            Ok(needs
+                .scan(ledger.unprotected_pages(), |room, need| room.checked_sub(need).map(|left| *room = left))
+                .count())
+        });
+        count.unwrap_or(0)
+    }
+
+    /// For [`Self::claim_sparing`].
+    pub fn moment(&self) -> Option<Moment> {
+        self.shared.with(|state| state.log.catch_up().map(|()| state.log.ledger.moment()))
     }
 
     /// Erases the cache, unless some sharer has done so for this purge of the tenant. Other tenants' copies go too:
     /// nothing says whose bytes lie in a page.
-    pub fn purge(&self, purge: ExtentGeneration) {
+    pub fn purge(&self, purge: Purge) {
         self.shared.with(|state| {
             let folder = Folder::new(state.log.folder())?;
-            if folder.last_purge(self.tenant)? != Some(purge) {
+            let note = PurgeNote::new(self.tenant, purge);
+            if !folder.last_purges(self.tenant)?.contains(&note) {
                 state.log.erase()?;
-                folder.set_last_purge(self.tenant, purge)?;
+                folder.note_purge(&note)?;
             }
             Ok(())
         });
     }
 
     /// Whether the folder had been erased for this purge before this handle was opened.
-    pub fn was_opened_after(&self, purge: ExtentGeneration) -> bool {
-        self.purge_at_opening == Some(purge)
+    pub fn was_opened_after(&self, purge: Purge) -> bool {
+        self.purges_at_opening.contains(&PurgeNote::new(self.tenant, purge))
     }
 
     /// Erases the cache, whatever has been done before.
@@ -273,7 +305,7 @@ impl State {
     /// Frees the claims that no one is filling, and takes back room that the file system has regained.
     fn tidy(&mut self) -> io::Result<()> {
         self.log.catch_up()?;
-        full::grow_back(&mut self.log, &mut self.shrunk)?;
+        full::grow_back(&mut self.log, &mut self.grown)?;
         let claims: Vec<_> = self.log.ledger.claims().collect();
         self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
         claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD).map(drop))
@@ -305,7 +337,7 @@ impl State {
     fn failed(&mut self, error: &io::Error) {
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
             // If this fails too, the next failure tries again.
-            drop(full::shrink(&mut self.log, &mut self.shrunk));
+            drop(full::shrink(&mut self.log));
         }
         if self.warned.is_none_or(|at| at.elapsed() > Duration::from_secs(60)) {
             self.warned = Some(Instant::now());

@@ -67,6 +67,7 @@ impl Log {
             read_at: Instant::now(),
             generation: None,
         };
+        log.folder.set_wanted_pages(pages)?;
         log.catch_up()?;
         if log.ledger.pages() != pages || log.data.file.metadata()?.len() > u64::from(pages) * PAGE_BYTES {
             log.resize(pages)?;
@@ -76,6 +77,11 @@ impl Log {
 
     pub fn folder(&self) -> &Path {
         self.folder.path()
+    }
+
+    /// The cache's size, unless it has had to shrink.
+    pub fn wanted_pages(&self) -> io::Result<u32> {
+        Ok(self.folder.wanted_pages()?.unwrap_or(self.ledger.pages()))
     }
 
     /// How long a sharer is known to have appended nothing, as of the last look at the log.
@@ -101,7 +107,9 @@ impl Log {
         self.append(Event::Resize { pages: 0 })?;
         self.append(Event::Resize { pages })?;
         // A sharer may have been in the middle of a write.
-        self.data.file.set_len(0)
+        self.data.file.set_len(0)?;
+        // Or a power cut could bring the bytes back, beside a note that they are gone.
+        self.data.file.sync_all()
     }
 
     /// On return the ledger holds the event's outcome.
@@ -152,6 +160,9 @@ impl Log {
             self.generation = None;
             self.ledger = Ledger::default();
             self.ledger.apply(Event::Resize { pages: self.pages });
+            if self.folder.wanted_pages()?.is_none() {
+                self.folder.set_wanted_pages(self.pages)?;
+            }
         }
         for _ in 0..ATTEMPTS {
             let newest = self.folder.newest_log()?;

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache};
-use kvkeep_protocol::{Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
+use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache, Purge};
+use kvkeep_protocol::{ClusterId, ExtentGeneration, Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 const MIB: u64 = 1 << 20;
@@ -329,4 +329,40 @@ fn a_crowd_stays_within_the_size() {
 fn a_crowd_reads_only_right_bytes_from_a_folder_under_constant_damage() {
     let folder = tempdir().unwrap();
     crowd(folder.path(), 8 * MIB, 100, |rng| drop(damage(folder.path(), rng)));
+}
+
+#[test]
+fn a_purge_is_done_once_and_another_clusters_of_the_same_number_too() {
+    let folder = tempdir().unwrap();
+    let purges = [1, 2].map(|id| Purge { cluster: Some(ClusterId([id; 16])), below: ExtentGeneration(7) });
+    let secret = object(0, 1000);
+    for purge in purges {
+        let cache = open(folder.path(), 4 * MIB);
+        load(&cache, &secret);
+        assert!(cache.holds(&secret) && !cache.was_opened_after(purge));
+        cache.purge(purge);
+        assert!(!cache.holds(&secret));
+    }
+    let cache = open(folder.path(), 4 * MIB);
+    load(&cache, &secret);
+    purges.into_iter().for_each(|purge| cache.purge(purge));
+    assert!(cache.holds(&secret) && purges.iter().all(|purge| cache.was_opened_after(*purge)));
+}
+
+#[test]
+fn prefetches_that_take_turns_evict_what_is_older_and_neither_head() {
+    let folder = tempdir().unwrap();
+    let sharers = [(); 2].map(|()| open(folder.path(), 4 * MIB));
+    (1000..1100).for_each(|number| _ = load(&sharers[0], &object(number, 100_000)));
+    let moments = sharers.each_ref().map(LocalCache::moment);
+    let block = |sharer: usize, index: u64| object(2 * (100 * sharer as u64 + index), 100_000);
+    for index in 0..50 {
+        for (sharer, cache) in sharers.iter().enumerate() {
+            if let Claim::Fill(fill) = cache.claim_sparing(&block(sharer, index), false, moments[sharer]) {
+                write(&fill, &block(sharer, index));
+            }
+        }
+    }
+    let heads = [0, 1].map(|sharer| (0..50).take_while(|index| sharers[0].holds(&block(sharer, *index))).count());
+    assert_eq!(heads, [15, 15]);
 }

@@ -226,9 +226,11 @@ fn open_volumes(config: &Config, copies: &CopyQueue) -> Result<(Vec<Arc<Volume>>
         Ok(Volume::new(disk.path.clone(), file, node, copies.clone()))
     };
     let opened: Vec<_> = thread::scope(|scope| {
-        let opening: Vec<_> = config.disks.iter().map(|disk| scope.spawn(|| open(disk))).collect();
-        opening.into_iter().map(|thread| thread.join().expect("opening a disk does not panic")).collect()
-    });
+        let opening: Vec<_> =
+            config.disks.iter().map(|disk| thread::Builder::new().spawn_scoped(scope, || open(disk))).collect();
+        let join = |thread: thread::ScopedJoinHandle<_>| thread.join().expect("opening a disk does not panic");
+        opening.into_iter().map(|thread| thread.map(join)).collect::<std::io::Result<_>>()
+    })?;
     let (mut volumes, mut errors) = (Vec::<Arc<Volume>>::new(), Vec::new());
     for (volume, disk) in opened.into_iter().zip(&config.disks) {
         match volume {

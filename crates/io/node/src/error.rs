@@ -16,6 +16,18 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl Error {
+    /// The system's error that is behind it, if one is.
+    pub fn io(&self) -> Option<&io::Error> {
+        match self {
+            Self::Io(error)
+            | Self::Disk { problem: DiskProblem::Io(error) | DiskProblem::Format(OpenError::Io(error)), .. }
+            | Self::Net(kvkeep_net::Error::Io(error) | kvkeep_net::Error::Listen { problem: error, .. }) => Some(error),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum DiskProblem {
     #[error("it is locked: another node or client has it open")]

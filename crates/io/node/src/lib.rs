@@ -13,7 +13,6 @@ mod disk_threads;
 mod disks;
 mod error;
 mod file;
-mod fork;
 mod lane;
 mod lane_threads;
 mod node;

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kvkeep_host::ParentOnly;
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks};
 use kvkeep_protocol::{ClusterId, control::FromMaster, limits::HEARTBEAT};
 use metrics::gauge;
@@ -18,7 +19,6 @@ use crate::{
     Config, Error,
     connections::Connections,
     copier,
-    fork::ParentOnly,
     lane_threads::{LaneThreads, MAX_THREADS},
     peer_cache::SERVING_THREADS,
     shared::Shared,

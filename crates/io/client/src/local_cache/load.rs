@@ -19,7 +19,11 @@ use kvkeep_protocol::{Identity, chunk_count};
 use tokio::time;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Filler, Patience, Shared, room::Need, waits::Wait};
+use super::{
+    Filler, Patience, Shared,
+    room::Need,
+    waits::{Pace, Wait},
+};
 use crate::gate::Gate;
 
 /// How often a load asks about the blocks that others are fetching, and about how many of the first of them.
@@ -130,12 +134,19 @@ impl Load {
     }
 
     /// `turn` counts the wait for a thread, since the threads may all be stuck.
-    pub async fn run(self: Arc<Self>, turn: Wait) {
+    pub async fn run(self: Arc<Self>, turn: Wait, patience: Patience) {
         drop(turn);
         let (cache, waits) = (self.shared.cache(), &self.shared.waits);
+        let (mut wanted, mut began) = (&self.targets[..], None);
+        if self.is_prefetch {
+            // Any more would evict the head of the prefix. Others may take room meanwhile, so each claim is checked too.
+            let fitting = waits.during(|| cache.count_that_fit(wanted.iter().map(|target| &target.identity)));
+            wanted.split_off(fitting..).into_iter().flatten().for_each(|target| self.answer(target, true));
+            began = waits.during(|| cache.moment());
+        }
         // Hits come first, which protects them from the room that the other blocks are about to take.
         let mut missing = VecDeque::new();
-        for target in &self.targets {
+        for target in wanted {
             match waits.during(|| cache.get(&target.identity)) {
                 Some(hit) => {
                     target.was_held.store(true, Release);
@@ -144,11 +155,7 @@ impl Load {
                 None => missing.push_back(target),
             }
         }
-        if self.is_prefetch {
-            // Any more would evict the head of the prefix.
-            let fitting = waits.during(|| cache.count_that_fit(missing.iter().map(|target| &target.identity)));
-            missing.drain(fitting..).for_each(|target| self.answer(target, true));
-        }
+        let (mut pace, mut has_time) = (Pace::new(patience), true);
         let mut most_waiting = missing.len();
         let mut fetching: Vec<&Arc<Target>> = Vec::new();
         let ticket = self.shared.room.ticket();
@@ -167,24 +174,25 @@ impl Load {
                     break;
                 }
                 // A block may wait for room while the load has to wait for its earlier blocks anyway, or room keeps coming.
-                let can_wait = !waiting.is_empty() || !fetching.is_empty() || self.shared.room.is_moving();
+                let can_wait =
+                    has_time && (!waiting.is_empty() || !fetching.is_empty() || self.shared.room.is_moving());
                 // The blocks of one load mostly have one size.
                 let bytes_left = (missing.len() as u64 + 1) * target.identity.size;
                 let need = Need { is_prefetch: self.is_prefetch, bytes_left };
                 let claim = waits.during(|| {
                     let must_yield = can_wait && ticket.is_behind_another(need) && !cache.holds(&target.identity);
-                    if must_yield { Claim::NoRoomYet } else { cache.claim(&target.identity, can_wait) }
+                    if must_yield { Claim::NoRoomYet } else { cache.claim_sparing(&target.identity, can_wait, began) }
                 });
                 match claim {
                     Claim::Hit(hit) => self.read(target, hit),
-                    Claim::Later => waiting.push(target),
+                    Claim::Later if has_time => waiting.push(target),
                     Claim::NoRoomYet => {
                         unmet_need = Some(need);
                         waiting.push(target);
                         break;
                     }
                     Claim::Refused if self.is_prefetch => self.answer(target, true),
-                    Claim::Refused => self.fetch(target, None),
+                    Claim::Later | Claim::Refused => self.fetch(target, None),
                     Claim::Fill(fill) => {
                         ticket.got_room();
                         fetching.push(target);
@@ -198,6 +206,11 @@ impl Load {
             ticket.set_need(unmet_need);
             waiting.into_iter().rev().for_each(|target| missing.push_front(target));
             most_waiting = POLLED_BLOCKS;
+            // A prefetch has no use for bytes that the cache does not keep.
+            if !self.is_prefetch && pace.is_too_slow(patience.time_left(), missing.len()) {
+                metrics::counter!("kvkeep_client_local_stalls_total").increment(1);
+                has_time = false;
+            }
             time::sleep(POLL_PERIOD).await;
         }
     }

@@ -14,12 +14,13 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_local_cache::LocalCache;
+use kvkeep_local_cache::{LocalCache, Purge};
 use kvkeep_net::Threads;
 use kvkeep_node_server::ServedCache;
-use kvkeep_protocol::{ExtentGeneration, Identity, TenantId};
+use kvkeep_protocol::{Identity, TenantId};
 use rustix::io::Errno;
 use tokio::{runtime::Handle, sync::oneshot, time};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use load::Block;
 use load::Load;
@@ -47,7 +48,7 @@ struct Shared {
     /// Empty until the folder has opened.
     cache: Arc<OnceLock<LocalCache>>,
     /// The tenant's latest purge, for a folder that opens only after it.
-    purge: Mutex<Option<ExtentGeneration>>,
+    purge: Mutex<Option<Purge>>,
     waits: Waits,
     room: RoomQueue,
     most_readers: usize,
@@ -113,7 +114,7 @@ impl Local {
     ) {
         let load = Load::new(self.shared.clone(), blocks, is_prefetch, Box::new(answer));
         if self.shared.is_ready(patience) {
-            self.readers.handle().spawn(load.clone().run(self.shared.waits.begin()));
+            self.readers.handle().spawn(load.clone().run(self.shared.waits.begin(), patience));
             self.timers.spawn(load.watch(patience));
         } else {
             // The answers go to the driver, which is the caller.
@@ -122,16 +123,17 @@ impl Local {
     }
 
     /// Tells `answer` which of the objects the cache holds: now, or once the chunks that have arrived are written.
-    /// If that takes too long or the client closes, it holds none.
+    /// If that takes too long, the call is cancelled or the client closes, it holds none.
     pub fn holds(
         &self,
         objects: Vec<Option<Identity>>,
         after_writes: bool,
         patience: Patience,
+        cancelled: CancellationToken,
         answer: impl FnOnce(Vec<bool>) + Send + 'static,
     ) {
         let mut reply = Reply { held: vec![false; objects.len()], answer: Some(Box::new(answer)) };
-        if !self.shared.is_ready(patience) || objects.is_empty() && self.writer.is_idle() {
+        if cancelled.is_cancelled() || !self.shared.is_ready(patience) || objects.is_empty() && self.writer.is_idle() {
             return;
         }
         let (sender, held) = oneshot::channel();
@@ -149,7 +151,7 @@ impl Local {
             });
         }
         self.timers.spawn(async move {
-            if let Ok(Ok(held)) = time::timeout(patience.next_wait(), held).await {
+            if let Some(Ok(Ok(held))) = cancelled.run_until_cancelled(time::timeout(patience.next_wait(), held)).await {
                 reply.held = held;
             }
             drop(reply);
@@ -157,7 +159,7 @@ impl Local {
     }
 
     /// Empties the cache, behind the writes that are waiting, unless that has been done for this purge of the tenant.
-    pub fn purge(&self, purge: ExtentGeneration) {
+    pub fn purge(&self, purge: Purge) {
         *self.shared.purge.lock().unwrap() = Some(purge);
         if self.shared.cache.get().is_some() {
             self.writer.purge(purge);

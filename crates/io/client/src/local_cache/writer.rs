@@ -15,8 +15,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_local_cache::{Fill, LocalCache};
-use kvkeep_protocol::{ExtentGeneration, Identity, data::ChunkHeader};
+use kvkeep_local_cache::{Fill, LocalCache, Purge};
+use kvkeep_protocol::{Identity, data::ChunkHeader};
 
 use super::{Patience, Shared};
 
@@ -31,7 +31,7 @@ const SPARE_BUFFERS: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct FillerId {
     number: u64,
-    call_began: Instant,
+    looked_up: Instant,
 }
 
 enum Order {
@@ -45,7 +45,7 @@ enum Order {
     /// Passes the duty on, if the object is not whole.
     End(FillerId),
     /// With when the client heard of it.
-    Purge(ExtentGeneration, Instant),
+    Purge(Purge, Instant),
     Run(Box<dyn FnOnce(&LocalCache) + Send>),
 }
 
@@ -91,7 +91,7 @@ impl Writer {
 
     fn filler(&self, identity: Identity, patience: Patience, stage: Stage) -> Arc<Filler> {
         Arc::new(Filler {
-            id: FillerId { number: self.last_filler.fetch_add(1, Relaxed), call_began: patience.began },
+            id: FillerId { number: self.last_filler.fetch_add(1, Relaxed), looked_up: patience.looked_up },
             identity,
             longest_wait: patience.longest_wait,
             stage: Mutex::new(stage),
@@ -104,7 +104,7 @@ impl Writer {
         self.backlog.bytes.load(Relaxed) == 0
     }
 
-    pub fn purge(&self, purge: ExtentGeneration) {
+    pub fn purge(&self, purge: Purge) {
         drop(self.orders.send(Order::Purge(purge, Instant::now())));
     }
 
@@ -115,12 +115,12 @@ impl Writer {
 
 fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
     let mut fills = HashMap::new();
-    let mut last_purge: Option<(ExtentGeneration, Instant)> = None;
+    let mut last_purge: Option<(Purge, Instant)> = None;
     let mut has_written = false;
     for order in orders {
         let _wait = shared.waits.begin();
-        // A call that began before a purge may still be given what was purged.
-        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, heard_at)| id.call_began <= heard_at);
+        // A call whose lookup began before a purge may still be given what was purged.
+        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, heard_at)| id.looked_up <= heard_at);
         match order {
             Order::Adopt(id, _) | Order::Claim(id, _) if is_stale(id) => {}
             Order::Adopt(id, fill) => drop(fills.insert(id, fill)),
