@@ -296,9 +296,9 @@ def test_a_constructor_that_meets_a_shortage_says_so(stack, folder, limit):
                 os.chown(folder, 100_000 + os.getpid(), 0)
                 os.setuid(100_000 + os.getpid())
             resource.setrlimit(resource.RLIMIT_NPROC, (1 + int(spare),) * 2)
-        options = dict(disk=f"{folder}/disk", disk_size="1MiB", local_cache=f"{folder}/near", local_cache_size="1MiB")
+        lent = dict(disk=f"{folder}/disk", disk_size="1MiB") if "lent-" in folder else {}
         try:
-            kvkeep.Client(address, streams=2, **{name: options[name] for name in options if "lent" in folder or "local" in name})
+            kvkeep.Client(address, streams=2, local_cache=f"{folder}/near", local_cache_size="1MiB", **lent)
         except BaseException as error:
             print(type(error).__name__)
         os._exit(0)
@@ -314,15 +314,14 @@ def test_a_constructor_that_meets_a_shortage_says_so(stack, folder, limit):
 
 def test_a_broken_credential_is_logged_once(stack, folder):
     subprocess.run([KVKEEP, "credentials", "create", "--dir", folder, "--tenant", "acme"], check=True)
-    address, log = stack.enter_context(dead_address()), stack.enter_context(Path(folder, "log").open("w"))
+    address, log = stack.enter_context(dead_address()), Path(folder, "log")
     words = ["master", "--dir", f"{folder}/master", "--listen", address, "--masters", address, "--credentials", folder]
-    master = stack.enter_context(subprocess.Popen([KVKEEP, *words], stderr=log))
+    with log.open("w") as file:
+        master = stack.enter_context(subprocess.Popen([KVKEEP, *words], stderr=file))
     stack.callback(master.kill)
     for number in range(10):
         with Client(address, "acme", PATIENCE, credentials=folder) as client:
             assert client.get_into("key", marked(1)).status is Status.MISS
         if number == 0:
             os.chmod(f"{folder}/master.pem", 0o644)
-    master.terminate()
-    master.wait()
-    assert Path(log.name).read_text().count("keeping the previous credentials") == 1
+    assert wait_for(lambda: log.read_text().count("keeping the previous credentials")) == 1
