@@ -26,7 +26,7 @@ fn in_shell(script: &str) -> [OsString; 4] {
 }
 
 #[test]
-fn the_status_lists_every_tenant_at_the_limit() {
+fn the_status_lists_every_tenant_at_the_limit_and_one_more_is_refused() {
     const TENANTS: usize = 65_536;
     let mut site = Site::open(spec(1, 1));
     let (endpoint, (sender, events)) = (Endpoint::new(&site.cluster.security(), Role::Operator), mpsc::channel());
@@ -55,6 +55,8 @@ fn the_status_lists_every_tenant_at_the_limit() {
 
     let status = site.cluster.status().unwrap();
     assert!(status.tenants.into_iter().map(|tenant| tenant.name.unwrap()).eq(names));
+    site.run(&["quota", "another", "1MiB"]).fails(1, "65536 other tenants");
+    site.run(&["purge", "another"]).fails(1, "65536 other tenants");
     site.cluster.check_alive().unwrap();
 }
 

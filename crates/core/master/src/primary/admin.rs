@@ -15,6 +15,7 @@ use crate::context::{Caller, Context};
 #[derive(Clone, Copy)]
 enum Until {
     Applied,
+    Enrolled(TenantId),
     Forgotten(NamespaceId),
     Purged(TenantId, ExtentGeneration),
 }
@@ -53,9 +54,6 @@ impl Admin {
     pub fn purge(&mut self, cx: &mut Context, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
         // The log may not know a tenant whose bytes are on the disks: its puts were cancelled, or a recovery gave them up.
         if cx.catalog.tenant_number(tenant).is_none() {
-            if cx.catalog.tenants().len() >= MAX_TENANTS {
-                return refuse(cx, caller, format!("the cluster already has {MAX_TENANTS} other tenants"));
-            }
             cx.out.propose(&Command::Enrol(tenant));
         }
         let below = namespaces.divide_grants();
@@ -65,7 +63,9 @@ impl Admin {
 
     pub fn apply(&mut self, cx: &mut Context, caller: Caller, command: &Command) {
         cx.out.propose(command);
-        self.in_log.push(cx, (caller, Until::Applied));
+        let until =
+            if let Command::SetQuota { tenant, .. } = *command { Until::Enrolled(tenant) } else { Until::Applied };
+        self.in_log.push(cx, (caller, until));
     }
 
     /// Meanwhile a new copy of a purged object would get a generation above the purge's, and might escape erasure.
@@ -79,6 +79,11 @@ impl Admin {
             None => return false,
             Some((caller, Until::Forgotten(id))) if is_condemned(cx.catalog, id) == Some(false) => {
                 refuse(cx, caller, format!("namespace {id} has just been mounted again"));
+            }
+            Some((caller, Until::Enrolled(tenant) | Until::Purged(tenant, _)))
+                if cx.catalog.tenant_number(tenant).is_none() =>
+            {
+                refuse(cx, caller, format!("the cluster already has {MAX_TENANTS} other tenants"));
             }
             Some(waiter) => self.waiting.push(waiter),
         }
@@ -94,14 +99,14 @@ impl Admin {
     ) {
         let catalog = cx.catalog;
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
-            Until::Applied => true,
+            Until::Applied | Until::Enrolled(_) => true,
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true),
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
         };
         for (caller, until) in self.waiting.extract_if(.., is_due) {
             match until {
                 Until::Purged(tenant, _) => witnesses.hold(cx, tenant, caller, Answer::Purged),
-                Until::Applied | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
+                Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
             }
         }
     }
