@@ -282,6 +282,20 @@ impl Nodes {
         }
     }
 
+    /// The primary knows that these disks are not there. If one returns, a transfer will try it afresh.
+    pub fn stop_trying(&mut self, away: &[(NamespaceId, Address)]) {
+        for (disk, address) in away {
+            if let Some((disks, _)) = self.unreachable.get_mut(address)
+                && disks.remove(disk)
+                && disks.is_empty()
+            {
+                self.unreachable.remove(address);
+                self.nodes.get_mut(address).expect("a transfer to it began").ping_ignored_for = None;
+                self.probe_at = self.next_report;
+            }
+        }
+    }
+
     pub fn tick(&mut self, now: Time) -> Vec<(Address, Action)> {
         let mut actions = Vec::new();
         for (address, node) in self.nodes.iter_mut().filter(|(_, node)| node.transfers > 0) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Command};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Principal, Time, admin,
+    ConnectionId, Epoch, Principal, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
@@ -84,8 +84,7 @@ impl Master {
 
     pub(crate) fn announce(&mut self, now: Time) {
         let status = self.consensus.status();
-        let hears_primary = status.masters.iter().any(|master| master.role == admin::Role::Primary);
-        let can_serve = self.lookups.can_answer() && hears_primary;
+        let can_serve = self.lookups.can_answer() && self.consensus.is_in_touch();
         if can_serve {
             self.could_serve_at = now;
         }

@@ -23,7 +23,8 @@ pub enum Request {
     Remove { key: KeyDigest, object: Option<ObjectId> },
     /// Nodes refused reads of these copies, or could not finish them in time. A hint for `status`. Not answered.
     Slow(Vec<(KeyDigest, NamespaceId)>),
-    /// This client can't connect to these disks' nodes at these addresses. A hint for placement. Not answered.
+    /// This client can't connect to these disks' nodes at these addresses. A hint for placement. Answered only with
+    /// [`Reply::Away`], if any are.
     Unreachable(Vec<(NamespaceId, Address)>),
     /// The end of a chain, from the first block that the nodes had no time for. A hint, by which the chain ranks better
     /// if it is offered again. Not answered.
@@ -64,6 +65,8 @@ pub enum Reply {
     Queued,
     /// The caller's mistake: past a limit, or not allowed to this credential.
     Invalid(String),
+    /// These of the disks that the client can't reach are silent, forgotten or elsewhere, so it need not try or report them.
+    Away(Vec<(NamespaceId, Address)>),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

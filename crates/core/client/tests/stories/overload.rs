@@ -320,3 +320,20 @@ fn a_node_that_is_slow_or_answers_between_ticks_is_never_taken_for_dead() {
     }
     assert!(stage.disconnected.is_empty());
 }
+
+#[test]
+fn dead_disks_that_the_primary_knows_of_keep_no_live_node_waiting_for_its_ping() {
+    let mut stage = Stage::new();
+    for number in 0..300 {
+        load(&mut stage, &[number]);
+        stage.machine.disconnected(stage.now, &node(number), false);
+        stage.machine.cancel_all(stage.now);
+        stage.collect();
+    }
+    stage.sent.clear();
+    stage.wait_ms(10);
+    stage.answer(Reply::Away((0..300).filter(|&number| number != 99).map(|it| (it.into(), node(it))).collect()));
+    stage.pinged.clear();
+    stage.wait_ms(1000);
+    assert_eq!((&stage.pinged[..], unreachable_lists(&stage).last()), (&[node(99)][..], Some(&1)));
+}

@@ -24,6 +24,12 @@ impl Consensus {
         }
     }
 
+    /// Whether it leads, or it and the primary hear each other.
+    pub fn is_in_touch(&self) -> bool {
+        let hears_me = |who| self.peers.get(who).is_none_or(|peer| !peer.unheard.contains(&self.config.me));
+        self.primary().is_some_and(|primary| self.is_reachable(primary) && hears_me(primary))
+    }
+
     /// The last index handed over, counting the log's own entries.
     pub fn applied(&self) -> LogIndex {
         self.applied

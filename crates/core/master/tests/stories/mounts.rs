@@ -407,3 +407,16 @@ fn a_tenant_that_lends_disks_without_end_leaves_room_for_others() {
     [1, 2].into_iter().for_each(|disk: u128| stage.add_node(disk.into()));
     assert!([1, 2].into_iter().all(|disk| stage.namespace(disk).writable));
 }
+
+#[test]
+fn a_client_is_told_which_of_the_disks_that_it_cannot_reach_are_away() {
+    let mut stage = Stage::with_nodes(2);
+    let at = |stage: &mut Stage, disk: u128| (disk.into(), stage.node(disk).mount.disk.address.clone());
+    let (live, dead) = (at(&mut stage, 0), at(&mut stage, 1));
+    let link = stage.nodes.remove(&1.into()).unwrap().link;
+    stage.master.closed(link);
+    stage.pass_ms(1000);
+    let away = vec![dead, (0.into(), "earlier:1".into()), (7.into(), "forgotten:1".into())];
+    assert_eq!(stage.try_ask(CLIENT, Request::Unreachable(vec![live.clone()])), None);
+    assert_eq!(stage.try_ask(CLIENT, Request::Unreachable([&[live], &away[..]].concat())), Some(Reply::Away(away)));
+}

@@ -189,10 +189,7 @@ fn a_new_disk_that_has_joined_a_cluster_shows_its_mark_to_no_other() {
     let mut rig = Rig::unmounted(formatted(1 << 20));
     rig.hear(90, 1.into(), Some(Epoch(0)));
     rig.node.take_effects();
-    rig.announce();
-    rig.fence();
-    rig.flush();
-    rig.sent();
+    rig.take_over();
     rig.node.on_closed(rig.now, rig.connection());
     assert!(rig.node.take_effects().is_empty());
 }

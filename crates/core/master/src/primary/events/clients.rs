@@ -4,7 +4,7 @@ use std::mem;
 
 use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber};
 use kvkeep_protocol::{
-    KeyDigest, NamespaceId, ObjectId, TenantId,
+    Address, KeyDigest, NamespaceId, ObjectId, TenantId,
     mount::Health,
     objects::{NoRoom, Reply, Request, Reserve, Reserved},
     probe,
@@ -50,6 +50,18 @@ impl Primary {
             }
             Request::Unreachable(disks) => {
                 self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
+                // A client tries only a few addresses at a time, and these would keep a node that is back waiting.
+                let is_there = |(id, address): &(NamespaceId, Address)| {
+                    cx.catalog.namespace_number(*id).is_some_and(|number| {
+                        let mounted = &cx.catalog.namespace(number).mounted;
+                        let may_use = mounted.owner.is_none_or(|owner| owner == tenant);
+                        may_use && mounted.disk.address == *address && !self.namespaces[number].silent
+                    })
+                };
+                let away: Vec<_> = disks.into_iter().filter(|disk| !is_there(disk)).collect();
+                if !away.is_empty() {
+                    cx.out.reply(caller, Reply::Away(away));
+                }
             }
             Request::Remove { key, object: None } => self.reads.push(cx, Read::Holder(caller, Name { tenant, key })),
             Request::Remove { .. } if cx.out.is_backed_up() => cx.out.reply(caller, Reply::Overloaded),
