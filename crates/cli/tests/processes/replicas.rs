@@ -1,6 +1,10 @@
 //! Copies on different hosts, their repair, and draining a disk.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
 
 use kvkeep::{Client, PutOptions};
 use kvkeep_cluster::damage;
@@ -164,6 +168,25 @@ fn a_drain_by_address_fails_for_a_dormant_disk_once_the_others_are_empty() -> Re
     for disk in rig.status()?.namespaces.iter().filter(|disk| disk.address == address) {
         assert!(disk.draining && disk.is_empty() == (disk.state == NamespaceState::Open), "{disk:?}");
     }
+    rig.finish()
+}
+
+#[test]
+fn a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns() -> Result<()> {
+    let mut rig = Rig::new(3)?;
+    let away = rig.disk_of(2)?.id;
+    rig.nodes[2].stop();
+    rig.wait_state(away, NamespaceState::Dormant)?;
+    let objects = Objects::new("twice", 6, &SIZES);
+    objects.put(&with_copies(&rig, 2)?)?;
+
+    let arguments = ["drain", rig.nodes[0].address.as_str(), "--masters", &rig.masters_flag(), "--timeout", "60s"];
+    let mut drain = command(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    let mut said = BufReader::new(drain.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+    assert!(said.any(|line| line.contains("too few hosts")));
+    rig.nodes[2].start()?;
+    assert!(drain.wait()?.success() && rig.disk_of(0)?.is_empty());
+    rig.all_hit(&objects)?;
     rig.finish()
 }
 

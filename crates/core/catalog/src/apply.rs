@@ -93,6 +93,7 @@ impl Usage {
 impl Tenant {
     fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
         self.used = step(self.used, record.footprint());
+        self.records = step(self.records, 1);
         self.uncompressed = step(self.uncompressed, record.size());
     }
 }

@@ -144,6 +144,7 @@ pub struct Tenant {
     pub quota: Option<u64>,
     /// Bytes of disk, over all copies.
     pub used: u64,
+    pub records: u64,
     pub uncompressed: u64,
 }
 

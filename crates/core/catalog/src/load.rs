@@ -253,6 +253,7 @@ impl Catalog {
             namespace.usage.add(&usage);
             self.tenants[usize::from(tenant)].used += usage.bytes;
             self.tenants[usize::from(tenant)].uncompressed += usage.uncompressed;
+            self.tenants[usize::from(tenant)].records += usage.records;
             self.records += usage.records;
         }
     }

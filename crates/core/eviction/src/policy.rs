@@ -231,6 +231,11 @@ impl Policy {
         }
     }
 
+    /// The slot's queue, if nothing else is in it.
+    pub fn sole_queue(&self, slot: Slot) -> Option<Queue> {
+        Some(Queue(self.table.stored(slot)?.queue() as u32)).filter(|&queue| self.table.records_in(queue) == 1)
+    }
+
     /// Moves all that is known of a slot to another, which must be vacant.
     pub fn rename(&mut self, from: Slot, to: Slot) {
         self.table.rename(from, to);

@@ -102,6 +102,8 @@ pub struct Table {
 #[derive(Default)]
 struct Members {
     lists: [Vec<Slot>; 3],
+    /// Victims too, which are in no list.
+    records: usize,
     pinned_bytes: u64,
 }
 
@@ -146,6 +148,10 @@ impl Table {
         self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes)
     }
 
+    pub fn records_in(&self, queue: Queue) -> usize {
+        self.queues[queue.0 as usize].records
+    }
+
     pub fn all_pinned_bytes(&self) -> u64 {
         self.pinned_bytes
     }
@@ -179,6 +185,7 @@ impl Table {
             self.queues.resize_with(queue.0 as usize + 1, Members::default);
         }
         self.records += 1;
+        self.queues[queue.0 as usize].records += 1;
         self.replace(slot, entry);
     }
 
@@ -197,9 +204,10 @@ impl Table {
 
     /// They must be new to the table.
     pub fn add_queues(&mut self, queues: LoadedQueues) {
-        for (queue, members) in queues.0 {
+        for (queue, mut members) in queues.0 {
             self.queues.resize_with(self.queues.len().max(queue + 1), Members::default);
-            self.records += members.lists.iter().map(Vec::len).sum::<usize>();
+            members.records = members.lists.iter().map(Vec::len).sum();
+            self.records += members.records;
             self.pinned_bytes += members.pinned_bytes;
             self.queues[queue] = members;
         }
@@ -222,7 +230,8 @@ impl Table {
     }
 
     pub fn remove(&mut self, slot: Slot) {
-        if self.stored(slot).is_some() {
+        if let Some(entry) = self.stored(slot) {
+            self.queues[entry.queue()].records -= 1;
             self.leave_siblings(slot);
             self.leave_children(slot);
             self.replace(slot, Entry::VACANT);

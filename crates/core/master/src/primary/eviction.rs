@@ -9,9 +9,10 @@
 mod contiguous;
 mod growing;
 mod limits;
+mod shares;
 mod surplus;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem};
 
 use kvkeep_catalog::{
     Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, Record, Removal, Slot, TenantNumber,
@@ -27,7 +28,7 @@ pub(super) use self::{
     contiguous::Cleared,
     limits::{CLAIM_LIFETIME, Charge},
 };
-use self::{growing::Growing, surplus::Surplus};
+use self::{growing::Growing, shares::OverShare, surplus::Surplus};
 pub(super) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
@@ -46,6 +47,8 @@ pub(super) struct Evictions {
     debts: FxHashMap<Scope, u64>,
     surplus: Surplus,
     pub growing: Growing,
+    /// As of the last review.
+    pub over_share: OverShare,
     /// Copies that are granted, and not yet records.
     reserved_records: u64,
     accounts: FxHashMap<TenantNumber, limits::Account>,
@@ -53,6 +56,8 @@ pub(super) struct Evictions {
     tenants_due: BTreeSet<TenantNumber>,
     /// For the record limit, in this round. Asking the policy again at once would only keep both threads spinning.
     found_no_victim: bool,
+    /// The same for the round before.
+    lacked_victims: bool,
     next_scan: Time,
     /// What the pins on all of the nodes' disks may hold together, as of the last review.
     nodes_pin_bytes: Option<u64>,
@@ -67,10 +72,12 @@ impl Evictions {
             debts: FxHashMap::default(),
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
+            over_share: OverShare::default(),
             reserved_records: 0,
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             found_no_victim: false,
+            lacked_victims: false,
             next_scan: Time::default(),
             nodes_pin_bytes: None,
         }
@@ -99,7 +106,11 @@ impl Evictions {
         if short.bytes == 0 {
             self.forgive(scope);
         }
-        let wanted = Amount { bytes: short.bytes.min(self.debt(scope)), ..short };
+        let mut wanted = Amount { bytes: short.bytes.min(self.debt(scope)), ..short };
+        if let (Scope::Namespace(disk), Some(tenant)) = (scope, self.over_share.of_slots) {
+            let slots = Amount { bytes: 0, extents: mem::take(&mut wanted.extents) };
+            self.evict_up_to(cx, Scope::TenantOn(disk, tenant), slots, most_victims, Effort::Usual);
+        }
         self.evict_up_to(cx, scope, wanted, most_victims, Effort::Usual);
     }
 
@@ -268,7 +279,8 @@ impl Evictions {
 
     pub fn review(&mut self, cx: &Context) {
         self.nodes_pin_bytes = None;
-        self.found_no_victim = false;
+        self.lacked_victims = mem::take(&mut self.found_no_victim);
+        self.over_share = OverShare::find(cx);
         self.growing.review(cx.now);
         self.review_quotas(cx.catalog);
     }

@@ -30,6 +30,8 @@ use crate::context::{Caller, Context};
 const MAX_RESERVATIONS: usize = 1 << 18;
 /// How long a reservation outlasts its caller's deadline.
 const GRACE: Duration = Duration::from_millis(250);
+/// The largest object at 300 KB a second.
+const LONGEST_WRITE: Duration = Duration::from_secs(3600);
 const MAX_AVOIDED: usize = 64;
 
 pub(super) struct Reserving {
@@ -202,7 +204,11 @@ impl Granting<'_> {
     }
 
     fn deadline(&self, now: Time) -> Time {
-        now + MAX_RESERVATION.min(Duration::from_millis(self.request.hold_ms.into()) + GRACE)
+        self.call_deadline(now).min(now + MAX_RESERVATION)
+    }
+
+    fn call_deadline(&self, now: Time) -> Time {
+        now + LONGEST_WRITE.min(Duration::from_millis(self.request.hold_ms.into()) + GRACE)
     }
 
     fn decline(&mut self, cx: &mut Context, block: &Block, ends_request: bool) {
@@ -294,6 +300,7 @@ impl Granting<'_> {
             charge,
             debts,
             deadline,
+            call_deadline: self.call_deadline(cx.now),
             next: block.next,
         });
         Ok(grants)

@@ -2,6 +2,8 @@
 //!
 //! Every figure is a part of what that drive or link has been measured to do, so none depends on the hardware's speed.
 
+use std::collections::BTreeSet;
+
 use kvkeep_catalog::{Catalog, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::mount::{Gauge, Load};
@@ -71,6 +73,10 @@ impl Loads {
 
     pub fn is_being_written(&self, number: NamespaceNumber) -> bool {
         self.of(number).average.write.moved > 0
+    }
+
+    pub fn being_written(&self) -> BTreeSet<NamespaceNumber> {
+        (0..self.disks.len() as u32).map(NamespaceNumber).filter(|&number| self.is_being_written(number)).collect()
     }
 
     pub fn of(&self, number: NamespaceNumber) -> DiskLoad {

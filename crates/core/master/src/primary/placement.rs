@@ -35,6 +35,9 @@ use super::{
 };
 use crate::context::Context;
 
+/// A chain keeps to its stripe until it would take one part in this many of those nodes.
+const CHAIN_PART: u64 = 4;
+
 pub(super) struct Placement {
     pub reachability: Reachability,
     pub loads: Loads,
@@ -120,6 +123,12 @@ impl Placement {
     /// How many nodes there were at the last [`Self::refresh`], lenders apart.
     pub fn node_count(&self) -> usize {
         self.pools.node_count()
+    }
+
+    /// How many nodes a chain of this size must lie on, if it is not to evict itself there.
+    pub fn nodes_to_hold(&self, chain_bytes: u64) -> usize {
+        let nodes = self.pools.mean_node_bytes().and_then(|bytes| chain_bytes.checked_div(bytes / CHAIN_PART));
+        nodes.map_or(0, |nodes| (nodes as usize + 1).min(self.node_count()))
     }
 
     /// The node of a disk that existed at the last [`Self::refresh`].

@@ -4,7 +4,7 @@
 //! or the range: no abort, disconnect or deadline does.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeSet, HashMap, VecDeque, hash_map::Entry},
     mem,
 };
 
@@ -44,6 +44,8 @@ pub(super) struct Reservation {
     /// What its commit lets disks evict.
     pub debts: Few<Debt>,
     pub deadline: Time,
+    /// Its call's own, which may be later. It lasts until then while its disks are being written.
+    pub call_deadline: Time,
     /// The block after it in its request, unless that commits along with it.
     pub next: Option<KeyDigest>,
 }
@@ -69,6 +71,11 @@ impl Reservation {
     /// The disks of its copies, less any that has since been mounted again or forgotten.
     pub fn homes(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceNumber> {
         self.copies().filter_map(|hold| hold.home(catalog))
+    }
+
+    pub fn has_lapsed(&self, cx: &Context, being_written: &BTreeSet<NamespaceNumber>) -> bool {
+        self.call_deadline <= cx.now
+            || self.deadline <= cx.now && !self.homes(cx.catalog).any(|home| being_written.contains(&home))
     }
 
     fn is_proposed(&self) -> bool {

@@ -16,8 +16,11 @@ use crate::{
 
 const RECORDS_PER_DROP: usize = 1024;
 const RECORDS_PER_BATCH: usize = 4096;
-/// An expired object is a miss at once. This is only how soon its space comes back.
-const EXPIRY_GAP: Duration = Duration::from_secs(10);
+/// An expired object is a miss at once, but takes room until it is swept away. Sweeps follow each second of the clock, as
+/// far as a rest of this long for each record that they scan allows.
+const EXPIRY_REST_PER_RECORD: Duration = Duration::from_nanos(100);
+/// Audits and purges have their turn in between.
+const LEAST_EXPIRY_REST: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Purpose {
@@ -34,9 +37,11 @@ pub(super) struct Sweeps {
     scanning: Option<(JobId, NamespaceId, Purpose)>,
     backlog: VecDeque<Command>,
     in_log: Barriers<()>,
-    next_expiry: Time,
+    last_busy: Time,
+    expiry_rest: Duration,
     reviewed_unix_s: u32,
     logged_unix_s: u32,
+    swept_unix_s: u32,
 }
 
 impl Sweeps {
@@ -94,18 +99,20 @@ impl Sweeps {
         }
     }
 
-    /// While any object has a time to live, logs each second, and now and then sweeps the expired away.
+    /// While any object has a time to live, logs each second, and then sweeps the expired away.
     pub fn review_expiry(&mut self, cx: &mut Context) {
-        if mem::replace(&mut self.reviewed_unix_s, cx.unix_s) == cx.unix_s {
-            return;
-        }
-        let mut expiring = cx.catalog.namespaces().filter(|(_, it)| it.usage.expiring > 0).peekable();
-        if expiring.peek().is_some() {
+        let catalog = cx.catalog;
+        let expiring = || catalog.namespaces().map(|(_, it)| it).filter(|it| it.usage.expiring > 0);
+        if mem::replace(&mut self.reviewed_unix_s, cx.unix_s) != cx.unix_s && expiring().next().is_some() {
             self.log_clock(cx);
         }
-        if cx.now >= self.next_expiry && self.is_idle() {
-            self.next_expiry = cx.now + EXPIRY_GAP;
-            expiring.for_each(|(_, namespace)| self.remove_dead(namespace.mounted.id));
+        if !self.is_idle() {
+            self.last_busy = cx.now;
+        } else if self.swept_unix_s != catalog.clock_unix_s() && cx.now >= self.last_busy + self.expiry_rest {
+            self.swept_unix_s = catalog.clock_unix_s();
+            let records: u64 = expiring().map(|namespace| namespace.usage.records).sum();
+            self.expiry_rest = LEAST_EXPIRY_REST + EXPIRY_REST_PER_RECORD.mul_f64(records as f64);
+            expiring().for_each(|namespace| self.remove_dead(namespace.mounted.id));
         }
     }
 

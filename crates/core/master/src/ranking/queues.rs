@@ -12,10 +12,20 @@ pub(crate) enum Scope {
     TenantOn(NamespaceNumber, TenantNumber),
 }
 
+/// With no tenant, it is the disk's overflow queue.
+type Pair = (NamespaceNumber, Option<TenantNumber>);
+
+fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
+    tenant.map(Scope::Tenant).into_iter().chain([Scope::Namespace(namespace)])
+}
+
 #[derive(Default)]
 pub(crate) struct Queues {
-    by_pair: FxHashMap<(NamespaceNumber, Option<TenantNumber>), Queue>,
+    by_pair: FxHashMap<Pair, Queue>,
     by_scope: FxHashMap<Scope, Vec<Queue>>,
+    /// By queue.
+    pairs: Vec<Pair>,
+    unused: Vec<Queue>,
 }
 
 impl Queues {
@@ -23,15 +33,27 @@ impl Queues {
         if let Some(&queue) = self.by_pair.get(&(namespace, Some(tenant))) {
             return queue;
         }
-        let next = Queue(self.by_pair.len() as u32);
         // Once the policy's queues are nearly used up, new pairs share their disk's overflow queue.
-        let tenant = (next.0 < Queue::LIMIT - MAX_NAMESPACES as u32).then_some(tenant);
-        *self.by_pair.entry((namespace, tenant)).or_insert_with(|| {
-            for scope in tenant.map(Scope::Tenant).into_iter().chain([Scope::Namespace(namespace)]) {
-                self.by_scope.entry(scope).or_default().push(next);
-            }
-            next
+        let pair = (namespace, (self.by_pair.len() < Queue::LIMIT as usize - MAX_NAMESPACES).then_some(tenant));
+        *self.by_pair.entry(pair).or_insert_with(|| {
+            let queue = self.unused.pop().unwrap_or_else(|| {
+                self.pairs.push(pair);
+                Queue(self.pairs.len() as u32 - 1)
+            });
+            self.pairs[queue.0 as usize] = pair;
+            scopes(pair).for_each(|scope| self.by_scope.entry(scope).or_default().push(queue));
+            queue
         })
+    }
+
+    /// The queue is empty, so another pair may have its number.
+    pub(super) fn free(&mut self, queue: Queue) {
+        let pair = self.pairs[queue.0 as usize];
+        self.by_pair.remove(&pair);
+        for scope in scopes(pair) {
+            self.by_scope.entry(scope).or_default().retain(|&other| other != queue);
+        }
+        self.unused.push(queue);
     }
 
     pub fn within(&self, scope: Scope) -> &[Queue] {

@@ -114,6 +114,9 @@ impl Ranker {
                 if let Some(heir) = heir {
                     self.policy.hand_over(slot, heir);
                 }
+                if let Some(emptied) = self.policy.sole_queue(slot) {
+                    self.queues.free(emptied);
+                }
                 if was_evicted {
                     self.policy.evicted(slot, key);
                 } else {
@@ -203,4 +206,29 @@ impl Ranker {
 fn limit_pins(policy: &mut Policy, now: Time, queues: &[Queue], limit: PinLimit) {
     let applies = policy.all_pinned_bytes() > limit.cluster_bytes;
     policy.limit_pins(now, queues, if applies { limit.bytes } else { u64::MAX });
+}
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_catalog::{NamespaceNumber, TenantNumber};
+
+    use super::{super::notes::NewCopy, *};
+
+    #[test]
+    fn tenants_that_have_come_and_gone_use_up_no_queues() {
+        let (mut ranker, mut notes, slot) = (Ranker::new(0), Notes::default(), Slot(0));
+        let copied = |disk, tenant| Note::Copied {
+            copy: NewCopy { slot, home: NamespaceNumber(disk), tenant: TenantNumber(tenant), footprint: 4096 },
+            original: None,
+        };
+        for (disk, tenant) in (0..400).flat_map(|disk| (0..6000).map(move |tenant| (disk, tenant))) {
+            notes
+                .all
+                .extend([copied(disk, tenant), Note::Removed { slot, key: 0.into(), heir: None, was_evicted: false }]);
+            ranker.take_in(Time::default(), &mut notes);
+        }
+        notes.all.push(copied(0, 6000));
+        ranker.take_in(Time::default(), &mut notes);
+        assert_eq!(Vec::from_iter(ranker.victims(Scope::Tenant(TenantNumber(6000)), Effort::Usual)), [slot]);
+    }
 }

@@ -261,6 +261,22 @@ fn puts_wait_while_the_node_that_has_the_room_restarts() {
 }
 
 #[test]
+fn puts_wait_while_the_drive_that_has_the_room_stalls() {
+    for health in [Health::Behind, Health::Stalled] {
+        let mut stage = nearly_full_beside_an_empty_disk();
+        let link = stage.node(3).link;
+        let beat = |health| ToMaster::Node(3.into(), NodeMessage::Heartbeat(health, Load::default()));
+        stage.send(link, beat(health));
+        (177..192).for_each(|key| _ = stage.put(key));
+        let waiting = stage.wanted(192, SMALL);
+        assert_eq!((stage.reserve(CLIENT, &waiting), evicted(&stage)), (Reserved::Later, 0));
+        stage.send(link, beat(Health::Good));
+        stage.save(CLIENT, &waiting);
+        assert_eq!(stage.hits(0..193), 193);
+    }
+}
+
+#[test]
 fn a_drain_passes_over_a_disk_that_clients_cannot_reach() {
     let mut stage = Stage::with_nodes(1);
     (0..20).for_each(|key| _ = stage.put(key));

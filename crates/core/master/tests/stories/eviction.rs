@@ -184,3 +184,15 @@ fn offer_chain(stage: &mut Stage, client: ConnectionId, length: u16) -> Reserved
     }
     answer
 }
+
+#[test]
+fn a_long_chain_on_many_small_disks_keeps_its_middle() {
+    let (mut stage, length) = (Stage::with_nodes(0), 1000);
+    (0..8u128).for_each(|disk| stage.add_disk(disk.into(), 350 * 4096, 1000));
+    (0..3000).for_each(|key| _ = stage.put(key));
+    let (mut save, mut rng) = (Saving::new(&mut stage, 10_000, length), SmallRng::seed_from_u64(0));
+    while !save.waiting.is_empty() || !save.writing.is_empty() {
+        save.step(&mut stage, &mut rng);
+    }
+    assert_eq!(stage.hits(10_000..10_000 + length as u128), length);
+}

@@ -11,6 +11,7 @@ mod placement;
 mod puts;
 mod relief;
 mod scale;
+mod shares;
 mod stage;
 mod upkeep;
 mod wasted_puts;

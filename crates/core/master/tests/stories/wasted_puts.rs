@@ -114,3 +114,15 @@ fn a_small_put_near_a_quota_evicts_no_larger_object_until_its_like_have_paid_for
     }
     assert!(stage.master.status().used < used, "the headroom is being won back");
 }
+
+#[test]
+fn a_put_may_take_minutes_while_its_disk_is_written() {
+    for (percent, expected) in [(1, Committed::Saved), (0, Committed::Gone)] {
+        let mut stage = Stage::with_nodes(1);
+        let slow = Reserve { hold_ms: 600_000, ..stage.wanted(0, SMALL) };
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &slow) else { panic!() };
+        stage.node(0).load.write = used(percent);
+        stage.pass_ms(200_000);
+        assert_eq!(stage.commit(CLIENT, &slow, &grants), Some(expected));
+    }
+}

@@ -23,7 +23,8 @@ impl Primary {
             self.openings.review();
             self.roll_call.review(cx, gap);
             self.witnesses.review(cx, &self.namespaces);
-            self.cancel_reservations(|reservation| reservation.deadline <= cx.now);
+            let being_written = self.placement.loads.being_written();
+            self.cancel_reservations(|reservation| reservation.has_lapsed(cx, &being_written));
             self.end_waits_for_policy(cx, |_| true);
             self.declined.review(cx);
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));

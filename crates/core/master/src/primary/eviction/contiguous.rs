@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::{NamespaceNumber, Slot};
+use kvkeep_catalog::{NamespaceNumber, Record, Slot};
 use kvkeep_protocol::{
     Extent,
     limits::{BLOCK_BYTES, MAX_EXTENTS},
@@ -18,13 +18,15 @@ use crate::{context::Context, ranking::Scope};
 
 /// The windows compared, for each that is needed.
 const CHOICES: u64 = 16;
+/// A window takes every record that it touches. With this many to a window, those at its ends add little.
+const RECORDS_PER_WINDOW: u64 = 4;
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
 const REST_PER_RECORD: Duration = Duration::from_nanos(100);
 
 pub(in crate::primary) enum Cleared {
     Yes,
     NotYet,
-    /// Too few windows are clear of pins and of puts under way.
+    /// Too few windows are clear of pins, of puts under way and of what is to be spared.
     No,
     TooMuchPinned,
 }
@@ -37,7 +39,14 @@ struct Window {
 
 impl Evictions {
     /// Evicts about `bytes` from the disk, in ranges that one object can take, or else nothing.
-    pub fn evict_windows(&mut self, cx: &mut Context, home: NamespaceNumber, free: &FreeMap, bytes: u64) -> Cleared {
+    pub fn evict_windows(
+        &mut self,
+        cx: &mut Context,
+        home: NamespaceNumber,
+        free: &FreeMap,
+        bytes: u64,
+        spares: impl Fn(&Record) -> bool,
+    ) -> Cleared {
         if cx.now < self.next_scan {
             return Cleared::NotYet;
         }
@@ -49,7 +58,9 @@ impl Evictions {
         if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {
             return Cleared::TooMuchPinned;
         }
-        let width = bytes.div_ceil(MAX_EXTENTS as u64).next_multiple_of(BLOCK_BYTES);
+        let least_width = RECORDS_PER_WINDOW * logged.usage.bytes.checked_div(logged.usage.records).unwrap_or(0);
+        let width =
+            bytes.div_ceil((bytes / least_width.max(1)).clamp(1, MAX_EXTENTS as u64)).next_multiple_of(BLOCK_BYTES);
         let (needed, count) = (bytes.div_ceil(width), data.length / width);
         // Every so many of the disk's windows are candidates.
         let step = (count / (needed * CHOICES)).max(1);
@@ -67,7 +78,7 @@ impl Evictions {
             }
         }
         let loss = |&slot: &Slot| {
-            let hits = ranker.policy.expected_hits(slot)?;
+            let hits = ranker.policy.expected_hits(slot).filter(|_| !spares(cx.catalog.record(slot)))?;
             Some(hits * cx.catalog.record(slot).footprint() as f64)
         };
         let mut candidates: Vec<_> = (windows.into_iter())

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Name, Slot, TenantNumber};
 use kvkeep_protocol::{
-    TenantId, Time,
+    Few, TenantId, Time,
     objects::{NoRoom, Reserved},
 };
 use kvkeep_space::is_crowded;
@@ -217,18 +217,34 @@ impl Evictions {
         let catalog = cx.catalog;
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH);
         let wanted = self.records_over_limit(cx).min(most as u64);
+        // Small objects may take every record and few bytes. If only pins were left, they keep a part of what is used.
+        let lacked_victims = self.lacked_victims;
+        if let Some(tenant) = self.over_share.of_records.filter(|_| wanted > 0) {
+            let bytes = if lacked_victims { catalog.tenant(tenant).used } else { quota(catalog, tenant) } / PINNED_PART;
+            return cx.ranking.order(Order {
+                scopes: Few::from_elem(Scope::Tenant(tenant), 1),
+                goal: Goal::RecordLimit,
+                most_victims: wanted as usize,
+                effort: if lacked_victims { Effort::LastResort } else { Effort::Usual },
+                pins: PinLimit { bytes, cluster_bytes: 0 },
+            });
+        }
         for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
             disks.sort_unstable();
             disks.dedup();
-            let used: u64 = disks.iter().filter_map(|&it| Some(catalog.get_namespace(it)?.usage.bytes)).sum();
+            let drawn = || disks.iter().filter_map(|&it| catalog.get_namespace(it));
+            let bytes: u64 = match lacked_victims {
+                true => drawn().map(|it| it.usage.bytes).sum(),
+                false => drawn().map(|it| it.mounted.disk.geometry.data.length).sum(),
+            };
             cx.ranking.order(Order {
                 scopes: disks.into_iter().map(Scope::Namespace).collect(),
                 goal: Goal::RecordLimit,
                 most_victims: batch as usize,
                 effort: Effort::Usual,
-                pins: PinLimit { bytes: used / PINNED_PART, cluster_bytes: 0 },
+                pins: PinLimit { bytes: bytes / PINNED_PART, cluster_bytes: 0 },
             });
         }
     }

@@ -57,10 +57,10 @@ impl Chain {
         });
         let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, _)| placement.node_of(disk));
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
-        let width = stripe_width(placement.node_count(), largest.unwrap_or(0));
+        let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
+        let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
         let mut chain = Self { stripe: Stripe::new(width, earlier), bytes: None };
 
-        let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         if outgrows_cache(cx.catalog, tenant, at_most * copies) {
             // The ancestors that can be found stand for the rest.
             let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));

@@ -9,7 +9,7 @@ use std::{
 use kvkeep_catalog::NamespaceNumber;
 use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{MountGeneration, TenantId, Time, mount::Health};
+use kvkeep_protocol::{NamespaceId, TenantId, Time, mount::Health};
 use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
@@ -39,6 +39,7 @@ pub(in crate::primary) struct NodeNumber(usize);
 pub(super) struct Pool {
     turns: Turns<NamespaceNumber>,
     pub is_full: bool,
+    capacity: u64,
 }
 
 impl Pool {
@@ -49,7 +50,8 @@ impl Pool {
 
 #[derive(Default)]
 pub(super) struct Disk {
-    mount: Option<MountGeneration>,
+    /// The disk and the bytes a day that `budget` was made for. A new mount gets no new credit.
+    budgeted: Option<(NamespaceId, Option<u64>)>,
     owner: Option<TenantId>,
     pub node: NodeNumber,
     headroom: Headroom,
@@ -101,6 +103,11 @@ struct Survey {
     roomy_capacity: u64,
 }
 
+/// Whether waiting for the drive is no use.
+pub(super) fn is_broken(health: Health) -> bool {
+    matches!(health, Health::ReadOnly | Health::Failed)
+}
+
 impl Survey {
     fn add(&mut self, capacity: u64, free: u64, busy: f64) {
         self.capacity += capacity;
@@ -145,6 +152,10 @@ impl Pools {
         self.node_count
     }
 
+    pub fn mean_node_bytes(&self) -> Option<u64> {
+        self.by_owner.get(&None)?.capacity.checked_div(self.node_count as u64)
+    }
+
     /// The pool that this disk is in.
     pub fn beside(&self, number: NamespaceNumber) -> &Pool {
         &self.by_owner[&self[number].owner]
@@ -171,11 +182,9 @@ impl Pools {
     }
 
     pub fn owe(&mut self, evictions: &mut Evictions, Debt { disk, bytes }: Debt) {
+        let Some(bytes) = bytes else { return evictions.forgive(Scope::Namespace(disk)) };
         self.owing.insert(disk);
-        match bytes {
-            Some(bytes) => evictions.owe(Scope::Namespace(disk), bytes),
-            None => evictions.forgive(Scope::Namespace(disk)),
-        }
+        evictions.owe(Scope::Namespace(disk), bytes);
     }
 
     /// The ranges of puts under way count as free here, since those may yet store nothing.
@@ -226,16 +235,19 @@ impl Pools {
             let capacity = mounted.disk.geometry.data.length;
             let serving = namespace.writable(mounted);
             let unused = serving.map_or(capacity.saturating_sub(logged.usage.bytes), |serving| serving.free_bytes());
-            let free =
-                (unused + evictions.freeing(Scope::Namespace(number)).bytes).saturating_sub(self[number].claimed);
+            let (freeing, slots) = (evictions.freeing(Scope::Namespace(number)), mounted.disk.geometry.max_extents);
+            // A disk is as full as its bytes or its index, whichever is fuller.
+            let free_slots = (slots + freeing.extents).saturating_sub(logged.usage.extents);
+            let free = (unused + freeing.bytes).saturating_sub(self[number].claimed);
+            let free = free.min((capacity as f64 * free_slots as f64 / slots.max(1) as f64) as u64);
             let busy = loads.of(number).busy();
 
             let survey = surveys.entry(mounted.owner).or_default();
             if serving.is_some() {
                 survey.weights.push((number, weight(capacity, free, busy)));
             }
-            // The room of a disk that is only opening, or has missed some heartbeats, still counts.
-            let is_out = mounted.is_dormant() || mounted.draining || namespace.health != Health::Good;
+            // The room of a disk that is only opening or stalled, or has missed some heartbeats, still counts.
+            let is_out = mounted.is_dormant() || mounted.draining || is_broken(namespace.health);
             if !is_out && !reachability.is_written_off(cx.now, cx.catalog, number) {
                 survey.add(capacity, free, busy);
             }
@@ -246,6 +258,7 @@ impl Pools {
         for (owner, survey) in surveys {
             let pool = self.by_owner.entry(owner).or_default();
             pool.is_full = survey.is_full();
+            pool.capacity = survey.capacity;
             pool.turns.set_disks(survey.weights);
         }
     }
@@ -271,10 +284,10 @@ impl Pools {
             }
             let disk = &mut self[number];
             disk.node = node;
-            if disk.mount.replace(mounted.mount) != Some(mounted.mount) {
+            disk.owner = mounted.owner;
+            if disk.budgeted.replace((mounted.id, mounted.disk.write_budget)) != disk.budgeted {
                 let capacity = mounted.disk.geometry.data.length;
                 let per_day = |bytes| WriteBudget::new(cx.now, capacity, bytes as f64 / capacity as f64);
-                disk.owner = mounted.owner;
                 disk.budget = mounted.disk.write_budget.map(per_day);
             }
         }

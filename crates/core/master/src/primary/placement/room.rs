@@ -3,7 +3,7 @@
 //! Invariant: the puts that wait on a disk or are under way there have together evicted no more than would leave it full, or
 //! else there is only one. So those that give up cost little, however many there are.
 
-use kvkeep_catalog::NamespaceNumber;
+use kvkeep_catalog::{NamespaceNumber, Record};
 use kvkeep_protocol::{
     Time,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
@@ -97,7 +97,14 @@ pub(super) fn make_room(
                 if claim.has_windows || only_of.is_some() {
                     return Err(Reserved::Declined);
                 }
-                return match evictions.evict_windows(cx, home, serving.free_map(), bytes) {
+                // While the pool has room, a quota keeps its tenant and the others from taking each other's.
+                let (catalog, has_room) = (cx.catalog, !search.pools.beside(home).is_full);
+                let own = catalog.tenant_number(search.need.name.tenant);
+                let has_quota = |tenant| catalog.tenant(tenant).quota.is_some();
+                let spares = |record: &Record| {
+                    has_room && Some(record.tenant) != own && (has_quota(record.tenant) || own.is_some_and(has_quota))
+                };
+                return match evictions.evict_windows(cx, home, serving.free_map(), bytes, spares) {
                     Cleared::Yes => Ok(Some(Claim { has_evicted: true, has_windows: true, ..claim })),
                     Cleared::NotYet => Err(Reserved::Later),
                     Cleared::No if being_written > 0 => continue,
@@ -106,7 +113,11 @@ pub(super) fn make_room(
                 };
             }
             let victims_from = only_of.map_or(scope, |tenant| Scope::TenantOn(home, tenant));
-            if evictions.evict_all_of(cx, victims_from, wanted, effort) {
+            let over_share = evictions.over_share.of_slots.filter(|_| wanted.bytes == 0 && only_of.is_none());
+            if over_share
+                .is_some_and(|tenant| evictions.evict_all_of(cx, Scope::TenantOn(home, tenant), wanted, effort))
+                || evictions.evict_all_of(cx, victims_from, wanted, effort)
+            {
                 return Ok(Some(Claim { has_evicted: claim.has_evicted || wanted != Amount::NONE, ..claim }));
             }
         }

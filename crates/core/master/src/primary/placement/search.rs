@@ -13,7 +13,7 @@ use kvkeep_space::is_full;
 
 use super::{
     Need, Prefer, Reachability,
-    pools::{INDEX_HEADROOM, Pools},
+    pools::{INDEX_HEADROOM, Pools, is_broken},
     room::Claim,
 };
 use crate::{context::Context, departures::departed};
@@ -115,12 +115,14 @@ impl<'a> Search<'a> {
         if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
     }
 
-    /// Whether to wait for a disk that has room and is in quarantine or restarting, rather than evict on `first`.
+    /// Whether to wait for a disk that has room and is in quarantine, restarting or stalled, rather than evict on `first`.
     fn is_room_opening(&self, first: NamespaceNumber) -> bool {
         let is_opening_with_room = |(number, namespace): (_, &Namespace)| {
             let (logged, owner) = (self.catalog.namespace(number), self.mounted(first).owner);
-            let is_restarting = namespace.silent && namespace.health == Health::Good && !logged.mounted.is_dormant();
-            (is_restarting && logged.mounted.owner == owner || matches!(namespace.visibility(), Visibility::Soon))
+            let is_held_up = (namespace.silent || namespace.health != Health::Good)
+                && !is_broken(namespace.health)
+                && !logged.mounted.is_dormant();
+            (is_held_up && logged.mounted.owner == owner || matches!(namespace.visibility(), Visibility::Soon))
                 && self.allows(&logged.mounted)
                 && logged.usage.bytes + self.need.bytes <= logged.mounted.disk.geometry.data.length
         };
@@ -139,7 +141,7 @@ impl<'a> Search<'a> {
             self.allows(&logged.mounted)
                 && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
                 && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
-                && !matches!(namespace.health, Health::ReadOnly | Health::Failed)
+                && !is_broken(namespace.health)
                 && !(logged.mounted.is_dormant() && departed.contains(&logged.mounted.id))
         })
     }

@@ -1,0 +1,146 @@
+//! Nothing is evicted beside room that could be used, and a tenant with a quota pushes out nobody else.
+
+use kvkeep_master::Config;
+use kvkeep_protocol::{admin::*, objects::*, *};
+
+use crate::stage::*;
+
+const BUSY: ConnectionId = ConnectionId(5);
+
+fn one_disk(blocks: u64, max_extents: u64, configure: fn(&mut Config)) -> Stage {
+    let mut stage = Stage::new(0, configure);
+    stage.add_disk(0.into(), blocks * 4096, max_extents);
+    stage.master.connected(BUSY, Principal::Tenant(TenantId::of("busy")));
+    stage
+}
+
+fn give_busy_a_quota(stage: &mut Stage, blocks: u64) {
+    stage.admin(AdminRequest::SetQuota { tenant: TenantId::of("busy"), bytes: Some(blocks * 4096) });
+}
+
+fn put_as(stage: &mut Stage, client: ConnectionId, key: u128, blocks: u64) {
+    let put = stage.wanted(key, blocks * 4096 - 96);
+    stage.save(client, &put);
+}
+
+fn remove_as(stage: &mut Stage, client: ConnectionId, key: u128) {
+    let Found::Hit(stored) = stage.find_as(client, key) else { panic!("{key} is gone") };
+    stage.try_ask(client, Request::Remove { key: key.into(), object: Some(stored.object) });
+}
+
+fn flood(stage: &mut Stage) {
+    for key in 1000..3000 {
+        put_as(stage, BUSY, key, 1);
+        stage.pass_ms(10);
+    }
+}
+
+#[test]
+fn small_objects_within_a_quota_take_no_other_tenants_slots_or_records() {
+    let at_the_record_limit = one_disk(10_000, 1 << 16, |config| config.max_records = 500);
+    for mut stage in [one_disk(10_000, 500, |_| {}), at_the_record_limit] {
+        give_busy_a_quota(&mut stage, 4000);
+        (0..100).for_each(|key| put_as(&mut stage, CLIENT, key, 10));
+        flood(&mut stage);
+        assert_eq!(stage.hits(0..100), 100);
+        assert!(stage.master.status().objects >= 480, "it may use what nobody else does");
+    }
+}
+
+#[test]
+fn pins_that_hold_little_of_the_disks_outlast_a_flood_at_the_record_limit() {
+    let mut stage = one_disk(100_000, 1 << 16, |config| config.max_records = 500);
+    for key in 0..20 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, 100 * SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    flood(&mut stage);
+    assert_eq!(stage.hits(0..20), 20);
+}
+
+#[test]
+fn small_pinned_objects_do_not_stop_puts_at_the_record_limit() {
+    for has_quota in [false, true] {
+        let mut stage = one_disk(100_000, 1 << 16, |config| config.max_records = 100);
+        if has_quota {
+            give_busy_a_quota(&mut stage, 10_000);
+        }
+        for key in 0..400 {
+            let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+            stage.save(BUSY, &pinned);
+            stage.pass_ms(50);
+        }
+    }
+}
+
+#[test]
+fn a_large_put_within_a_quota_clears_no_other_tenants_objects_from_a_disk_with_room() {
+    let mut stage = one_disk(4200, 1 << 16, |_| {});
+    give_busy_a_quota(&mut stage, 2100);
+    for key in 0..1950 {
+        [CLIENT, BUSY].into_iter().for_each(|client| put_as(&mut stage, client, key, 1));
+    }
+    (0..1000).for_each(|key| remove_as(&mut stage, BUSY, key));
+    stage.pass_ms(100);
+    let large = stage.wanted(9000, 400 * SMALL);
+    assert_eq!((stage.reserve(BUSY, &large), stage.hits(0..1950)), (Reserved::Declined, 1950));
+}
+
+#[test]
+fn a_put_among_small_holes_evicts_at_most_twice_its_size() {
+    const PAIRS: u128 = 1000;
+    let mut stage = one_disk(PAIRS as u64 * 65, 1 << 16, |_| {});
+    // On a second disk's account nothing is evicted ahead, and then it goes.
+    stage.add_disk(1.into(), 1 << 30, 1 << 16);
+    for (key, blocks) in (0..PAIRS).flat_map(|key| [(key, 60), (PAIRS + key, 5)]) {
+        let put = Reserve { avoid: vec![1.into()], ..stage.wanted(key, blocks * 4096 - 96) };
+        stage.save(CLIENT, &put);
+    }
+    stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
+    (PAIRS..2 * PAIRS).for_each(|key| remove_as(&mut stage, CLIENT, key));
+    put_as(&mut stage, CLIENT, 9000, 500);
+    let evicted = PAIRS as usize - stage.hits(0..PAIRS);
+    assert!(evicted * 60 <= 2 * 500, "{evicted}");
+}
+
+#[test]
+fn a_full_index_evicts_nothing_beside_an_empty_disk() {
+    let mut stage = one_disk(2000, 1000, |_| {});
+    (0..1200).for_each(|key| _ = stage.put(key));
+    let before = stage.hits(0..1200);
+    stage.add_disk(1.into(), 2000 * 4096, 1000);
+    (2000..2800).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..2800), before + 800);
+}
+
+#[test]
+fn expired_objects_make_way_before_live_ones() {
+    let mut stage = one_disk(256, 1000, |_| {});
+    (0..80).for_each(|key| _ = stage.put(key));
+    for key in 100..250 {
+        let brief = Reserve { ttl_s: 1, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &brief);
+    }
+    while stage.find(249) != Found::Miss {
+        stage.pass_ms(10);
+    }
+    (300..380).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..80), 80);
+}
+
+#[test]
+fn a_restart_of_its_node_does_not_refill_a_write_budget() {
+    let mut stage = one_disk(1000, 1000, |_| {});
+    // A block in ten seconds, so twelve are in hand.
+    stage.node(0).mount.disk.write_budget = Some(4096 * 8640);
+    for key in 0..200 {
+        if key % 20 == 0 {
+            stage.restart_node(0.into());
+        }
+        let put = stage.wanted(key, SMALL);
+        if let Reserved::Granted(grants) = stage.reserve(CLIENT, &put) {
+            stage.commit(CLIENT, &put, &grants);
+        }
+    }
+    assert!((3..=13).contains(&stage.hits(0..200)), "{}", stage.hits(0..200));
+}
