@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import select
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -122,3 +123,12 @@ def test_a_loop_that_closed_with_a_call_pending_holds_up_no_other(start):
         loop.run_until_complete(asyncio.sleep(0.01))
     assert asyncio.run(asyncio.wait_for(client.put("key", b"body"), PATIENCE / 2)) is Status.SAVED
     assert not left_behind.done()
+
+
+def test_a_call_whose_arguments_take_all_its_time_is_given_no_more(cache):
+    def slow_keys():
+        time.sleep(2)
+        yield "key"
+
+    assert cache.remove_many(["key"]) == [Status.MISS]
+    assert cache.get_many_into(slow_keys(), [marked(1)], timeout=2)[0].status is Status.UNAVAILABLE
