@@ -6,6 +6,7 @@ import enum
 from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
 from functools import lru_cache
+from itertools import takewhile
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeAlias
 
 from kvkeep._native import Kind, Span
@@ -30,7 +31,7 @@ class Array(Protocol):
 Key: TypeAlias = bytes | str
 Piece: TypeAlias = "SupportsBuffer | Array | Tensor | Span"
 Buffer: TypeAlias = "Piece | Sequence[Piece]"
-"""Contiguous memory, or a list of pieces taken as their concatenation. Only tensors are copied."""
+"""Contiguous memory, or a list of pieces taken as their concatenation. Only a tensor's memory is copied."""
 
 
 class Status(enum.Enum):
@@ -129,4 +130,4 @@ def hits(results: Iterable[Result]) -> list[bool]:
 
 
 def leading_hits(results: Iterable[Result]) -> int:
-    return [*hits(results), False].index(False)
+    return sum(1 for _ in takewhile(lambda result: result.status is Status.HIT, results))

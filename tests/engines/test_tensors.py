@@ -72,6 +72,25 @@ def test_a_get_fills_its_own_tensor_and_no_other(cluster, cache, move):
     assert all(bystander.eq(83).all() for bystander in bystanders)
 
 
+@pytest.mark.parametrize("view", [torch.Tensor.numpy, lambda tensor: memoryview(tensor.numpy()[:].view("i1"))])
+def test_an_array_over_a_tensor_follows_the_tensor(cluster, cache, view):
+    queue, source, sink = cache.queue(), noise(), noise()
+    head, stale = sink[:8].clone(), view(source)
+    assert cache.put("stored", source[8:]) is Status.SAVED
+    with stopped(cluster):
+        queue.submit_put(["key"], [view(source[8:])])
+        queue.submit_get(["stored"], [view(sink[8:])])
+        source.share_memory_(), sink.share_memory_()
+        bystanders = others()
+    statuses = set()
+    while len(queue):
+        statuses.update(*(completion.statuses for completion in queue.poll(60)))
+    assert statuses == {Status.SAVED, Status.HIT} and cache.get("key") == bytes(source[8:].tolist())
+    assert torch.equal(sink, torch.cat([head, source[8:]])) and all(bystander.eq(83).all() for bystander in bystanders)
+    with pytest.raises(InvalidBufferError, match="moved"):
+        cache.put("stale", stale)
+
+
 def test_a_tensor_that_shrinks_during_a_get_is_no_hit(cache):
     queue, tensor = cache.queue(), noise()
     assert cache.put("key", noise()) is Status.SAVED

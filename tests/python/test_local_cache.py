@@ -324,15 +324,3 @@ def test_a_prefetch_that_is_repeated_keeps_its_head(machine):
     assert machine.remote.save_prefix(keys, [value(key, MIB) for key in keys]) == [Status.SAVED] * 40
     assert [client.prefetch(keys) for _ in range(3)] == [22] * 3
     assert client.exists_locally(keys) == [True] * 22 + [False] * 18
-
-
-def test_a_load_does_not_wait_out_its_deadline_behind_a_neighbours_slow_fetch(machine):
-    """The neighbour is alive, and its fetch is held up on its own connection."""
-    slow, hurried = machine.client(), machine.client()
-    save(machine.remote, KEYS)
-    with slow.queue() as fetching, machine.proxy.hold("replies", after=0, connections=1) as hold:
-        fetching.submit_get(KEYS[:1], [marked(BLOCK)], timeout=10 * PATIENCE)
-        hold.wait()
-        buffers = [marked(BLOCK) for _ in KEYS]
-        assert hurried.load_prefix(KEYS, buffers, timeout=3.6) == len(KEYS)
-        assert buffers == [state(key) for key in KEYS]

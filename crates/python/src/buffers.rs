@@ -14,7 +14,7 @@ use pyo3::{
 
 use crate::{
     errors::{InvalidBufferError, raised},
-    tensors,
+    tensors::Movable,
 };
 
 pub type Slices = Vec<(*mut u8, usize)>;
@@ -96,7 +96,7 @@ pub struct Held {
 
 /// Takes a get's bytes in place of a tensor.
 struct StandIn {
-    tensor: Py<PyAny>,
+    tensor: Movable,
     bytes: Py<PyBytes>,
     /// Which of the call's buffers the tensor is part of, and where in that it begins.
     buffer: usize,
@@ -125,7 +125,7 @@ impl Held {
             let Some(hit) = answers.get(*buffer).filter(|answer| answer.is_hit()) else { continue };
             let bytes = bytes.as_bytes(py);
             let filled = (hit.size as usize).saturating_sub(*offset).min(bytes.len());
-            tensors::write(tensor.bind(py), bytes.len(), &bytes[..filled]).map_err(|cause| unusable(py, cause))?;
+            tensor.write(py, &bytes[..filled]).map_err(|cause| unusable(py, cause))?;
         }
         Ok(())
     }
@@ -137,10 +137,14 @@ impl Held {
         }
         // SAFETY: `piece` is a live object, and the GIL is held.
         if unsafe { ffi::PyObject_CheckBuffer(piece.as_ptr()) } != 0 {
-            return self.view(piece, access).map_err(|cause| unusable(py, cause));
+            let (address, length) = self.view(piece, access).map_err(|cause| unusable(py, cause))?;
+            return match Movable::under(piece, address.addr(), length).map_err(|cause| unusable(py, cause))? {
+                Some(tensor) => self.tensor(py, tensor, access, offset),
+                None => Ok((address, length)),
+            };
         }
         if piece.hasattr(intern!(py, "data_ptr"))? {
-            return self.tensor(piece, access, offset);
+            return self.tensor(py, Movable::of_tensor(piece).map_err(|cause| unusable(py, cause))?, access, offset);
         }
         let found = piece.get_type().name()?;
         Err(InvalidBufferError::new_err(format!(
@@ -178,9 +182,8 @@ impl Held {
         Ok(slice)
     }
 
-    fn tensor(&mut self, tensor: &Bound<'_, PyAny>, access: Access, offset: usize) -> PyResult<(*mut u8, usize)> {
-        let py = tensor.py();
-        let length = tensors::length_of(tensor).map_err(|cause| unusable(py, cause))?;
+    fn tensor(&mut self, py: Python<'_>, tensor: Movable, access: Access, offset: usize) -> PyResult<(*mut u8, usize)> {
+        let length = tensor.length;
         let size = offset.saturating_add(length) as u64;
         if access == Access::Measure {
             return Ok((ptr::null_mut(), length));
@@ -189,11 +192,10 @@ impl Held {
         }
         let (bytes, memory) = unfilled_bytes(py, length)?;
         if access == Access::Write {
-            let tensor = tensor.clone().unbind();
             self.stand_ins.push(StandIn { tensor, bytes: bytes.unbind(), buffer: self.buffers, offset });
         } else {
             // SAFETY: the memory is new, and of that length.
-            unsafe { tensors::read(tensor, memory, length) }.map_err(|cause| unusable(py, cause))?;
+            unsafe { tensor.read(py, memory) }.map_err(|cause| unusable(py, cause))?;
             self.copies.push(bytes.unbind());
         }
         Ok((memory, length))

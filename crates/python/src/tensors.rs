@@ -6,15 +6,98 @@
 
 use std::ptr;
 
-use pyo3::{intern, prelude::*};
+use pyo3::{
+    intern,
+    prelude::*,
+    types::{PyMemoryView, PyString},
+};
 
 use crate::errors::InvalidBufferError;
 
 /// Their `nbytes` counts a byte for each value, and their memory holds two or four values in each.
 const PACKED: [&str; 2] = ["torch.quint4x2", "torch.quint2x4"];
 
+/// The most arrays and views between a buffer and its memory's owner.
+const MOST_BASES: usize = 32;
+
+/// Bytes in a tensor's memory.
+pub struct Movable {
+    tensor: Py<PyAny>,
+    /// For an array over the tensor, where in its storage that begins.
+    array_offset: Option<usize>,
+    pub length: usize,
+}
+
+impl Movable {
+    pub fn of_tensor(tensor: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let movable = Self { tensor: tensor.clone().unbind(), array_offset: None, length: length_of(tensor)? };
+        movable.with_memory(tensor.py(), |_| ()).map(|()| movable)
+    }
+
+    /// `None` unless the exporter's memory is a tensor's, as after `tensor.numpy()`.
+    pub fn under(exporter: &Bound<'_, PyAny>, address: usize, length: usize) -> PyResult<Option<Self>> {
+        let py = exporter.py();
+        let mut owner = exporter.clone();
+        for _ in 0..MOST_BASES {
+            let link = if owner.is_instance_of::<PyMemoryView>() { intern!(py, "obj") } else { intern!(py, "base") };
+            let Some(base) = owner.getattr_opt(link)?.filter(|base| !base.is_none()) else { break };
+            owner = base;
+        }
+        if length == 0 || owner.is(exporter) || !owner.hasattr(intern!(py, "untyped_storage"))? {
+            return Ok(None);
+        }
+        let start = number(&owner.call_method0(intern!(py, "untyped_storage"))?, intern!(py, "data_ptr"))?;
+        let movable = Self { tensor: owner.unbind(), array_offset: Some(address.wrapping_sub(start)), length };
+        movable.with_memory(py, |_| ()).map(|()| Some(movable))
+    }
+
+    /// # Safety
+    /// `to` must be valid for writing `length` bytes, and be no tensor's memory.
+    pub unsafe fn read(&self, py: Python<'_>, to: *mut u8) -> PyResult<()> {
+        // SAFETY: `with_memory` vouches for the source.
+        self.with_memory(py, |from| unsafe { ptr::copy_nonoverlapping(from, to, self.length) })
+    }
+
+    /// Fills its start.
+    pub fn write(&self, py: Python<'_>, bytes: &[u8]) -> PyResult<()> {
+        assert!(bytes.len() <= self.length);
+        if self.array_offset.is_none() && length_of(self.tensor.bind(py))? != self.length {
+            return Err(InvalidBufferError::new_err("a tensor changed its size during the call"));
+        }
+        // SAFETY: `with_memory` vouches for the destination, which the borrowed bytes can't be part of.
+        self.with_memory(py, |to| unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len()) })
+    }
+
+    /// Gives `action` the address of its bytes, which stay there while that keeps the GIL.
+    fn with_memory(&self, py: Python<'_>, action: impl FnOnce(*mut u8)) -> PyResult<()> {
+        let tensor = self.tensor.bind(py);
+        if self.length == 0 {
+            return Ok(());
+        }
+        let offset = match self.array_offset {
+            Some(offset) => offset,
+            None => number(tensor, intern!(py, "storage_offset"))?
+                .saturating_mul(number(tensor, intern!(py, "element_size"))?),
+        };
+        // A tensor's methods may let other threads run, and a storage's don't. So those come last.
+        let storage = tensor.call_method0(intern!(py, "untyped_storage"))?;
+        let (size, start) = (number(&storage, intern!(py, "nbytes"))?, number(&storage, intern!(py, "data_ptr"))?);
+        if start == 0 || offset.saturating_add(self.length) > size {
+            return Err(InvalidBufferError::new_err(
+                "this buffer lies outside its tensor's storage, which has shrunk or moved",
+            ));
+        }
+        action(ptr::with_exposed_provenance_mut(start + offset));
+        Ok(())
+    }
+}
+
+fn number(of: &Bound<'_, PyAny>, method: &Bound<'_, PyString>) -> PyResult<usize> {
+    of.call_method0(method)?.extract()
+}
+
 /// How many bytes the tensor holds. It fails unless those are its values, in order.
-pub fn length_of(tensor: &Bound<'_, PyAny>) -> PyResult<usize> {
+fn length_of(tensor: &Bound<'_, PyAny>) -> PyResult<usize> {
     let py = tensor.py();
     if !tensor.getattr(intern!(py, "is_cpu"))?.is_truthy()? {
         let device = tensor.getattr("device")?;
@@ -34,39 +117,5 @@ pub fn length_of(tensor: &Bound<'_, PyAny>) -> PyResult<usize> {
     if PACKED.contains(&dtype.to_str()?) {
         return Err(InvalidBufferError::new_err(format!("a tensor of {dtype} is packed: pass tensor.int_repr()")));
     }
-    let length = tensor.getattr(intern!(py, "nbytes"))?.extract()?;
-    with_memory(tensor, length, |_| length)
-}
-
-/// # Safety
-/// `to` must be valid for writing `length` bytes, and be no tensor's memory.
-pub unsafe fn read(tensor: &Bound<'_, PyAny>, to: *mut u8, length: usize) -> PyResult<()> {
-    // SAFETY: `with_memory` vouches for the source.
-    with_memory(tensor, length, |from| unsafe { ptr::copy_nonoverlapping(from, to, length) })
-}
-
-/// Fills the start of a tensor that held `length` bytes when its call began.
-pub fn write(tensor: &Bound<'_, PyAny>, length: usize, bytes: &[u8]) -> PyResult<()> {
-    if length_of(tensor)? != length {
-        return Err(InvalidBufferError::new_err("a tensor changed its size during the call"));
-    }
-    // SAFETY: `with_memory` vouches for the destination, which the borrowed bytes can't be part of.
-    with_memory(tensor, bytes.len(), |to| unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len()) })
-}
-
-/// Gives `action` the address of the tensor's first `length` bytes, which stay there while it keeps the GIL.
-fn with_memory<T>(tensor: &Bound<'_, PyAny>, length: usize, action: impl FnOnce(*mut u8) -> T) -> PyResult<T> {
-    let py = tensor.py();
-    let number = |of: &Bound<'_, PyAny>, method| of.call_method0(method)?.extract::<usize>();
-    let offset = number(tensor, intern!(py, "storage_offset"))?;
-    let offset = offset.saturating_mul(number(tensor, intern!(py, "element_size"))?);
-    // A tensor's methods may let other threads run, and a storage's don't. So those come last.
-    let storage = tensor.call_method0(intern!(py, "untyped_storage"))?;
-    let (size, start) = (number(&storage, intern!(py, "nbytes"))?, number(&storage, intern!(py, "data_ptr"))?);
-    if length == 0 {
-        return Ok(action(ptr::dangling_mut()));
-    } else if start == 0 || offset.saturating_add(length) > size {
-        return Err(InvalidBufferError::new_err("this tensor's storage does not hold all of its values"));
-    }
-    Ok(action(ptr::with_exposed_provenance_mut(start + offset)))
+    tensor.getattr(intern!(py, "nbytes"))?.extract()
 }

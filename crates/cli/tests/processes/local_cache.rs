@@ -3,6 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use kvkeep::{Client, Config, LocalCache, Operation, Queue};
+use kvkeep_protocol::TenantId;
 
 use crate::{
     stalled_disk::{Undo, run},
@@ -32,6 +33,21 @@ fn wait_until_cached(client: &Client, objects: &Objects) -> Result<()> {
         load(client, objects)?;
         Ok(!client.exists_locally(&objects.keys())?.contains(&false))
     })
+}
+
+#[test]
+fn a_load_does_not_wait_out_its_deadline_for_a_neighbours_fetch() -> Result<()> {
+    let (rig, drive) = (Rig::new(1)?, tempfile::tempdir()?);
+    let objects = rig.put("key", 8, &[600 * KB])?;
+    let client = sharer(&rig, drive.path())?;
+    // It shows that it is alive, and never finishes.
+    let neighbour =
+        kvkeep_local_cache::LocalCache::open(&drive.path().join("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
+    let fetches: Vec<_> =
+        objects.keys().iter().map(|key| neighbour.fill(&rig.locate(key).unwrap().identity())).collect();
+    assert!(fetches.iter().all(Option::is_some));
+    load(&client, &objects)?;
+    rig.finish()
 }
 
 #[test]
