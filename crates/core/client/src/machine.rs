@@ -188,6 +188,7 @@ impl Machine {
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
             FromMaster::Reply(_, Reply::Away(disks)) => self.cx.transfers.nodes.stop_trying(&disks),
+            FromMaster::Reply(_, Reply::Calm) => self.cx.masters.calmed(),
             FromMaster::Reply(sending, reply) => {
                 let Some(answered) = self.cx.masters.replied(now, connection, sending, reply) else { return };
                 let Some(active) = self.calls.get_mut(&answered.call) else { return };

@@ -237,6 +237,14 @@ impl Masters {
         reservations.chunks(MAX_BATCH).for_each(|batch| self.tell(Request::Abort(batch.to_vec()), out));
     }
 
+    /// The primary has too little to do for there to be a queue, so how long answers take now is how far away the masters are.
+    pub fn calmed(&mut self) {
+        self.pace.measure_afresh();
+        self.last_reserve.was_no_queue();
+        self.puts_rest_until = Time::default();
+        self.lookups.calmed();
+    }
+
     pub fn has_primary(&self) -> bool {
         self.route.is_some()
     }

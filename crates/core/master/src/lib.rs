@@ -35,6 +35,7 @@ mod snapshotting;
 mod status;
 mod succession;
 mod tenant_names;
+mod traffic;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
@@ -88,6 +89,7 @@ pub struct Master {
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
     slack: slack::Slack,
+    traffic: traffic::Traffic,
     succession: succession::Succession,
     tenant_names: tenant_names::TenantNames,
     seed: [u8; 32],
@@ -144,6 +146,7 @@ impl Master {
             slow_disks: Default::default(),
             reports: Default::default(),
             slack: Default::default(),
+            traffic: Default::default(),
             succession: Default::default(),
             tenant_names: Default::default(),
             seed,
@@ -253,6 +256,7 @@ impl Master {
         self.slow_disks.tick(now);
         self.reports.tick(now);
         self.slack.tick(now);
+        self.traffic.tick(now, &self.lookups);
         self.ranking.misses.tick(now, &self.lookups.read(), matches!(self.role, Role::Primary(_)));
         self.log_new_problems(now);
     }

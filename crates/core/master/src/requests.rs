@@ -108,7 +108,11 @@ impl Master {
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
             self.reports.add(is_known.then_some(tenant), *outcomes);
+            if self.is_crowded && self.traffic.is_calm(&self.lookups) {
+                self.out.reply(caller, Reply::Calm);
+            }
         } else {
+            self.traffic.asked(request.batch_len());
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read(), tenant, reads);
             }

@@ -29,7 +29,7 @@ pub enum Request {
     /// The end of a chain, from the first block that the nodes had no time for. A hint, by which the chain ranks better
     /// if it is offered again. Not answered.
     Unsaved(Vec<Wanted>),
-    /// What this client's calls have got since its last report. Not answered.
+    /// What this client's calls have got since its last report. Answered only with [`Reply::Calm`].
     Report(Box<Outcomes>),
 }
 
@@ -67,6 +67,8 @@ pub enum Reply {
     Invalid(String),
     /// These of the disks that the client can't reach are silent, forgotten or elsewhere, so it need not try or report them.
     Away(Vec<(NamespaceId, Address)>),
+    /// A crowded primary's answer to a report, if it has little to do. Whatever delay the client sees is then no queue.
+    Calm,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -209,6 +209,14 @@ impl Lookups {
         self.wake_at
     }
 
+    pub fn calmed(&mut self) {
+        for master in &mut self.masters {
+            master.last_answer.was_no_queue();
+            master.rests_until = Time::default();
+        }
+        (self.queueing, self.yielding_rest_until) = Default::default();
+    }
+
     /// These are now the masters, in order of preference. One has appeared, gone or changed its role.
     pub fn follow(&mut self, order: &[ConnectionId], changed: ConnectionId) {
         let mut earlier = std::mem::take(&mut self.masters);

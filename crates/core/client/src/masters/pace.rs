@@ -4,6 +4,9 @@
 //! clients that is too many for a full link, which queues in order and makes every request late. So a client of a crowded
 //! cluster rests after slow answers, in proportion to how slow they were. The queue then settles at the length whose rests
 //! leave the link just full. One quick answer ends a rest, so nothing of an overload outlasts it.
+//!
+//! A path that has grown longer looks just like a queue. Time alone can't tell them apart: a client that came to accept a
+//! lasting delay would accept a lasting overload too. So it measures afresh only when the primary says that all is calm.
 
 use std::{mem, time::Duration};
 
@@ -39,17 +42,33 @@ pub(super) struct Pace {
     pub is_crowded: bool,
     /// The quickest answer of any master, which shows how far away they are.
     quickest: Option<Duration>,
+    /// The same, since the primary last said that all is calm.
+    lately: Option<Duration>,
 }
 
 /// How long one master's last answer took.
 #[derive(Default)]
-pub(super) struct LastAnswer(Duration);
+pub(super) struct LastAnswer {
+    took: Duration,
+    /// What this path is known to take with no queue, if that is more than the distance explains.
+    floor: Duration,
+}
+
+impl LastAnswer {
+    pub fn was_no_queue(&mut self) {
+        self.floor = self.took;
+    }
+}
 
 impl Pace {
     /// A master that has not answered in this time is late.
     pub fn patience(self) -> Duration {
         let least = if self.is_crowded { CROWDED_PATIENCE } else { PATIENCE };
         least + self.distance()
+    }
+
+    pub fn measure_afresh(&mut self) {
+        self.quickest = self.lately.take().or(self.quickest);
     }
 
     /// What an answer may take with no queue on its way.
@@ -59,8 +78,11 @@ impl Pace {
 
     /// Gives the queueing that this answer shares with the last. A queue delays both, and a pause or a lost packet only one.
     pub fn answered(&mut self, took: Duration, last: &mut LastAnswer) -> Duration {
-        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-        let sustained = took.min(mem::replace(&mut last.0, took));
-        if self.is_crowded { sustained.saturating_sub(self.distance()) } else { Duration::ZERO }
+        for least in [&mut self.quickest, &mut self.lately] {
+            *least = Some(least.map_or(took, |least| least.min(took)));
+        }
+        last.floor = last.floor.min(took);
+        let sustained = took.min(mem::replace(&mut last.took, took));
+        if self.is_crowded { sustained.saturating_sub(self.distance().max(last.floor)) } else { Duration::ZERO }
     }
 }

@@ -98,3 +98,15 @@ fn a_master_is_a_problem_while_it_stays_saturated_and_not_after_one_burst() {
     let status = stage.master.status();
     assert!(status.problems.is_empty() && status.masters[0].busy.is_none());
 }
+
+#[test]
+fn a_crowded_primary_answers_a_report_only_while_it_has_little_to_do() {
+    let mut stage = Stage::new(1, |config| config.direct_connections = 0);
+    for (lookups, answer) in [(10, Some(Reply::Calm)), (3000, None), (10, Some(Reply::Calm))] {
+        for _ in 0..20 {
+            stage.hits(0..lookups / 10);
+            stage.pass_ms(100);
+        }
+        assert_eq!(stage.try_ask(CLIENT, Request::Report(Box::default())), answer);
+    }
+}
