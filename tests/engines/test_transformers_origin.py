@@ -332,3 +332,14 @@ def test_a_compiled_forward_hits(options):
     (_, expected), (loaded, logits) = run_once(model, options), run_once(model, options)
     assert loaded == 384
     torch.testing.assert_close(logits, expected, atol=1e-3, rtol=0)
+
+
+def test_a_calls_configuration_inherits_the_models(options):
+    model, config = tiny_model(), transformers.GenerationConfig(**GREEDY)
+    run_once(model, options)
+    model.generation_config.use_cache = False
+    with PrefixCache(model, **options) as cache:
+        for salt, loaded in ("", 384), ("cold", 0):
+            past = cache.load(IDS, salt=salt)
+            assert past.get_seq_length() == loaded
+            assert_same_output(model.generate(IDS, config, past_key_values=past), model.generate(IDS, config))
