@@ -34,6 +34,8 @@ pub enum Change {
         hint: Option<PolicyHint>,
     },
     Removed(Removal),
+    /// A stored copy was pinned, perhaps not for the first time.
+    Pinned(Slot),
     /// A `Save` or `AddCopy` has been decided.
     Stored(Verdict),
     Barrier(u64),
@@ -196,6 +198,11 @@ impl Catalog {
                 {
                     mounted.path.clone_from(path);
                 }
+            }
+            Command::Pin { tenant, ref keys } | Command::Used { tenant, chain: ref keys, pin: true } => {
+                let slots = Vec::from_iter(keys.iter().flat_map(|&key| self.copies(Name { tenant, key })));
+                slots.iter().for_each(|&slot| self.pages.pin(slot));
+                changes.extend(slots.into_iter().map(Change::Pinned));
             }
             Command::Used { .. } | Command::NotReplaced(_) => {}
             Command::Doubt => {

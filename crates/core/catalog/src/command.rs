@@ -78,10 +78,11 @@ pub enum Command {
     },
     /// Changes nothing. Once it is applied, so is everything proposed before it.
     Barrier(u64),
-    /// Changes no record. Tells the standbys what is being read, so that a promotion doesn't evict it.
+    /// Tells the standbys what is being read, so that a promotion doesn't evict it.
     Used {
         tenant: TenantId,
         chain: Vec<KeyDigest>,
+        /// What logs before version 4 have for [`Command::Pin`].
         pin: bool,
     },
     /// Records what a known tenant is called, for operators. Its id is the digest of this name.
@@ -133,6 +134,11 @@ pub enum Command {
     /// What a version 3 log has for [`Command::ClockLeads`], in whole seconds.
     WallClockLead(i64),
     ClockLeads(ClockLeads),
+    /// Pins every copy of whatever these keys hold.
+    Pin {
+        tenant: TenantId,
+        keys: Vec<KeyDigest>,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
@@ -242,7 +248,7 @@ impl Command {
     pub fn weight(&self) -> usize {
         match self {
             Self::Drop { copies, .. } => copies.len().max(1),
-            Self::Used { chain, .. } => chain.len().max(1),
+            Self::Used { chain: keys, .. } | Self::Pin { keys, .. } => keys.len().max(1),
             _ => 1,
         }
     }

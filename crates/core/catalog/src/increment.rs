@@ -5,12 +5,13 @@
 //!
 //! Its contents are all that a [snapshot](crate::image) has before its first namespace, a list of every [`Mounted`], how
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
-//! that left it, and [sections](crate::section) of those that came, ended by a count of zero.
+//! that left it, since version 4 those of the records that were pinned, and [sections](crate::section) of the records
+//! that came, ended by a count of zero.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
 };
 
@@ -31,6 +32,7 @@ pub struct Recorder {
     ids: Vec<NamespaceId>,
     added: Paged<Added>,
     removed: Paged<(NamespaceId, ExtentGeneration)>,
+    pinned: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
 }
 
 struct Added {
@@ -51,7 +53,7 @@ impl Recorder {
     /// It must see every change to this catalog from now on.
     pub fn new(catalog: &Catalog) -> Self {
         let ids = catalog.namespaces.iter().map(|it| it.as_ref().map(|it| it.mounted.id).unwrap_or_default());
-        Self { ids: ids.collect(), added: Paged::default(), removed: Paged::default() }
+        Self { ids: ids.collect(), added: Paged::default(), removed: Paged::default(), pinned: BTreeMap::new() }
     }
 
     /// Call before the next command is applied.
@@ -66,6 +68,9 @@ impl Recorder {
                 extents: catalog.extents(slot).collect(),
             }),
             Change::Removed(ref removal) => self.removed.push((id(removal.namespace), removal.record.generation)),
+            Change::Pinned(slot) => {
+                self.pinned.entry(id(catalog.namespace_of(slot))).or_default().insert(catalog.record(slot).generation);
+            }
             Change::Mounted(number) => {
                 self.ids.resize(catalog.namespaces.len(), NamespaceId::default());
                 self.ids[number.0 as usize] = catalog.namespace(number).mounted.id;
@@ -83,6 +88,7 @@ impl Increment {
     /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
     pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
         let mut disks = BTreeMap::<NamespaceId, (FxHashSet<ExtentGeneration>, Vec<&Added>)>::new();
+        disks.extend(self.changes.pinned.keys().map(|&home| (home, Default::default())));
         for &(home, generation) in self.changes.removed.iter() {
             disks.entry(home).or_default().0.insert(generation);
         }
@@ -97,7 +103,8 @@ impl Increment {
         let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {
-            (id, Vec::from_iter(removed)).serialize(out)?;
+            let pinned = Vec::from_iter(self.changes.pinned.get(&id).into_iter().flatten());
+            (id, Vec::from_iter(removed), pinned).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(rows.len(), records))?;
@@ -119,6 +126,7 @@ pub struct StoredIncrement {
 pub(crate) struct DiskChanges {
     pub id: NamespaceId,
     pub removed: Vec<ExtentGeneration>,
+    pub pinned: Vec<ExtentGeneration>,
     pub added: Vec<Section>,
 }
 
@@ -129,11 +137,12 @@ impl StoredIncrement {
         let mut disks = Vec::new();
         for _ in 0..count {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
+            let pinned = if preamble.version >= 4 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let mut added = Vec::new();
             while let Some(section) = Section::read(input, preamble.version)? {
                 added.push(section);
             }
-            disks.push(DiskChanges { id, removed, added });
+            disks.push(DiskChanges { id, removed, pinned, added });
         }
         Ok(Self { preamble, mounts, ticks, disks })
     }

@@ -80,6 +80,8 @@ struct Decoder {
     tenants: usize,
     /// By namespace number, the generations of the records that the increments removed.
     removed: Vec<FxHashSet<ExtentGeneration>>,
+    /// The same for those that they pinned.
+    pinned: Vec<FxHashSet<ExtentGeneration>>,
     age_rank: AgeRank,
 }
 
@@ -90,6 +92,7 @@ type Aged = (Section, u32);
 #[derive(Default)]
 struct ByDisk {
     removed: Vec<Vec<Vec<ExtentGeneration>>>,
+    pinned: Vec<FxHashSet<ExtentGeneration>>,
     added: Vec<Vec<Aged>>,
     ticks: u32,
 }
@@ -178,9 +181,9 @@ impl Catalog {
             catalog.add_stored_namespace(mounted)?;
         }
 
-        let ByDisk { removed, added, ticks } = catalog.sort_by_disk(changes);
+        let ByDisk { removed, pinned, added, ticks } = catalog.sort_by_disk(changes);
         let removed = map_all(run_all, removed, |lists| lists.into_iter().flatten().collect());
-        let decoder = Decoder { tenants: catalog.tenants.len(), removed, age_rank };
+        let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, age_rank };
         let mut ranks = catalog.read_records(sections, &decoder, ticks, run_all)?;
         let added = (0..).map(NamespaceNumber).zip(added);
         for decoded in map_all(run_all, added, |(home, sections)| decoder.decode(home, sections)) {
@@ -210,11 +213,13 @@ impl Catalog {
     fn sort_by_disk(&self, changes: Vec<(u32, Vec<DiskChanges>)>) -> ByDisk {
         let mut sorted = ByDisk::default();
         sorted.removed.resize_with(self.namespaces.len(), Vec::new);
+        sorted.pinned.resize_with(self.namespaces.len(), FxHashSet::default);
         sorted.added.resize_with(self.namespaces.len(), Vec::new);
         for (ticks, disks) in changes.into_iter().rev() {
-            for DiskChanges { id, removed, added } in disks {
+            for DiskChanges { id, removed, pinned, added } in disks {
                 let Some(number) = self.namespace_number(id) else { continue };
                 sorted.removed[number.0 as usize].push(removed);
+                sorted.pinned[number.0 as usize].extend(pinned);
                 sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, sorted.ticks)));
             }
             sorted.ticks = sorted.ticks.saturating_add(ticks);
@@ -314,7 +319,7 @@ impl<R: Read> Sections<R> {
 impl Decoder {
     /// The sections share pages, since each may have only a few records.
     fn decode(&self, home: NamespaceNumber, sections: Vec<Aged>) -> io::Result<Decoded> {
-        let removed = self.removed.get(home.0 as usize);
+        let (removed, pinned) = (self.removed.get(home.0 as usize), self.pinned.get(home.0 as usize));
         let mut filler = PageFiller::default();
         let mut ranks = Vec::new();
         let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
@@ -323,7 +328,8 @@ impl Decoder {
                 if !self.is_possible(&row) {
                     return Err(invalid("an impossible record"));
                 }
-                let Row { tenant, identity, generation, terms, rank, extents } = row;
+                let Row { tenant, identity, generation, mut terms, rank, extents } = row;
+                terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
                 if !removed.is_some_and(|removed| removed.contains(&generation)) {
                     let record = filler.push(Record::new(TenantNumber(tenant), identity, generation, terms), &extents);
                     usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);

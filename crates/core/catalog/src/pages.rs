@@ -316,6 +316,18 @@ impl Pages {
         list.vacancies += 1;
     }
 
+    pub fn pin(&mut self, slot: Slot) {
+        let record = *self.record(slot);
+        if !record.terms().pinned {
+            self.before_change(slot.page());
+            let rows = &mut self.pages[slot.page()].rows;
+            if rows.is_viewed() {
+                rows.unshare();
+            }
+            rows.set(slot.row(), record.pinned());
+        }
+    }
+
     /// Takes back the pages of a namespace that has no records left.
     pub fn reclaim(&mut self, list: PageList) {
         list.pages.into_iter().for_each(|page| self.disown(page));

@@ -90,6 +90,10 @@ impl Record {
         self.terms().copies.max(1).into()
     }
 
+    pub(crate) fn pinned(self) -> Self {
+        Self { copies_and_pin: self.copies_and_pin | PINNED, ..self }
+    }
+
     #[inline]
     pub(crate) fn is_dead(&self, clock_unix_s: u32, purged_below: ExtentGeneration) -> bool {
         self.terms().expired(clock_unix_s) || self.generation < purged_below

@@ -76,6 +76,14 @@ impl Rank {
         Self::new(self.history(), self.age().saturating_add(ticks).min(crate::age::MAX_AGE))
     }
 
+    pub fn is_pinned(self) -> bool {
+        self.history().pinned
+    }
+
+    pub fn with_pin(self, pinned: bool) -> Self {
+        Self::new(History { pinned, ..self.history() }, self.age())
+    }
+
     /// The age is kept as the leading bits of a float, good to one part in 8,000.
     pub(crate) fn new(history: History, age: u32) -> Self {
         Self(((age as f32).to_bits() << 1 >> History::BITS << History::BITS) | history.pack())

@@ -217,10 +217,13 @@ impl Policy {
         self.table.get(slot).history().uses == History::MAX_USES
     }
 
-    /// Pins a block that is already stored.
+    /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
     pub fn pin(&mut self, slot: Slot) {
         if let Some(entry) = self.table.stored(slot) {
-            self.table.update(slot, History { pinned: true, ..entry.history() }, entry.used);
+            self.table.update(slot, History { pinned: true, ..entry.history() }, self.tick);
+            if entry.state() == State::Expendable {
+                self.table.set_state(slot, State::Live);
+            }
         }
     }
 

@@ -108,10 +108,10 @@ impl Master {
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {
         // The primary noted each use when it happened.
-        if let (&Command::Used { tenant, ref chain, pin }, Role::Standby | Role::Promoting { .. }) =
+        if let (&Command::Used { tenant, ref chain, .. }, Role::Standby | Role::Promoting { .. }) =
             (command, &self.role)
         {
-            self.ranking.told(catalog, tenant, chain, pin);
+            self.ranking.told(catalog, tenant, chain);
         }
         let mut changes = mem::take(&mut self.changes);
         catalog.apply(position, command, &mut changes);

@@ -151,7 +151,7 @@ impl Granting<'_> {
             answers.push(Reserved::Exists);
         }
         let used = Vec::from_iter(readable.iter().map(|&slot| Used::of(cx.catalog, slot)));
-        cx.ranking.used(tenant, &used, self.request.pin);
+        cx.ranking.used(tenant, &used);
         let Some(head) = blocks.get(existing) else { return };
 
         self.placement.refresh(cx, self.namespaces, self.evictions);

@@ -19,6 +19,7 @@ mod leases;
 mod loads;
 mod mounts;
 mod opening;
+mod pinning;
 mod placement;
 mod purges;
 mod reads;
@@ -151,7 +152,7 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
-        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(tenant, chain, false));
+        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(tenant, chain));
         hits.missed.iter().for_each(|missed| cx.ranking.misses.missed(cx.catalog, missed));
     }
 

@@ -5,6 +5,7 @@
 //! grants read the policy through a [`View`].
 
 mod notes;
+mod pins;
 mod queues;
 mod ranker;
 mod read_log;
@@ -143,9 +144,17 @@ impl Ranking {
             Change::Inserted { slot, hint: None } => {
                 let record = catalog.record(slot);
                 let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
-                self.note(Note::Copied { copy: NewCopy::of(catalog.namespace_of(slot), slot, record), original });
+                let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
+                self.note(Note::Copied { copy, original, may_be_pinned: pins::covers(catalog, slot, record) });
             }
+            Change::Pinned(slot) if pins::covers(catalog, slot, catalog.record(slot)) => self.note(Note::Pinned(slot)),
             Change::Removed(ref removal) => {
+                if removal.heir.is_some() && removal.record.terms().pinned {
+                    let heirs = catalog.copies_in(removal.record.tenant, removal.record.key);
+                    for to in heirs.filter(|&heir| pins::covers(catalog, heir, catalog.record(heir))) {
+                        self.note(Note::PinPassed { from: removal.slot, to });
+                    }
+                }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
                 self.note(Note::Removed {
@@ -192,8 +201,8 @@ impl Ranking {
 
     /// A client has used these copies of a chain's leading blocks, head first. A lone key is a chain of one, and a chain
     /// that missed at its head has none.
-    pub fn used(&mut self, tenant: TenantId, chain: &[Used], pin: bool) {
-        self.read(chain.iter().copied(), pin, Some(tenant));
+    pub fn used(&mut self, tenant: TenantId, chain: &[Used]) {
+        self.read(chain.iter().copied(), Some(tenant));
     }
 
     /// Reads ahead for [`Self::told`].
@@ -206,16 +215,16 @@ impl Ranking {
     }
 
     /// On a standby, for a [`Command::Used`].
-    pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest], pin: bool) {
+    pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest]) {
         let copies = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
-        self.read(copies.map(|slot| Used::of(catalog, slot)), pin, None);
+        self.read(copies.map(|slot| Used::of(catalog, slot)), None);
     }
 
-    fn read(&mut self, chain: impl Iterator<Item = Used>, pin: bool, news_of: Option<TenantId>) {
-        if pin || self.notes.weight() < MAX_NOTES_FOR_READS {
+    fn read(&mut self, chain: impl Iterator<Item = Used>, news_of: Option<TenantId>) {
+        if self.notes.weight() < MAX_NOTES_FOR_READS {
             let before = self.notes.copies_read.len();
             self.notes.copies_read.extend(chain.inspect(|copy| self.misses.used(&copy.key)));
-            self.note(Note::Read { copies: (self.notes.copies_read.len() - before) as u32, pin, news_of });
+            self.note(Note::Read { copies: (self.notes.copies_read.len() - before) as u32, news_of });
         }
     }
 

@@ -32,6 +32,7 @@ pub(super) enum Note {
     Copied {
         copy: NewCopy,
         original: Option<Slot>,
+        may_be_pinned: bool,
     },
     /// A block was saved after its child.
     Adopted {
@@ -45,12 +46,17 @@ pub(super) enum Note {
         heir: Option<Slot>,
         was_evicted: bool,
     },
+    Pinned(Slot),
+    /// A copy is about to go, and another takes its pin if it has one.
+    PinPassed {
+        from: Slot,
+        to: Slot,
+    },
     Moved(Move),
     Declined(Hint),
     /// A chain of so many copies was used. The primary may pass that on to the standbys, and then gives the tenant.
     Read {
         copies: u32,
-        pin: bool,
         news_of: Option<TenantId>,
     },
     /// A save is adding to the chain at this end, until its deadline at the latest.

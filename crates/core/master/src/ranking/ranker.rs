@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
     notes::{Note, Notes},
+    pins,
     queues::Queues,
     read_log::ReadLog,
 };
@@ -52,7 +53,13 @@ impl Ranker {
             let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant));
             let frozen = catalog.freeze(home);
             let records = frozen.records();
-            policy.load_queues(records.map(|(slot, it)| (slot, queue(it.tenant), it.footprint(), Rank(ranks.of(slot)))))
+            policy.load_queues(records.map(|(slot, record)| {
+                // Before version 4, only its rank told that a stored key had been pinned.
+                let rank = Rank(ranks.of(slot));
+                let rank =
+                    if record.terms().pinned { rank.with_pin(pins::covers(catalog, slot, record)) } else { rank };
+                (slot, queue(record.tenant), record.footprint(), rank)
+            }))
         };
         for loaded in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
             self.policy.add_queues(loaded);
@@ -101,8 +108,9 @@ impl Ranker {
                     self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
                 }
             }
-            Note::Copied { copy, original } => {
+            Note::Copied { copy, original, may_be_pinned } => {
                 let rank = original.map(|original| self.policy.rank(original));
+                let rank = rank.map(|rank| rank.with_pin(rank.is_pinned() && may_be_pinned));
                 let queue = self.queues.of(copy.home, copy.tenant);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
             }
@@ -124,14 +132,17 @@ impl Ranker {
                 }
                 self.move_ends(slot, None);
             }
+            Note::Pinned(slot) => self.policy.pin(slot),
+            Note::PinPassed { from, to } if self.policy.rank(from).is_pinned() => self.policy.pin(to),
+            Note::PinPassed { .. } => {}
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
             }
             Note::Declined(ref hint) => self.policy.decline(now, hint),
-            Note::Read { copies, pin, news_of } => {
+            Note::Read { copies, news_of } => {
                 let chain = copies_read.split_off(..copies as usize).expect("each read has its copies");
-                self.read(now, chain, pin, news_of);
+                self.read(now, chain, news_of);
             }
             Note::Growing(end, deadline) => _ = self.growing.insert(end, deadline),
             Note::Grown(end) => _ = self.growing.remove(&end),
@@ -150,13 +161,10 @@ impl Ranker {
         }
     }
 
-    fn read(&mut self, now: Time, chain: &[Used], pin: bool, news_of: Option<TenantId>) {
+    fn read(&mut self, now: Time, chain: &[Used], news_of: Option<TenantId>) {
         self.policy.touch_chain(now, chain);
-        if pin {
-            chain.iter().for_each(|copy| self.policy.pin(copy.slot));
-        }
         if let Some(tenant) = news_of {
-            self.read_log.consider(now, &self.policy, tenant, chain, pin);
+            self.read_log.consider(now, &self.policy, tenant, chain);
         }
     }
 
@@ -218,6 +226,7 @@ mod tests {
     fn tenants_that_have_come_and_gone_use_up_no_queues() {
         let (mut ranker, mut notes, slot) = (Ranker::new(0), Notes::default(), Slot(0));
         let copied = |disk, tenant| Note::Copied {
+            may_be_pinned: false,
             copy: NewCopy { slot, home: NamespaceNumber(disk), tenant: TenantNumber(tenant), footprint: 4096 },
             original: None,
         };

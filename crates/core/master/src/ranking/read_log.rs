@@ -24,7 +24,7 @@ pub(super) struct ReadLog {
 }
 
 impl ReadLog {
-    pub fn consider(&mut self, now: Time, policy: &Policy, tenant: TenantId, read: &[Used], pin: bool) {
+    pub fn consider(&mut self, now: Time, policy: &Policy, tenant: TenantId, read: &[Used]) {
         if now >= self.next_round {
             (self.keys_this_round, self.next_round) = (0, now + ROUND);
         }
@@ -33,10 +33,10 @@ impl ReadLog {
             self.next_period = now + POPULAR_PERIOD;
         }
         let is_news = |&&Used { slot, .. }: &&Used| !policy.is_popular(slot) || self.popular.insert(slot);
-        if pin && !read.is_empty() || self.keys_this_round < KEYS_PER_ROUND && read.iter().filter(is_news).count() > 0 {
+        if self.keys_this_round < KEYS_PER_ROUND && read.iter().filter(is_news).count() > 0 {
             let chain: Vec<_> = read.chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key).collect();
             self.keys_this_round += chain.len();
-            self.unlogged.push(Command::Used { tenant, chain, pin });
+            self.unlogged.push(Command::Used { tenant, chain, pin: false });
         }
     }
 }

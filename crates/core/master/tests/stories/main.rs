@@ -7,6 +7,7 @@ mod eviction;
 mod lagging_policy;
 mod mounts;
 mod operators;
+mod pins;
 mod placement;
 mod puts;
 mod relief;

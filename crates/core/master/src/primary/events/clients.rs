@@ -15,6 +15,7 @@ use crate::{
     primary::{
         Primary,
         grants::{self, Granting, Reserving},
+        pinning,
         reads::Read,
         reservations::Reservation,
     },
@@ -107,7 +108,11 @@ impl Primary {
             declined,
             admission,
         };
-        match granting.answer(cx, &held) {
+        let mut reply = granting.answer(cx, &held);
+        if let (Reply::Reserved(answers), true) = (&mut reply, request.pin) {
+            pinning::pin_stored(cx, tenant, request, &held, answers);
+        }
+        match reply {
             Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
                 probe::reached("master: a put waited for the policy");
                 self.awaiting_policy.push((asked, confirmed));

@@ -35,7 +35,7 @@ impl Primary {
             Change::Removed(ref removal) => self.removed(cx, removal),
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
-            Change::Promoted { .. } | Change::Inserted { .. } => {}
+            Change::Promoted { .. } | Change::Inserted { .. } | Change::Pinned(_) => {}
         }
     }
 
