@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from rig import KIB, dead_address, marked, value, wait_for
 
-from kvkeep import Client, ConfigError, Origin, Status
+from kvkeep import Client, ConfigError, Origin, Status, last_cause
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.adapter.settings import Settings
 
@@ -35,14 +35,18 @@ def test_a_block_comes_from_a_peer_when_its_node_is_busy(start, folder):
         while not is_over.is_set():
             client.get("filler")
 
+    def located(reader, key):
+        """Only a node that got no CPU for a second is an excuse."""
+        prefix = reader.locate_prefix([key])
+        assert prefix or last_cause() == "it is held only on disks that are offline"
+        return prefix
+
     def comes_from_the_worker():
         key, buffer = next(keys), marked(BLOCK)
-        if worker.put(key, value(key, BLOCK)) is not Status.SAVED:
-            return False
+        assert worker.put(key, value(key, BLOCK)) is Status.SAVED
         with Client(cluster.addresses, "acme", worker.timeout) as reader:
-            prefix = reader.locate_prefix([key])
-            origins = reader.read_prefix(prefix, 0, [buffer]) if prefix else []
-        assert not origins or buffer == value(key, BLOCK)
+            origins = reader.read_prefix(wait_for(lambda: located(reader, key)), 0, [buffer])
+        assert buffer == value(key, BLOCK)
         return origins == [Origin.PEER]
 
     with ThreadPoolExecutor(4) as pool:

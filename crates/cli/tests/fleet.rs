@@ -3,7 +3,13 @@
 //! These tests start hundreds of processes. Beside the other process tests on a busy machine, their leases really ran
 //! out, so they have a program to themselves.
 
-use std::{path::Path, process::Command, sync::RwLock, thread::sleep};
+use std::{
+    path::Path,
+    process::Command,
+    sync::{Barrier, RwLock},
+    thread::{self, sleep},
+    time::Duration,
+};
 
 use anyhow::Result;
 use kvkeep_cluster::{Cluster, Spec, usage::Resources};
@@ -15,21 +21,21 @@ use kvkeep_fleet::{
 use kvkeep_protocol::{
     Epoch,
     admin::{ClusterStatus, NamespaceState},
-    limits::LEASE,
 };
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 const RECORDS: u64 = 20_000;
+/// Shorter than the shipped one, so that an audit catches a healthy node that went unheard for this long.
+const LEASE: Duration = Duration::from_secs(3);
 
-/// A test that starts hundreds of nodes at once takes the whole machine, and the others share it. Several such starts
-/// together can keep a primary's every thread off the CPU for an election timeout, and it is then rightly replaced.
+/// A test that starts hundreds of nodes at once takes the whole machine, and the others share it.
 static MACHINE: RwLock<()> = RwLock::new(());
 
 /// Each disk has room for `objects`.
 fn shape(nodes: usize, objects: u64) -> Shape {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
-    let master_args = ["--snapshot-after", "256KiB"].map(Into::into).into();
+    let master_args = ["--lease", "3s", "--snapshot-after", "256KiB"].map(Into::into).into();
     Shape {
         records: RECORDS,
         ballast: 0,
@@ -97,6 +103,35 @@ fn a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys() -> Result<(
 }
 
 #[test]
+fn three_join_storms_at_once_cause_no_election() -> Result<()> {
+    let _machine = MACHINE.write();
+    let storm = |fleet: &mut Fleet, all_ready: &Barrier| {
+        let before = fleet.primary();
+        let traffic = traffic(fleet, 0.0);
+        all_ready.wait();
+        fleet.start_nodes(20..220)?;
+        fleet.wait_open(Epoch(0))?;
+        wait_for_hits(fleet, &traffic)?;
+        let logs = Vec::from_iter(fleet.cluster.masters.iter().map(|master| master.log_tail(40)));
+        assert_eq!(fleet.primary()?, before?, "{}", logs.join("\n---\n"));
+        assert_sound(fleet, traffic)
+    };
+    let mut fleets = Vec::new();
+    for _ in 0..3 {
+        let mut fleet = Fleet::start(shape(220, RECORDS / 32))?;
+        fleet.start_nodes(0..20)?;
+        fleet.wait_open(Epoch(0))?;
+        fleet.worker.fill(RECORDS / 2)?;
+        fleets.push(fleet);
+    }
+    let all_ready = Barrier::new(fleets.len());
+    thread::scope(|scope| {
+        let storms = Vec::from_iter(fleets.iter_mut().map(|fleet| scope.spawn(|| storm(fleet, &all_ready))));
+        storms.into_iter().try_for_each(|storm| storm.join().unwrap())
+    })
+}
+
+#[test]
 fn the_expiry_of_a_tenth_of_the_nodes_touches_nothing_else() -> Result<()> {
     let _machine = MACHINE.read();
     let mut fleet = started(shape(40, RECORDS / 32))?;
@@ -147,12 +182,21 @@ fn snapshots_finish_under_puts_and_a_cold_start_loses_nothing() -> Result<()> {
 
 #[test]
 fn memory_and_log_level_off_with_a_standby_down_and_it_catches_up() -> Result<()> {
+    // Huge pages, and the allocator's delay in giving memory back, would each hide tens of megabytes either way.
+    level_off(&["MIMALLOC_ALLOW_THP", "MIMALLOC_PURGE_DELAY"], 12 << 20)
+}
+
+#[test]
+fn memory_levels_off_with_the_allocator_as_it_is_shipped() -> Result<()> {
+    level_off(&[], 64 << 20)
+}
+
+fn level_off(turned_off: &[&str], most_growth_bytes: u64) -> Result<()> {
     let _machine = MACHINE.read();
     let mut fleet = Fleet::start(shape(8, RECORDS / 4))?;
-    // Huge pages, and the allocator's delay in giving memory back, would each hide tens of megabytes either way.
     fleet.cluster.stop_all();
     for master in &mut fleet.cluster.masters {
-        master.env = ["MIMALLOC_ALLOW_THP", "MIMALLOC_PURGE_DELAY"].map(|name| (name.into(), "0".into())).into();
+        master.env = turned_off.iter().map(|&name| (name.into(), "0".into())).collect();
     }
     fleet.cluster.start_all()?;
     fleet.cluster.wait_ready()?;
@@ -171,7 +215,8 @@ fn memory_and_log_level_off_with_a_standby_down_and_it_catches_up() -> Result<()
     // Without a limit, the second half would add 25 MB of records, and 30 MB of log.
     let most = |sizes: &[(u64, u64)]| sizes.iter().fold((0, 0), |most, size| (size.0.max(most.0), size.1.max(most.1)));
     let (early, late) = (most(&sizes[..10]), most(&sizes[10..]));
-    assert!(late.0 < early.0 + (12 << 20) && late.1 < early.1 + (12 << 20), "{sizes:?}");
+    println!("memory and log: at most {early:?}, and then {late:?}");
+    assert!(late.0 < early.0 + most_growth_bytes && late.1 < early.1 + (12 << 20), "{sizes:?}");
     assert_eq!(fleet.audit(false)?, Findings::default());
 
     fleet.cluster.masters[standby].start()?;

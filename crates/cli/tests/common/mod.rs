@@ -1,5 +1,7 @@
 //! Running `kvkeep` as a user would, for both suites of process tests.
 
+mod starvation;
+
 use std::{
     env,
     ffi::OsStr,
@@ -10,6 +12,7 @@ use std::{
 
 use kvkeep_cluster::spawn_tied;
 use kvkeep_protocol::Address;
+pub use starvation::Starvation;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 

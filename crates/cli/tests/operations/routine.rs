@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use kvkeep::{Client, Status};
+use kvkeep::{Answer, Client, Status};
 use kvkeep_cluster::{Process, Spec, Value};
 
-use crate::support::*;
+use crate::{common::Starvation, support::*};
 
 const OBJECT_BYTES: usize = 20_000;
 /// Leaves each disk of 256 MiB far from full, however long a test takes.
@@ -31,13 +31,13 @@ fn value(key: &str) -> Value {
     Value::new(key.as_bytes(), 0)
 }
 
-/// Whether the saved key could be read just now. A miss or a wrong byte fails the test.
-fn read_back(client: &Client, key: &str) -> bool {
+/// Reads a saved key once. A miss or a wrong byte fails the test.
+fn read_back(client: &Client, key: &str) -> Answer {
     let mut buffer = vec![0; OBJECT_BYTES];
     let answer = client.get_into(key, &mut buffer).unwrap();
     assert_ne!(answer.status, Status::Miss, "{key} was saved, and is missing: {answer:?}");
     assert!(answer.status != Status::Hit || value(key).matches(&buffer), "wrong bytes under {key}");
-    answer.status == Status::Hit
+    answer
 }
 
 impl Load {
@@ -59,7 +59,8 @@ impl Load {
                 let saved = self.saved.lock().unwrap();
                 saved.get(round * 7919 % saved.len().max(1)).cloned()
             };
-            self.unavailable.fetch_add(usize::from(earlier.is_some_and(|key| !read_back(client, &key))), Relaxed);
+            self.unavailable
+                .fetch_add(usize::from(earlier.is_some_and(|key| !read_back(client, &key).is_hit())), Relaxed);
             thread::sleep(Duration::from_millis(10));
         }
     }
@@ -87,7 +88,10 @@ fn under_load(site: &mut Site, work: impl FnOnce(&mut Site, &Load)) -> usize {
     });
     let (fresh, saved) = (site.client("acme"), load.saved.into_inner().unwrap());
     assert!(saved.len() >= 40);
-    saved.iter().for_each(|key| eventually("a hit", || read_back(&fresh, key)));
+    let starvation = Starvation::default();
+    for key in &saved {
+        while starvation.spoiled(&[read_back(&fresh, key)]) {}
+    }
     site.run(&["check"]).succeeds();
     load.unavailable.into_inner()
 }

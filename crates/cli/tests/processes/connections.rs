@@ -6,7 +6,10 @@ use kvkeep::{Client, Config, Disk, PutOptions, Settings};
 use kvkeep_cluster::{Cluster, PATIENCE, Port, Process, Value, usage::Resources};
 use kvkeep_protocol::admin::ClusterStatus;
 
-use crate::{common::PROGRAM, support::*};
+use crate::{
+    common::{PROGRAM, Starvation},
+    support::*,
+};
 
 fn behind_firewalls(mut cluster: Cluster) -> Result<(Rig, Vec<Firewall>)> {
     let firewalls = cluster.nodes.iter_mut().map(Firewall::install).collect::<Result<_>>()?;
@@ -15,11 +18,12 @@ fn behind_firewalls(mut cluster: Cluster) -> Result<(Rig, Vec<Firewall>)> {
     Ok((rig, firewalls))
 }
 
-/// Several threads of the rig's client read them all. A node that is starved of CPU for a second is asked again.
+/// Several threads of the rig's client read them all. No first try fails, unless a node was starved.
 fn read_at_once(rig: &Rig, objects: &Objects, times: usize) -> Result<()> {
+    let starvation = Starvation::default();
     let read = || {
         (0..times).try_for_each(|_| {
-            assert_eq!(objects.hits(&rig.client)?.len(), objects.len());
+            while starvation.spoiled(&objects.try_get(&rig.client)?) {}
             Ok(())
         })
     };

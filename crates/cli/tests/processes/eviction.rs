@@ -38,7 +38,7 @@ fn the_hot_set_outlasts_a_scan_after_a_promotion() -> Result<()> {
 }
 
 #[test]
-fn pins_outlast_a_scan_but_cannot_fill_the_disks() -> Result<()> {
+fn pins_outlast_a_scan() -> Result<()> {
     let rig = Rig::with(small())?;
     let pinning = rig.client.with_options(PutOptions { pin: true, ..PutOptions::default() });
     let (few, plain) = (Objects::new("few", 50, &[BLOCK]), rig.put("plain", 50, &[BLOCK])?);
@@ -46,7 +46,14 @@ fn pins_outlast_a_scan_but_cannot_fill_the_disks() -> Result<()> {
     scan(&rig, "first", 1000)?;
     rig.all_hit(&few)?;
     rig.all_miss(&plain)?;
+    rig.finish()
+}
 
+/// Nothing is read before the end. Hits that all came at one age would teach the policy to keep whatever nears that age.
+#[test]
+fn pins_cannot_fill_the_disks() -> Result<()> {
+    let rig = Rig::with(small())?;
+    let pinning = rig.client.with_options(PutOptions { pin: true, ..PutOptions::default() });
     let many = Objects::new("many", 600, &[BLOCK]);
     (0..60).try_for_each(|batch| many.numbered(batch * 10..batch * 10 + 10).put(&pinning))?;
     scan(&rig, "second", 1500)?;

@@ -1,18 +1,24 @@
 //! Workers serve each other from their local caches, and a peer that fails costs a reader nothing but time.
 
-use std::{fs::OpenOptions, net::TcpListener, os::unix::fs::FileExt, thread};
+use std::{
+    fs::{self, OpenOptions},
+    net::TcpListener,
+    os::unix::fs::FileExt,
+    thread,
+    time::Instant,
+};
 
-use kvkeep::{Address, Client, Config, Disk, LocalCache, Operation, Origin};
+use kvkeep::{Address, Cause, Client, Config, Disk, LocalCache, Operation, Origin};
 use kvkeep_cluster::{PATIENCE, Port, Value};
 use kvkeep_net::{Endpoint, Role, Security};
 use kvkeep_protocol::{
     Identity, TenantId,
     data::{ChunkHeader, DataRequest, FromNode, HolderNews, Refusal, ToNode},
-    limits::CHUNK_BYTES,
+    limits::{CHUNK_BYTES, SILENT_AFTER},
 };
 use kvkeep_test_peer::{Peer, block_on};
 
-use crate::support::*;
+use crate::{common::Starvation, support::*};
 
 const BLOCK: usize = 300 * KB;
 const CACHE_BYTES: u64 = 17 << 20;
@@ -78,20 +84,19 @@ fn while_busy(rig: &Rig, work: impl FnOnce() -> Result<()>) -> Result<()> {
     beside(clients.len(), |reader, _| filler.hits(&clients[reader]).map(drop), work)
 }
 
-/// Reads with a new client, which knows nothing against any peer. It must never miss, and must give the right bytes.
-fn origin_of(rig: &Rig, key: &str) -> Result<Origin> {
-    let mut buffer = vec![0; BLOCK];
-    let mut origin = Origin::Local;
-    // A node that a busy machine has starved is unavailable for a while.
-    eventually("a hit", || {
-        let read = rig.new_client()?.with_timeout(PATIENCE).run(Operation::get_many_into(&[key], [&mut buffer]))?;
-        let status = read.answers?[0].status;
-        assert_ne!(status, Status::Miss);
-        origin = read.origins[0];
-        Ok(status == Status::Hit)
-    })?;
+/// Reads once with a new client, which knows nothing against any peer. It must be a hit, with the right bytes, unless the
+/// node was starved.
+fn origin_of(rig: &Rig, key: &str, starvation: &Starvation) -> Result<Option<Origin>> {
+    let (mut buffer, client, began) = (vec![0; BLOCK], rig.new_client()?.with_timeout(PATIENCE), Instant::now());
+    let read = client.run(Operation::get_many_into(&[key], [&mut buffer]))?;
+    let answers = read.answers?;
+    // A peer that is dead or frozen is given up long before a silent node, and its failure is no excuse.
+    assert!(answers[0].cause != Some(Cause::Unreachable) || began.elapsed() >= SILENT_AFTER, "{key}: {answers:?}");
+    if starvation.spoiled(&answers) {
+        return Ok(None);
+    }
     assert_eq!(Value::new(key.as_bytes(), 0).wrong_bytes(&buffer), 0);
-    Ok(origin)
+    Ok(Some(read.origins[0]))
 }
 
 /// Has the busy node refer a reader to this address, and gives where the bytes came from in the end.
@@ -100,37 +105,37 @@ fn origin_when_referred(rig: &Rig, key: &str, peer: &Address) -> Result<Origin> 
     let referrals = || metric(node, "kvkeep_node_referrals_total");
     let news = HolderNews { object: rig.locate(key)?.object, holding: vec![peer.clone()], gone: Vec::new() };
     let mut teller = dial(node, TENANT)?;
-    let mut origin = Origin::Local;
-    eventually("a referral", || {
+    let (mut origin, starvation) = (None, Starvation::default());
+    eventually("a referred read", || {
         teller.send(&ToNode::Holders(news.clone()), &[])?;
         let before = referrals();
-        origin = origin_of(rig, key)?;
-        Ok(referrals() > before)
+        origin = origin_of(rig, key, &starvation)?;
+        Ok(origin.is_some() && referrals() > before)
     })?;
-    Ok(origin)
+    Ok(origin.expect("it was a hit"))
 }
 
 #[test]
 fn a_busy_node_refers_readers_to_the_workers_that_saved_or_loaded_an_object() -> Result<()> {
     let rig = narrow()?;
-    let worker = Worker::start(&rig, TENANT, "cache")?;
+    let (worker, starvation) = (Worker::start(&rig, TENANT, "cache")?, Starvation::default());
     while_busy(&rig, || {
         // A new object each time, since a reader that finds the worker slow has the node forget it.
         let mut names = (0..).map(|number| format!("block{number}"));
         eventually("a saved object to come from the worker", || {
             let name = names.next().unwrap();
             worker.put_and_hold(&name, BLOCK)?;
-            Ok(origin_of(&rig, &format!("{name}-0"))? == Origin::Peer)
+            Ok(origin_of(&rig, &format!("{name}-0"), &starvation)? == Some(Origin::Peer))
         })?;
         eventually("a loaded object to come from the worker", || {
             let key = rig.put(&names.next().unwrap(), 1, &[BLOCK])?.keys().remove(0);
             worker.hold(&key)?;
-            Ok(origin_of(&rig, &key)? == Origin::Peer)
+            Ok(origin_of(&rig, &key, &starvation)? == Some(Origin::Peer))
         })?;
         eventually("operators to see a worker's bytes", || {
             let name = names.next().unwrap();
             worker.put_and_hold(&name, BLOCK)?;
-            origin_of(&rig, &format!("{name}-0"))?;
+            origin_of(&rig, &format!("{name}-0"), &starvation)?;
             let from_peers = r#"kvkeep_cluster_loaded_bytes_total{source="peer"}"#;
             Ok(rig.masters.iter().any(|master| metric(&master.address, from_peers) > Default::default()))
         })
@@ -160,7 +165,7 @@ fn a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node() 
     }
     let damaged = Worker::start(&rig, TENANT, "damaged")?;
     damaged.put_and_hold("damaged", BLOCK)?;
-    damage_all_pages(&rig, "damaged")?;
+    damage_second_chunk(&rig, "damaged", "damaged-0")?;
     let dead = Port::free()?;
     // Its kernel takes the connection, and nothing more happens.
     let frozen = TcpListener::bind("127.0.0.1:0")?;
@@ -184,13 +189,15 @@ fn a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node() 
     rig.finish()
 }
 
-fn damage_all_pages(rig: &Rig, folder: &str) -> Result<()> {
-    let data = OpenOptions::new().write(true).open(rig.path(folder).join("data-v1"))?;
-    // The middle of each page of 32 KiB, which spares the objects' tables.
-    for offset in (16 << 10..data.metadata()?.len()).step_by(32 << 10) {
-        data.write_all_at(&[0xAA; 64], offset)?;
-    }
-    Ok(())
+/// So that the reader must go back to the node in mid-object. It is found by its bytes, since a put that was tried again
+/// may lie anywhere in the cache.
+fn damage_second_chunk(rig: &Rig, folder: &str, key: &str) -> Result<()> {
+    let (path, value) = (rig.path(folder).join("data-v1"), Value::new(key.as_bytes(), 0).to_vec(BLOCK));
+    let (stored, wanted) = (fs::read(&path)?, &value[CHUNK_BYTES + 8192..][..64]);
+    let places = Vec::from_iter((0..stored.len()).step_by(64).filter(|&at| stored[at..].starts_with(wanted)));
+    assert!(!places.is_empty(), "the cache does not hold {key}");
+    let data = OpenOptions::new().write(true).open(path)?;
+    Ok(places.into_iter().try_for_each(|at| data.write_all_at(&[0xAA; 64], at as u64))?)
 }
 
 #[test]

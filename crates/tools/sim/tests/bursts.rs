@@ -44,7 +44,7 @@ fn goodput_holds_in_a_burst_and_comes_back_after_it() {
         let figures = run_spells(crowd(seed), &spells).unwrap();
         let useful = share(figures[1]) * burst / best;
         println!("at {burst} times: {useful:.3} of the best, {figures:?}");
-        assert!(share(figures[0]) > 0.99 && share(figures[3]) > 0.99, "{figures:?}");
+        assert!(share(figures[0]) > 0.999 && share(figures[3]) > 0.99, "{figures:?}");
         assert!(useful > 0.9, "at {burst} times, {useful} of the best: {figures:?}");
     });
 }
