@@ -415,3 +415,29 @@ def test_an_engine_that_spans_several_servers_is_refused():
     for urls in "tcp://a:1,tcp://b:1", ["tcp://a:1", "tcp://b:1"]:
         with pytest.raises(Unsupported, match="server_urls"):
             require_one_server({"lmcache.mp.server_urls": urls})
+
+
+@pytest.mark.parametrize(
+    ("kind", "window", "blocks", "start"),
+    [
+        ("SlidingWindowManager", 512, [1, 2, 3, 4, 5, 6], 0),
+        ("SlidingWindowManager", 512, [0, 0, 0, 4, 5, 6], 512),
+        ("SlidingWindowManager", 512, [0, 0, 0, 0, 0, 6], None),
+        ("SlidingWindowManager", 128, [0, 2, 3, 4, 5, 6], 0),
+        ("MambaManager", 1, [0, 0, 0, 4, 0, 0], 0),
+        ("MambaManager", 1, [0, 0, 3, 0, 0, 6], 512),
+    ],
+)
+def test_a_store_leaves_out_chunks_whose_needed_blocks_were_dropped(kind, window, blocks, start):
+    from lmcache.integration.vllm.vllm_multi_process_adapter import LoadStoreOp
+
+    from kvkeep.lmcache.dropped import trim_store
+
+    def group(kind, window):
+        return type(kind, (), {"block_size": 128, "get_num_skipped_tokens": lambda _, end: max(0, end - window)})()
+
+    full = [11, 12, 13, 14, 15, 16]
+    store = LoadStoreOp(token_bytes=b"", block_ids=[full, blocks], start=0, end=768)
+    assert trim_store(store, [group("FullAttentionManager", 768), group(kind, window)], 256) == (start is not None)
+    if start is not None:
+        assert (store.start, store.end, store.block_ids) == (start, 768, [full[start // 128 :], blocks[start // 128 :]])

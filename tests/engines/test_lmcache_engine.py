@@ -32,6 +32,7 @@ class Engine:
             **{"kv_cache_memory_bytes": 64 << 20, "async_scheduling": False, "enable_lora": True},
             # Steps end within a block.
             **{"block_size": 128, "max_num_batched_tokens": 200, "max_num_seqs": 4},
+            scheduling_policy="priority",
             # Otherwise vLLM imports LMCache, and so numba, which its search for CPU kernels trips over.
             disable_hybrid_kv_cache_manager=False,
             kv_transfer_config=connector_to(port),
@@ -42,10 +43,12 @@ class Engine:
         self.pool = self.scheduler.kv_cache_manager.block_pool
         self.ended = {}
 
-    def add(self, prompt, salt=None, lora=None, **sampling):
+    def add(self, prompt, salt=None, lora=None, priority=0, **sampling):
         sampling = SamplingParams(max_tokens=4, temperature=0, logprobs=0, ignore_eos=True, **sampling)
         prompt = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
-        self.llm.llm_engine.add_request(name := str(next(SEEDS)), prompt, sampling, lora_request=lora)
+        self.llm.llm_engine.add_request(
+            name := str(next(SEEDS)), prompt, sampling, lora_request=lora, priority=priority
+        )
         return name
 
     def step_until(self, condition):
@@ -137,6 +140,28 @@ def test_a_hit_that_vllm_discards_does_not_count_as_computed(engine):
         name = engine.add(prompt, prompt_logprobs=0)
     engine.finish(name)
     engine.assert_loads(prompt, 6)
+
+
+def test_a_request_that_is_preempted_within_its_own_step_saves_only_what_it_computed(engine, monkeypatch):
+    """vLLM has named the blocks of the first one's step, and then finds no room for the urgent one."""
+    monkeypatch.setattr(engine.scheduler.scheduler_config, "long_prefill_token_threshold", 128)
+    engine.add(prompt := tokens(next(SEEDS), 1900), priority=1)
+    (first,) = engine.scheduler.requests.values()
+    engine.step_until(lambda: first.num_computed_tokens)
+    # It wants every token, so it waits for no lookup.
+    engine.add(tokens(next(SEEDS), 50), skip_reading_prefix_cache=True)
+    engine.step_until(lambda: len(engine.scheduler.running) == 2)
+    assert first.num_computed_tokens < 1700
+    allocate = engine.scheduler.kv_cache_manager.allocate_slots
+
+    def full_for_the_urgent_one(request, *arguments, **options):
+        return allocate(request, *arguments, **options) if request is first or first.num_preemptions else None
+
+    monkeypatch.setattr(engine.scheduler.kv_cache_manager, "allocate_slots", full_for_the_urgent_one)
+    engine.finish()
+    assert first.num_preemptions == 1
+    monkeypatch.undo()
+    engine.assert_loads(prompt, 7)
 
 
 def test_an_adapter_is_what_the_worker_read_and_not_what_its_files_hold(engine):

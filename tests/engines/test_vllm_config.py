@@ -19,6 +19,7 @@ from vllm.v1.core.single_type_kv_cache_manager import CrossAttentionManager
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
 from vllm.v1.request import Request
 
+from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.store import Settings, Store
@@ -311,16 +312,20 @@ def test_a_save_is_counted_by_the_step_that_reports_it(config, options):
     worker.shutdown()
 
 
-def test_the_engine_waits_for_no_marker_while_an_earlier_one_is_overdue(monkeypatch):
-    lookups = Lookups(SimpleNamespace(costs=SimpleNamespace(lookup_wait=lambda tokens: 10)), [])
-    first, second, third = (Lookup(Keyspace(), [], [], most=1) for _ in range(3))
-    awaited = []
-    monkeypatch.setattr("kvkeep.vllm.lookup.wait", lambda futures, seconds: awaited.extend(futures))
-    lookups.await_marker(first)
-    lookups.await_marker(second)
-    first.marker.set_result(None)
-    lookups.await_marker(third)
-    assert awaited == [first.marker, third.marker]
+def test_no_option_makes_the_whole_engine_wait_longer_for_a_marker(options, monkeypatch):
+    store, waits = Store(Settings.parse(options)), []
+    monkeypatch.setattr("kvkeep.vllm.lookup.wait", lambda futures, seconds: waits.append(seconds))
+    Lookups(store, []).await_marker(Lookup(Keyspace(), [], [], most=1))
+    assert waits == [GRACE_S]
+    store.close()
+
+
+def test_a_folder_for_explanations_that_cannot_be_written_changes_no_key(config, tmp_path, monkeypatch, caplog):
+    before = model_key(config)
+    (tmp_path / "file").touch()
+    monkeypatch.setenv("KVKEEP_EXPLAIN_KEYS", str(tmp_path / "file"))
+    assert model_key(config) == before
+    assert "can't write to the folder of KVKEEP_EXPLAIN_KEYS" in caplog.text
 
 
 @pytest.mark.parametrize("answers_before", [1, 2, 3])

@@ -102,7 +102,8 @@ def functions_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
     for name, module in sorted(sys.modules.copy().items()):
         if name.partition(".")[0] in packages:
             fields = dict(getattr(module, "__dict__", {}))
-            owners = {name: fields}
+            # torch's compiler leaves its own functions in a file, under names such as `__compiled_fn_1`.
+            owners = {name: {field: value for field, value in fields.items() if not field.startswith("__")}}
             for field, value in fields.items():
                 if issubclass(type(value), type) and value.__module__ == name:
                     owners[f"{name}.{field}"] = dict(vars(value))

@@ -32,7 +32,6 @@ import torch
 from torch.nn.modules import module as torch_module
 
 from . import code as codes
-from .causal import scales_with_length as scales_with_length
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
@@ -97,8 +96,11 @@ class Facts:
         lines = "".join(f"{path} = {text}\n" for path, text in sorted(self.values.items()))
         digest = hashlib.sha256(json.dumps(self.values, sort_keys=True).encode()).hexdigest()
         if folder := os.environ.get(EXPLAIN_VARIABLE):
-            Path(folder).mkdir(mode=0o700, parents=True, exist_ok=True)
-            Path(folder, f"{subject}-{digest[:12]}.txt").write_text(lines, errors="backslashreplace")
+            try:
+                Path(folder).mkdir(mode=0o700, parents=True, exist_ok=True)
+                Path(folder, f"{subject}-{digest[:12]}.txt").write_text(lines, errors="backslashreplace")
+            except OSError as error:
+                log.warning("kvkeep: can't write to the folder of %s: %s", EXPLAIN_VARIABLE, error)
         return digest
 
     def digest_or_secret(self, subject: str) -> str:

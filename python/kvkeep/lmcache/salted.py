@@ -30,6 +30,7 @@ from ..vllm.parking import release_parked
 from ..vllm.prefill_clock import PrefillClock
 from ..vllm.tracked import Tracked
 from ..vllm.tracker import Tracker
+from .dropped import trim_store
 from .messages import Step, WorkerReport
 from .prefill import PREFILL_HINT
 from .salts import KEYSPACE_HINT, marked_name, salt_for
@@ -87,7 +88,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
         self._tracker.bind(kv_cache_manager, self.scheduler_adapter.lmcache_tokens_per_chunk)
-        self._engines_scheduler = find_caller("SchedulerInterface")
+        self._groups = kv_cache_manager.coordinator.single_type_managers
         intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
 
     def on_new_request(self, request: Any) -> None:
@@ -117,6 +118,12 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         for request_id, tokens in scheduled.items():
             self._limit_stores(self.request_trackers[request_id], tokens)
         plan = super().build_connector_meta(scheduler_output)
+        chunk_tokens = self.scheduler_adapter.lmcache_tokens_per_chunk
+        plan.requests = [
+            item
+            for item in plan.requests
+            if item.direction != "STORE" or trim_store(item.op, self._groups, chunk_tokens)
+        ]
         stores = [self._tracker.requests[item.request_id] for item in plan.requests if item.direction == "STORE"]
         adapters = {tracked.request.request_id: tracked.assumed_adapter for tracked in stores}
         never_ran, self._never_ran = self._never_ran, set()
@@ -205,9 +212,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         tracker.max_offload_tokens = most_tokens if naming.may_save else 0
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
-        scheduler = self._engines_scheduler
         # Beside another connector, a request that has ended may be keeping its blocks for that one.
-        release_parked(scheduler, self._tracker, () if self._has_siblings else scheduler.requests)
+        release_parked(self._tracker, () if self._has_siblings else self._tracker.engines_scheduler.requests)
         return self._tracker.reset_prefix_cache(reset)
 
     # Worker side.

@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 
 from .. import Origin
+from ..adapter.costs import GRACE_S
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.store import Store
@@ -73,7 +74,6 @@ class Lookups:
         self._partial = [group for group in groups if not group.is_full]
         self._threads = ThreadPoolExecutor(_THREADS, "kvkeep-search")
         self._prefetch_threads = ThreadPoolExecutor(_PREFETCH_THREADS, "kvkeep-prefetch")
-        self._overdue_marker: Future[bytes | None] | None = None
 
     def start(self, lookup: Lookup, *, awaits_peers: bool, is_prefill: bool) -> None:
         def run() -> bytes | None:
@@ -88,10 +88,8 @@ class Lookups:
 
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
-        # The whole engine waits here, so it does not while the cluster is known to be slow.
-        if self._overdue_marker is None or self._overdue_marker.done():
-            wait([lookup.marker], self._store.costs.lookup_wait(0))
-            self._overdue_marker = lookup.marker
+        # The whole engine waits here, so the options can't make it longer. A late marker costs only a miss.
+        wait([lookup.marker], GRACE_S)
 
     def remove_marker(self, lookup: Lookup) -> None:
         def remove(marker: Future[bytes | None]) -> None:

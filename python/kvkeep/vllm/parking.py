@@ -7,15 +7,15 @@ starts again from nothing, as after a load that failed.
 from __future__ import annotations
 
 from collections.abc import Iterable
-from typing import Any
 
 from vllm.v1.request import RequestStatus
 
 from .tracker import Tracker
 
 
-def release_parked(scheduler: Any, tracker: Tracker, held_for_transfers: Iterable[str]) -> None:
+def release_parked(tracker: Tracker, held_for_transfers: Iterable[str]) -> None:
     """`held_for_transfers` may name requests that have ended, whose blocks vLLM keeps only for this connector."""
+    scheduler = tracker.engines_scheduler
     # With a request running the reset must fail anyway, and waiting would hold that request up.
     if scheduler.running or tracker.barrier is None:
         return

@@ -20,7 +20,7 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 from ..adapter.costs import Sizes
 from ..adapter.counters import counters
 from ..adapter.errors import never_raises
-from ..adapter.intercept import find_caller, intercept
+from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store, hits_of, sizes_of
 from .barrier import finish_method
@@ -63,7 +63,6 @@ class Scheduler:
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
         self._tracker.bind(manager, self._chunk_tokens)
-        self._engines_scheduler = find_caller("SchedulerInterface")
         self._holds = Holds(self._pool, self._weights.worker_count)
         # One block stands for those that a group has dropped.
         self._room = Room(self._pool.num_gpu_blocks - 1, self._groups, self._config.num_speculative_tokens)
@@ -300,7 +299,7 @@ class Scheduler:
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         """vLLM resets its cache only if no block is in use."""
-        release_parked(self._engines_scheduler, self._tracker, self._loading)
+        release_parked(self._tracker, self._loading)
         if self._barrier is not None and self._holds.are_all_that_is_in_use():
             self._barrier.wait()
             self._holds.release_all()

@@ -22,6 +22,7 @@ from .identity import why_not_cached
 from .lora import ServerAdapters
 from .messages import Report
 from .names import Names
+from .preemption import evict_uncomputed_at_preemption
 from .provenance import Provenance
 from .tracked import Tracked
 from .weights import ServerWeights
@@ -61,6 +62,8 @@ class Tracker:
         block_tokens = math.lcm(*(group.block_size for group in manager.coordinator.single_type_managers))
         self._provenance.bind(manager.block_pool.hash_block_size, block_tokens)
         self._chunk_tokens = chunk_tokens
+        self.engines_scheduler = find_caller("SchedulerInterface")
+        evict_uncomputed_at_preemption(self.engines_scheduler, manager)
 
     def arrive(self) -> None:
         if self._is_embedded and not self.requests:
