@@ -19,3 +19,6 @@ others waiting until its deadline. A put with several copies is placed twice.
 
 **Left, or guessed wrongly.** The first version never cleared a debt that was left over, so disks evicted after an empty one had
 joined. Two existing tests caught it.
+
+The claims of puts that had given up could come to hold all of the headroom, which stopped the ballast of `bench fleet` for a second
+at a time. Claims now hold a hundredth of a disk, or room for a few puts.

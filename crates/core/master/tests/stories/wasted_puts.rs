@@ -126,3 +126,20 @@ fn a_put_may_take_minutes_while_its_disk_is_written() {
         assert_eq!(stage.commit(CLIENT, &slow, &grants), Some(expected));
     }
 }
+
+#[test]
+fn puts_that_give_up_waiting_for_room_do_not_keep_it_from_others() {
+    let mut stage = Stage::new(0, |_| {});
+    stage.add_disk(0.into(), 4000 * 4096, 1 << 16);
+    (0..4200).for_each(|key| _ = stage.put(key));
+    for round in 10..30 {
+        let puts = Vec::from_iter((1000 * round..1000 * round + 300).map(|key| stage.wanted(key, SMALL)));
+        let granted = |put| match stage.reserve(CLIENT, put) {
+            Reserved::Granted(grants) => Some((put, grants)),
+            _ => None,
+        };
+        let writing = Vec::from_iter(puts.iter().filter_map(granted));
+        assert!(writing.len() >= 80, "{} in round {round}", writing.len());
+        writing.into_iter().for_each(|(put, grants)| _ = stage.commit(CLIENT, put, &grants));
+    }
+}

@@ -19,6 +19,10 @@ use crate::{
     ranking::Scope,
 };
 
+/// A claim outlives a put that gives up. So that such claims can't take the whole headroom, a disk's claims hold one part in
+/// this many of it, or room for a few puts.
+const CLAIMED_PART: u64 = 100;
+const FEW_CLAIMS: u64 = 4;
 /// Bounds the work of one put where most disks have nothing to give up. Its next try starts at another.
 const DISKS_TRIED: usize = 8;
 
@@ -65,7 +69,7 @@ pub(super) fn make_room(
             let (scope, free, geometry) = (Scope::Namespace(home), serving.free_bytes(), logged.mounted.disk.geometry);
             let (freeing, claimed) = (evictions.freeing(scope), search.pools[home].claimed);
             let being_written = geometry.data.length.saturating_sub(free + logged.usage.bytes);
-            is_room_coming |= being_written + claimed > 0 || effort == Effort::LastResort && freeing != Amount::NONE;
+            is_room_coming |= being_written > 0 || effort == Effort::LastResort && freeing != Amount::NONE;
             let earlier = earlier.filter(|claim| claim.home == home);
             let claim = earlier.unwrap_or(Claim { home, bytes, until, has_evicted: false, has_windows: false });
             let claim = claim.renewed(cx.now);
@@ -79,11 +83,13 @@ pub(super) fn make_room(
                 geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents);
             if is_crowded(geometry.data.length, being_written + claimed, bytes)
                 || is_crowded(geometry.max_extents, granted_extents, extents)
+                || claimed >= (geometry.data.length / CLAIMED_PART).max(FEW_CLAIMS * bytes)
             {
                 // The first to wait is next, so that smaller puts can't starve it.
                 if claimed == 0 || earlier.is_some() {
                     return Ok(Some(claim));
                 }
+                is_room_coming = true;
                 if matches!(search.need.prefer, Prefer::Node(_)) { break } else { continue }
             }
             if wanted.bytes > logged.usage.bytes - freeing.bytes {
