@@ -22,10 +22,11 @@ from kvkeep.adapter.store import Settings, Store
 PAGE = "systemd.md"
 #: No systemd runs here, so `Machine.start_unit` does the rest.
 STAND_INS = 'sudo() { "$@"; }; systemctl() { [[ "$1 $2" == "enable --now" ]] && echo "$3" >enabled; }\n'
+#: What makes each of these alerts right: 5% of the bytes were late, or 1% of the lookups passed the bucket below 20 ms.
 SLOWNESS = {
-    "KvkeepLateLoads": "sum(kvkeep_cluster_on_time_bytes_total) < sum(kvkeep_cluster_found_bytes_total)",
+    "KvkeepLateLoads": "sum(kvkeep_cluster_on_time_bytes_total) < 0.95 * sum(kvkeep_cluster_found_bytes_total)",
     "KvkeepSlowLookups": 'sum(kvkeep_cluster_lookup_seconds_bucket{le="0.016384"})'
-    " < sum(kvkeep_cluster_lookup_seconds_count)",
+    " < 0.99 * sum(kvkeep_cluster_lookup_seconds_count)",
 }
 
 
@@ -118,12 +119,13 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     # Prometheus extrapolates each series a little differently, so it is not exactly a tenth.
     wait_for(lambda: query("sum(kvkeep_cluster_lookups_total)") == [2001], "the lookups to be scraped")
     wait_for(lambda: [round(rate, 2) for rate in query(*queries["Hit rate"])] == [0.1], "a hit rate of 10%")
-    # One alert is pending from Prometheus's start until the rules are evaluated after the primary's first scrape.
-    others = 'ALERTS{alertname!~"KvkeepLateLoads|KvkeepSlowLookups"}'
-    wait_for(lambda: query(*queries["Health"]) == [1] and not query(others), "health, and no alert")
-    # On a busy machine, these two can be right.
+    # This one is pending from Prometheus's start until the rules are evaluated after the primary's first scrape.
+    wait_for(lambda: not query('ALERTS{alertname="KvkeepNoPrimary"}'), "the rules to see the primary")
+    assert query(*queries["Health"]) == [1]
+    assert query('ALERTS{alertname!~"KvkeepLateLoads|KvkeepSlowLookups"}') == []
+    # On a busy machine, these two can be right. An alert outlasts its cause until the rules are next evaluated.
     for alert, evidence in SLOWNESS.items():
-        assert not query(f'ALERTS{{alertname="{alert}"}}') or query(evidence), alert
+        assert not query(f'ALERTS{{alertname="{alert}"}}') or query(f"last_over_time(({evidence})[5m:1s])"), alert
 
     def has_figures_above_zero():
         titles = [
