@@ -3,7 +3,7 @@
 image:
   # Required: where you pushed the image that scripts/package builds.
   repository: ""
-  # By default, the chart's version.
+  # By default, the chart's version. Quote one that looks like a number, or give it with --set-string.
   tag: ""
   # Such as sha256:…, to pin the image whatever its tag comes to name.
   digest: ""
@@ -20,7 +20,7 @@ clusterDomain: cluster.local
 ipv6: false
 
 master:
-  # 1, 3 or 5. After raising it, add each new one with `kvkeep masters add`.
+  # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.
   replicas: 3
   cpu: 4
   # The request and the limit, in Mi or Gi. It sets --max-records: 128 bytes each, after 1Gi for the rest.

@@ -81,7 +81,7 @@ class Pod:
         fields = {"metadata.name": self.name, "spec.nodeName": self.spec["nodeName"], "status.podIP": self.address}
         env = dict(variable.split("=", 1) for variable in image["Env"])
         for variable in self.container.get("env", []):
-            env[variable["name"]] = variable.get("value") or fields[variable["valueFrom"]["fieldRef"]["fieldPath"]]
+            env[variable["name"]] = variable.get("value") or self._look_up(variable["valueFrom"], fields)
         words = image["Entrypoint"] + self.container["args"]
         self.command = [re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], word) for word in words]
         groups = ",".join(map(str, [self.user["fsGroup"], *self.user.get("supplementalGroups", [])]))
@@ -91,6 +91,13 @@ class Pod:
         self.enter += [f"--groups={groups}", str(self.root)]
         for name in self.name, self.labels["app.kubernetes.io/component"]:
             Path(f"exec-{name}").write_text(shlex.join(self.enter) + ' "$@"')
+
+    def _look_up(self, source, fields):
+        if entry := source.get("configMapKeyRef"):
+            return self.api.call(f"/api/v1/namespaces/{self.namespace}/configmaps/{entry['name']}")["data"][
+                entry["key"]
+            ]
+        return fields[source["fieldRef"]["fieldPath"]]
 
     def _mount(self, source, target):
         inside = Path(f"{self.root}{target}")

@@ -289,6 +289,7 @@ def test_memory_settings_fit_the_limits(checkout):
         ("master.memory=16GB", "memory"),
         ("master.replicas=2", "replicas"),
         ("image.digest=latest", "digest"),
+        ("image.tag=20270107", "tag"),
         ("labels.shard=7", "shard"),
         ("node.disksize=1TB", "disksize"),
     ],

@@ -3,6 +3,23 @@
 {{- $records := mul (sub (include "kvkeep.mebibytes" $master.memory) 1024) 8192 }}
 {{- if le $records 0 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
 {{- $settings := dict "max-records" (min $records 2000000000) "log-format" "json" }}
+{{- /* A master is ready only while it is in the group, and deleting several of those at once can stop the rest. */}}
+{{- range $index := untilStep (int $master.replicas) 5 1 }}
+{{- $pod := printf "%s-master-%d" $.Release.Name $index }}
+{{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace $pod) }}
+{{- if and (eq .type "Ready") (eq .status "True") }}
+{{- fail (printf "Before lowering master.replicas, run `kvkeep masters remove %s.%s`, and wait until that pod is not ready." $pod (include "kvkeep.masterSuffix" $)) }}
+{{- end }}
+{{- end }}
+{{- end }}
+# In the pods' template, a change of their number would restart one master just as others are deleted.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  {{- include "kvkeep.metadata" $self | nindent 2 }}
+data:
+  masters: {{ include "kvkeep.masters" . | quote }}
+---
 apiVersion: v1
 kind: Service
 metadata:
@@ -52,11 +69,12 @@ spec:
             - --dir=/data/master
             - --listen={{ include "kvkeep.anyAddress" . }}:7100
             - --advertise=$(POD_NAME).{{ include "kvkeep.masterSuffix" . }}
-            - --masters={{ include "kvkeep.masters" . }}
             - --credentials=/credentials
             {{- include "kvkeep.flags" (mergeOverwrite $settings $master.settings) | indent 12 }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - name: KVKEEP_MASTERS
+              valueFrom: {configMapKeyRef: {name: {{ .Release.Name }}-master, key: masters}}
           ports: [{name: kvkeep, containerPort: 7100}]
           volumeMounts:
             - {name: data, mountPath: /data}

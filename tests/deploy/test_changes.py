@@ -1,0 +1,165 @@
+"""Changes to a release that could stop its masters, or lock its engines out."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from control_plane import MACHINES
+from kubelet import Kubelet, write_secret
+from lab import bash, run, wait_for
+from test_kubernetes import EXEC, follow, get, start_kubernetes, status, value, wait_healthy, write_values
+
+from kvkeep import Client, Status
+
+KEYS = [f"key {number}" for number in range(60)]
+
+
+def master(number):
+    return f"kvkeep-master-{number}.kvkeep-master.kvkeep.svc.cluster.local:7100"
+
+
+def attempt(code):
+    return subprocess.run(["bash", "-ec", f"PATH=$PWD/dist:$PATH\n{EXEC}{code}"], capture_output=True, text=True)
+
+
+def install(stack, checkout, masters):
+    """Gives the kubelet, and a client that has saved the keys."""
+    api = start_kubernetes(stack, checkout)
+    # Room for five masters.
+    for volume in get("pv")["items"]:
+        volume["spec"]["local"]["path"] += "2"
+        Path(volume["spec"]["local"]["path"]).mkdir()
+        second = {"metadata": {"name": volume["metadata"]["name"] + "2"}, "spec": volume["spec"]}
+        api.call("/api/v1/persistentvolumes", "POST", second)
+    kubelet = stack.enter_context(Kubelet(api))
+    follow("Make the secrets")
+    write_values("Install")
+    run("kubectl", "label", "nodes", MACHINES[0], "kvkeep=storage")
+    settings = f"monitoring.enabled=false,master.spread=false,master.replicas={masters}"
+    bash(f"helm install kvkeep deploy/chart --values values.yaml --set {settings} --wait")
+    wait_healthy(disks=2)
+    client = stack.enter_context(Client([master(0)], "acme", 60, credentials="credentials"))
+    assert client.put_many(KEYS, [value(key) for key in KEYS]) == [Status.SAVED] * 60
+    return kubelet, client
+
+
+def change_masters(verb, numbers):
+    for number in numbers:
+        run("sh", "exec-console", "kvkeep", "masters", verb, master(number), "--timeout=120s")
+
+
+def wait_for_pods(kubelet, masters):
+    wait_for(lambda: len(kubelet.running("master")) == masters, "the masters' pods")
+    run("kubectl", "rollout", "status", "deployment/kvkeep-console")
+
+
+def grow(kubelet, old, new):
+    bash(f"helm upgrade kvkeep deploy/chart --reuse-values --set master.replicas={new}")
+    wait_for_pods(kubelet, new)
+    change_masters("add", range(old, new))
+    run("kubectl", "rollout", "status", "statefulset/kvkeep-master")
+
+
+def assert_all_hit(client):
+    run("kubectl", "rollout", "status", "daemonset/kvkeep-node")
+    wait_healthy(disks=2)
+    assert all(client.get(key) == value(key) for key in KEYS)
+
+
+def test_going_from_five_masters_to_three_never_stops_the_cluster(stack, checkout):
+    kubelet, client = install(stack, checkout, 3)
+    first = set(kubelet.running("master"))
+    grow(kubelet, 3, 5)
+    for count in 3, 1:
+        refused = attempt(f"helm upgrade kvkeep deploy/chart --reuse-values --set master.replicas={count}")
+        assert refused.returncode and f"kvkeep masters remove {master(count)}" in refused.stderr
+
+    bash("helm rollback kvkeep")
+    wait_for_pods(kubelet, 3)
+    assert client.put("later", b"x") is Status.SAVED
+    change_masters("remove", [3, 4])
+    assert_all_hit(client)
+
+    follow("Change the number of masters")
+    wait_for_pods(kubelet, 3)
+    assert_all_hit(client)
+    assert len(status()["masters"]) == 3 and set(kubelet.running("master")) == first
+
+
+def test_raising_the_count_again_undoes_a_rollback_to_one_master(stack, checkout):
+    kubelet, client = install(stack, checkout, 1)
+    grow(kubelet, 1, 3)
+    bash("helm rollback kvkeep")
+    wait_for_pods(kubelet, 1)
+    bash("helm upgrade kvkeep deploy/chart --reuse-values --set master.replicas=3")
+    wait_for_pods(kubelet, 3)
+    assert_all_hit(client)
+
+
+@pytest.fixture
+def api(stack, checkout):
+    """The release's secrets, and a namespace for engines. No pod runs."""
+    api = start_kubernetes(stack, checkout)
+    follow("Make the secrets")
+    run("kubectl", "create", "namespace", "engines")
+    wait_for(lambda: get("serviceaccounts")["items"], "the account that pods run as")
+    return api
+
+
+def test_update_secrets_delivers_each_file_or_says_that_it_has_not(api):
+    def create(name, file):
+        run("kubectl", "--namespace=engines", "create", "secret", "generic", name, f"--from-file=credentials/{file}")
+
+    def is_current(name, file):
+        write_secret(api, "engines", {"secretName": name, "defaultMode": 0o600}, Path(name), 0)
+        return Path(name, file).read_text() == Path("credentials", file).read_text()
+
+    for tenant in "team_a", "outside":
+        run("dist/kvkeep", "credentials", "tenant", tenant)
+    create("kvkeep-tenant-team-a", "tenant-team_a.pem")
+    create("kvkeep-other-master", "master.pem")
+    run("dist/kvkeep", "credentials", "rotate", "trust")
+
+    mistyped = attempt("deploy/update-secrets kvkeep credentials kvkeep engine")
+    assert mistyped.returncode and "the namespace engine has no secret" in mistyped.stderr
+
+    updated = attempt("deploy/update-secrets kvkeep credentials kvkeep engines")
+    assert updated.returncode == 0 and "holds tenant-outside.pem." in updated.stderr, updated.stderr
+    assert "Every running pod has" not in updated.stdout
+    assert is_current("kvkeep-tenant-team-a", "tenant-team_a.pem")
+    assert not is_current("kvkeep-other-master", "master.pem"), "that is another release's"
+
+    create("oddly-named", "tenant-outside.pem")
+    misnamed = attempt("deploy/update-secrets kvkeep credentials kvkeep engines")
+    assert misnamed.returncode and "oddly-named" in misnamed.stderr
+
+    Path("credentials/node.pem").unlink()
+    lacking = attempt("deploy/update-secrets kvkeep credentials")
+    assert lacking.returncode and "node.pem" in lacking.stderr
+
+
+def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api):
+    secret, file = "kvkeep-tenant-acme", "tenant-acme.pem"
+    reader = {"name": "reader", "image": "engine", "volumeMounts": [{"name": "own", "mountPath": "/own"}]}
+    plain, other = {"secret": {"secretName": secret}}, {"name": "other", "image": "engine"}
+    renamed = {"secret": {"secretName": secret, "items": [{"key": file, "path": "renamed.pem"}]}}
+    for name, volume, containers in [
+        ("plain", plain, {"containers": [reader]}),
+        ("renamed", renamed, {"containers": [reader]}),
+        ("projected", {"projected": {"sources": [{"secret": {"name": secret}}]}}, {"containers": [reader]}),
+        ("sidecar", plain, {"containers": [other], "initContainers": [reader | {"restartPolicy": "Always"}]}),
+        ("finished", plain, {"containers": [other], "initContainers": [reader]}),
+    ]:
+        pod = {"metadata": {"name": name}, "spec": {**containers, "volumes": [{"name": "own", **volume}]}}
+        run("kubectl", "create", "--filename=-", input=json.dumps({"apiVersion": "v1", "kind": "Pod", **pod}))
+        api.call(f"/api/v1/namespaces/kvkeep/pods/{name}/status", "PATCH", {"status": {"phase": "Running"}})
+        # It has the new file only when it is asked for the second time.
+        Path(f"exec-{name}").write_text(
+            f'echo "{name} $4" >>asked; [ -e seen-{name} ] && kvkeep credentials fingerprint credentials/{file}\n'
+            f"touch seen-{name}"
+        )
+    updated = attempt("kvkeep credentials renew; deploy/update-secrets kvkeep credentials")
+    assert updated.returncode == 0, updated.stderr
+    paths = [f"plain /own/{file}", "renamed /own/renamed.pem", f"projected /own/{file}", f"sidecar /own/{file}"]
+    assert sorted(Path("asked").read_text().splitlines()) == sorted(paths * 2)
