@@ -13,8 +13,8 @@ the same, and a mount named no cluster. A disk with an id believed the first for
 requests carry the id, and a master checks it first. A disk stops only on the word of the primary that most addresses lead to. A location names its
 cluster. `masters add` asks the new master for its cluster first.
 
-**Tests.** `cli/tests/processes/two_clusters.rs` with real processes, `core/protocol/tests/binding.rs` for the rule, the last two tests of
-`core/node/tests/node/session.rs`, and `an_operator_of_another_cluster_changes_nothing`.
+**Tests.** `cli/tests/processes/two_clusters.rs` with real processes, `core/protocol/tests/binding.rs` for the rule, `only_another_clusters_primary_stops_a_disk`,
+`a_new_disk_that_has_joined_a_cluster_shows_its_mark_to_no_other`, and `an_operator_of_another_cluster_changes_nothing`.
 
 **Cost.** A new client waits for a majority of its addresses, and not the first. Without a majority it waits for each: up to 1 s for a frozen
 member, and 5 s for a frozen master that is none. The address of a removed master no longer leads a client to the others. `Location` has one more field.

@@ -13,7 +13,8 @@ shunned it. What a call had learned of a relay or a node was dropped with the ca
 requests and a node's silence are timed across calls, and a master that fails is tried ever more rarely. A rejection counts only once every address
 has been tried and none has accepted. Every lane answers a ping.
 
-**Tests.** The last four of `core/client/tests/stories/masters.rs`, `calls_with_short_deadlines_find_a_dead_node_or_a_wrong_mtu_between_them`,
+**Tests.** `puts_with_short_deadlines_leave_a_standby_that_relays_nothing_and_try_it_ever_more_rarely`, `no_put_goes_through_a_standby_that_abstains`,
+`a_master_that_holds_lookups_and_then_drops_them_fails_no_call`, `calls_with_short_deadlines_find_a_dead_node_or_a_wrong_mtu_between_them`,
 `a_standby_says_when_it_is_cut_off_and_when_it_is_back`, `one_masters_refusal_is_not_reported_while_another_may_yet_accept` and
 `one_lane_that_drops_large_packets_fails_no_call`.
 
