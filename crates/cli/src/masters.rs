@@ -1,9 +1,12 @@
 //! `kvkeep handover`, `kvkeep masters` and `kvkeep recover`. Each waits until its change has taken effect.
 
+use std::{thread, time::Instant};
+
 use anyhow::{Context, bail};
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, Role},
+    limits::HEARTBEAT,
 };
 
 use crate::{
@@ -44,6 +47,9 @@ pub struct RecoverArgs {
     /// Go on, although acknowledged puts may be lost. Without this, only say what would happen
     #[arg(long)]
     accept_loss: bool,
+    /// The nodes that are out of reach are stopped too, so that no second cluster can be running
+    #[arg(long)]
+    nodes_lost: bool,
 }
 
 pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
@@ -102,6 +108,9 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     };
     if status.primary.is_none() {
         let master = best_informed(&mut operator)?;
+        if !args.nodes_lost {
+            rule_out_rival(&mut operator, &master)?;
+        }
         consent("the masters within reach would go on alone. Unless they are a majority with their files intact, the cache would be emptied".into())?;
         operator.admin.request_at(&master, AdminRequest::Recover, operator.timeout).map_err(explain)?;
     } else if ahead(&status) > 0 {
@@ -122,6 +131,21 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         operator.request(AdminRequest::Recover)?;
     }
     say_who_leads(&operator.wait_until("the disks to be emptied", |status| ahead(status) == 0)?)
+}
+
+/// A node takes a few seconds to notice that its primary has gone silent.
+fn rule_out_rival(operator: &mut Operator, master: &Address) -> anyhow::Result<()> {
+    let deadline = Instant::now() + operator.timeout / 2;
+    loop {
+        match operator.admin.request_at(master, AdminRequest::RuleOutRival, operator.timeout).map_err(explain)? {
+            AdminReply::Busy(why) if Instant::now() >= deadline => bail!(
+                "{why}, so the other masters may be running beyond a partition. Nothing was changed: make sure that they and \
+                 the absent nodes are stopped, and add --nodes-lost"
+            ),
+            AdminReply::Busy(_) => thread::sleep(HEARTBEAT),
+            _ => return Ok(()),
+        }
+    }
 }
 
 /// The master within reach that has applied the most, and so knows the latest membership.

@@ -232,7 +232,8 @@ fn recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_ba
     rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
 
-    kvkeep(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"]).succeeds();
+    let recover = ["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"];
+    kvkeep([&recover[..], &["--nodes-lost"]].concat()).succeeds();
     [0, 1].into_iter().try_for_each(|node| rig.disk_of(node).map(drop))?;
     rig.all_miss(&old)?;
     old.version(2).put(&rig.client)?;

@@ -1,7 +1,9 @@
 //! The manual's remedies for lost history end the alarm for good.
 
 use kvkeep::{Client, Config, Disk};
-use kvkeep_protocol::admin::ClusterStatus;
+use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_net::Admin;
+use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, Role};
 
 use crate::support::*;
 
@@ -63,4 +65,71 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
     rig.all_hit(&new)?;
     rig.all_hit(&lent)?;
     rig.finish()
+}
+
+#[test]
+fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let old = rig.put("old", 10, &[KB])?;
+    let [primary, standby, lone] = rig.roles()?;
+    let address = rig.masters[lone].address.to_string();
+    let recover = || kvkeep(["recover", "--accept-loss", "--masters", &address, "--timeout", "8s"]);
+    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    rig.nodes[1..].iter_mut().for_each(|node| node.kill());
+    recover().fails(1, "only 1 of the nodes' 3 disks");
+
+    rig.nodes[1].start()?;
+    recover().succeeds();
+    rig.revive()?;
+    rig.all_miss(&old)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
+fn two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet() -> Result<()> {
+    let mut cluster = Cluster::plan(as_shipped(3, 2))?;
+    let board = Switchboard::install(&mut cluster)?;
+    let mut rig = Rig::start(cluster)?;
+    let [_, _, lone] = rig.roles()?;
+    let address = rig.masters[lone].address.to_string();
+    board.cut_off_from_masters(Some(rig.masters[lone].address.clone()));
+    rig.wait_for("its silence", |status| status.masters.iter().any(|master| master.role == Role::Unreachable))?;
+    // An operator beside it would not reach the primary either.
+    let mut admin = Admin::connect(&rig.security(), &[address.parse()?])?;
+    let mut ask = |request| admin.request_at(&rig.masters[lone].address, request, PATIENCE);
+    eventually("a refusal", || {
+        Ok(matches!(ask(AdminRequest::RuleOutRival)?, AdminReply::Busy(why) if why.contains("still have a primary")))
+    })?;
+    let objects = rig.put("far", 10, &[KB])?;
+
+    eventually("the order to be taken", || Ok(ask(AdminRequest::Recover).is_ok()))?;
+    rig.wait_for("the lone master to lead", |status| status.epoch.0 > 1000)?;
+    objects.version(1).put(&rig.client)?;
+    board.cut_off_from_masters(None);
+    rig.wait_for("the alarm", is_alarmed)?;
+    rig.all_miss(&objects)?;
+    rig.recover();
+    rig.wait_ready()?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
+fn masters_that_moved_to_new_addresses_recover() -> Result<()> {
+    let mut old = Rig::with(as_shipped(3, 1))?;
+    old.put("old", 10, &[KB])?;
+    old.stop_all();
+    let mut moved = Cluster::plan(as_shipped(3, 1))?;
+    for (from, to) in old.processes().zip(moved.processes()) {
+        to.restore_copy(&from.data)?;
+    }
+    moved.start_all()?;
+    kvkeep(["recover", "--accept-loss", "--masters", &moved.masters_flag(), "--timeout", "20s"]).succeeds();
+    let client = Client::new(Config::new(moved.addresses(), TENANT))?;
+    let new = Objects::new("new", 10, &[KB]);
+    new.put(&client)?;
+    assert_eq!(new.hits(&client)?, new);
+    assert_eq!(moved.status()?.masters.iter().filter(|master| master.voter).count(), 3);
+    Ok(())
 }

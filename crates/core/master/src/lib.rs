@@ -15,6 +15,7 @@ mod effect;
 pub mod inbox;
 mod increments;
 mod job;
+mod leaderless;
 mod log;
 mod lookups;
 mod misses;
@@ -88,6 +89,7 @@ pub struct Master {
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
+    leaderless: leaderless::Leaderless,
     slack: slack::Slack,
     traffic: traffic::Traffic,
     succession: succession::Succession,
@@ -145,6 +147,7 @@ impl Master {
             problem_log: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
+            leaderless: Default::default(),
             slack: Default::default(),
             traffic: Default::default(),
             succession: Default::default(),
@@ -256,6 +259,7 @@ impl Master {
         self.slow_disks.tick(now);
         self.reports.tick(now);
         self.slack.tick(now);
+        self.leaderless.tick(now);
         self.traffic.tick(now, &self.lookups);
         self.ranking.misses.tick(now, &self.lookups.read(), matches!(self.role, Role::Primary(_)));
         self.log_new_problems(now);

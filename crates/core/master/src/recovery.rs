@@ -6,7 +6,7 @@ use std::mem;
 use kvkeep_catalog::Command;
 use kvkeep_consensus::{Bytes, Refused};
 use kvkeep_protocol::{
-    Epoch, NamespaceId, TenantId, Time,
+    Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
 };
 use rand::Rng;
@@ -32,6 +32,15 @@ pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_c
 impl Master {
     fn lost_epoch(&mut self, now: Time) -> Option<Epoch> {
         self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten()
+    }
+
+    /// With a majority of the masters within reach, the rest can elect no one.
+    pub(crate) fn rule_out_rival(&self) -> Result<(), String> {
+        if self.consensus.reaches_a_majority() {
+            return Ok(());
+        }
+        let nodes = self.connections.iter().filter(|(_, peer)| **peer == Principal::Node).map(|(&node, _)| node);
+        self.leaderless.rule_out_rival(&self.catalog(), nodes)
     }
 
     /// On a primary. The promotion finds the count of forced recoveries raised, and forgets every disk.

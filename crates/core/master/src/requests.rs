@@ -73,6 +73,10 @@ impl Master {
             (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
             }
+            (ToMaster::Node(disk, NodeMessage::Leaderless), Principal::Node) => {
+                self.leaderless.heard(now, connection, disk)
+            }
+            (ToMaster::Node(_, NodeMessage::Leaderless), _) => {}
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
@@ -157,6 +161,10 @@ impl Master {
             }
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
+            (AdminRequest::RuleOutRival, _) => {
+                let reply = self.rule_out_rival().map_or_else(AdminReply::Busy, |()| AdminReply::Done);
+                return self.out.answer(caller, reply);
+            }
             (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
             (AdminRequest::Recover, _) => self.accept_loss(now),
             (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {

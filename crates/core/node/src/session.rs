@@ -86,8 +86,16 @@ impl Node {
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
             self.report_unread();
+            self.say_if_leaderless();
         }
         self.session.next_heartbeat
+    }
+
+    fn say_if_leaderless(&mut self) {
+        if self.session.primary.is_none() && self.stopped.is_none() {
+            let message = ToMaster::Node(self.namespace(), NodeMessage::Leaderless);
+            self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
+        }
     }
 
     /// Call it before any master is heard from, and then at least once a second. Only the primary makes use of it.

@@ -65,6 +65,8 @@ pub enum NodeMessage {
     /// The node's wall clock, in Unix milliseconds. It comes before each `Mount` and every ten seconds, as a sole master's
     /// second opinion.
     WallClock(i64),
+    /// To every master, in place of a heartbeat, while the disk knows no primary.
+    Leaderless,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -86,6 +86,7 @@ pub struct Switchboard(Arc<Mutex<Rules>>);
 #[derive(Default)]
 struct Rules {
     cut_off: Option<Address>,
+    is_only_from_masters: bool,
     filter: Option<Filter>,
     /// Each keeps its connection to the master open, even when its sender has died.
     held: Vec<(Arc<Mutex<TcpStream>>, Vec<u8>)>,
@@ -111,6 +112,12 @@ impl Switchboard {
     /// Nothing reaches this master or leaves it, and no connection is closed.
     pub fn cut_off(&self, master: Option<Address>) {
         self.0.lock().unwrap().cut_off = master;
+    }
+
+    /// The same, but nodes, clients and operators still reach it.
+    pub fn cut_off_from_masters(&self, master: Option<Address>) {
+        let mut rules = self.0.lock().unwrap();
+        (rules.cut_off, rules.is_only_from_masters) = (master, true);
     }
 
     /// Keeps these of the nodes' messages back. Others overtake them.
@@ -139,10 +146,9 @@ impl Switchboard {
         let hello = Mutex::new(Vec::new());
         // A master that dials another names itself in its first frame.
         let is_cut = || {
-            let cut_off = self.0.lock().unwrap().cut_off.clone();
-            cut_off.is_some_and(|cut| {
-                cut == *name || String::from_utf8_lossy(&hello.lock().unwrap()).contains(cut.as_str())
-            })
+            let (rules, hello) = (self.0.lock().unwrap(), String::from_utf8_lossy(&hello.lock().unwrap()).into_owned());
+            let is_spared = rules.is_only_from_masters && !hello.contains("127.0.0.1:");
+            !is_spared && rules.cut_off.as_ref().is_some_and(|cut| cut == name || hello.contains(cut.as_str()))
         };
         let (upstream, downstream) = (Arc::new(Mutex::new(master.try_clone()?)), dialler.try_clone()?);
         thread::scope(|scope| {

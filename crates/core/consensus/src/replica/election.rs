@@ -81,8 +81,11 @@ impl Consensus {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
         // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
-        let has_joined =
-            |who: &Address| self.log().membership().is_none() || self.peers[who].voter_since > self.log().last();
+        // If the log lacks this master too, they may all have moved.
+        let has_joined = |who: &Address| {
+            self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
+                || self.peers[who].voter_since > self.log().last()
+        };
         let known =
             |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who) && has_joined(who);
         let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));

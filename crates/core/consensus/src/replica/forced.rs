@@ -20,14 +20,18 @@ impl Consensus {
         Ok(())
     }
 
+    pub fn reaches_a_majority(&self) -> bool {
+        self.members.has_quorum(|who| self.is_reachable(who))
+    }
+
     /// Whether that master's history is from before a forced recovery that this one has applied.
     pub(super) fn gives_way(&self, who: &Address) -> bool {
         let applied = self.log().membership_at(self.applied).map_or(0, |(_, membership)| membership.forced);
         self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied)
     }
 
-    /// Call with each message's term, before it can depose this master.
-    pub(super) fn notice_a_rival(&mut self, term: u64) {
+    /// Call with each message's term and its sender's count, before it can depose this master.
+    pub(super) fn notice_a_rival(&mut self, term: u64, forced: u32) {
         let follows = |who: &Address| *who == self.config.me || self.has_heard_us_within(who, STILL_LEADING);
         if self.lead.is_some()
             && term >= self.raft.term + FORCED_TERM_LEAP
@@ -35,13 +39,12 @@ impl Consensus {
         {
             probe::reached("consensus: two histories met");
             tracing::error!("a recovery was forced while this master was leading, so two clusters have been running");
-            self.me.led_apart = true;
+            self.me.led_beside = Some(forced.max(self.me.forced.saturating_add(1)));
         }
     }
 
-    /// Whether a master says that it went on leading beside the forced recovery that this history follows.
+    /// Whether a master says that it went on leading beside this history's latest forced recovery.
     pub fn has_met_a_rival(&self) -> bool {
-        let is_rival = |standing: &crate::message::Standing| standing.led_apart && standing.forced < self.me.forced;
-        self.peers.iter().any(|(who, peer)| self.is_reachable(who) && is_rival(&peer.standing))
+        self.peers.iter().any(|(who, peer)| self.is_reachable(who) && peer.standing.led_beside == Some(self.me.forced))
     }
 }

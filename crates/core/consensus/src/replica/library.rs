@@ -146,9 +146,8 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
-        let forced = self.forced_recoveries();
-        self.me.led_apart &= forced <= self.me.forced;
-        self.me.forced = forced;
+        self.me.forced = self.forced_recoveries();
+        self.me.led_beside = self.me.led_beside.filter(|&theirs| theirs > self.me.forced);
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));
         }

@@ -132,7 +132,7 @@ impl Consensus {
             loading: false,
             stuck: false,
             forced: 0,
-            led_apart: false,
+            led_beside: None,
         };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
@@ -281,7 +281,7 @@ impl Consensus {
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.notice_a_rival(message.term);
+        self.notice_a_rival(message.term, message.sender.forced);
         if restarted {
             self.leader_gone(from);
         }
