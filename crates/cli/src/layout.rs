@@ -38,7 +38,7 @@ pub struct Args {
     pub base_port: Option<u16>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Layout {
     version: u64,
     disk_size: u64,
@@ -48,11 +48,18 @@ struct Layout {
     nodes: Vec<u16>,
 }
 
+/// What a resumed cluster is asked to grow to. It binds later starts only as far as it came about.
+pub struct Growth {
+    path: PathBuf,
+    recorded: Layout,
+    asked: Layout,
+}
+
 /// Claims the cluster's ports and records them, and starts nothing.
-pub fn resume_or_create(args: &Args) -> anyhow::Result<Cluster> {
+pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     let path = args.dir.join(FILE);
     let earlier = read(&path)?.filter(|_| has_data(&args.dir));
-    let mut layout = match earlier {
+    let mut layout = match earlier.clone() {
         Some(layout) => layout.agreeing_with(args).with_context(|| format!("cannot resume {}", args.dir.display()))?,
         None => Layout::new(args),
     };
@@ -65,15 +72,42 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<Cluster> {
     };
     layout.masters = masters.iter().map(Port::number).collect();
     layout.nodes = nodes.iter().map(Port::number).collect();
-    output::replace_file(&path, &serde_json::to_vec(&layout)?)?;
+    if earlier.is_none() {
+        layout.write(&path)?;
+    }
     let spec = Spec { masters: masters.len(), nodes: nodes.len(), disk_size: layout.disk_size, ..Spec::default() };
-    Cluster::plan_in(&args.dir, spec, masters, nodes)
+    let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
+    Ok((Cluster::plan_in(&args.dir, spec, masters, nodes)?, growth))
 }
 
-/// A start that failed leaves a layout and no master's directory.
+impl Growth {
+    /// Call it when a start has ended, either way.
+    pub fn record(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        let sizes: Vec<_> = cluster.nodes.iter().map(|node| Some(fs::metadata(&node.data).ok()?.len())).collect();
+        let mut layout = self.asked.clone();
+        let made = sizes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        layout.nodes.truncate(made.max(self.recorded.nodes.len()));
+        if layout.disk_size > self.recorded.disk_size && sizes.iter().flatten().any(|size| *size < layout.disk_size) {
+            output::note(format_args!(
+                "not every disk could grow to {}; its log says why",
+                output::size(layout.disk_size)
+            ));
+            layout.disk_size = self.recorded.disk_size;
+        }
+        if layout != self.recorded {
+            layout.write(&self.path)?;
+        }
+        (self.recorded, self.asked) = (layout.clone(), layout);
+        Ok(())
+    }
+}
+
+/// A start that failed leaves a layout, and neither a master's directory nor a disk.
 fn has_data(dir: &Path) -> bool {
-    let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    entries.any(|entry| entry.file_name().to_string_lossy().starts_with("master-") && entry.path().is_dir())
+    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        name.starts_with("master-") && entry.path().is_dir() || name.starts_with("node-") && name.ends_with(".disk")
+    })
 }
 
 fn read(path: &Path) -> anyhow::Result<Option<Layout>> {
@@ -98,6 +132,10 @@ impl Layout {
             masters: vec![0; args.masters.unwrap_or(3).into()],
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
         }
+    }
+
+    fn write(&self, path: &Path) -> anyhow::Result<()> {
+        output::replace_file(path, &serde_json::to_vec(self)?)
     }
 
     fn agreeing_with(mut self, args: &Args) -> anyhow::Result<Self> {

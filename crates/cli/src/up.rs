@@ -15,7 +15,10 @@ use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
 use serde_json::json;
 
 pub use crate::layout::Args;
-use crate::{layout, output};
+use crate::{
+    layout::{self, Growth},
+    output,
+};
 
 /// How long a start may take before `up` says what it is waiting for.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -25,10 +28,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = lock(&args.dir)?;
     let description = args.dir.join("cluster.json");
     withdraw(&description)?;
-    let mut cluster = layout::resume_or_create(&args)?;
+    let (mut cluster, mut growth) = layout::resume_or_create(&args)?;
     let is_new = cluster.masters.iter().all(|master| !master.data.exists());
     let made_here: Vec<_> = cluster.processes().map(|process| is_new && !process.data.exists()).collect();
-    let served = serve(&mut cluster, &description);
+    let served = serve(&mut cluster, &mut growth, &description);
     let withdrawn = withdraw(&description);
     cluster.stop_all();
     // Only a start can fail. A new cluster that never became ready holds nothing, and must not bind the next try.
@@ -37,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let _ = process.wipe();
         }
     }
-    served.and(withdrawn)
+    served.and(withdrawn).and(growth.record(&cluster))
 }
 
 fn lock(dir: &Path) -> anyhow::Result<File> {
@@ -63,7 +66,7 @@ fn withdraw(description: &Path) -> anyhow::Result<()> {
     }
 }
 
-fn serve(cluster: &mut Cluster, description: &Path) -> anyhow::Result<()> {
+fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyhow::Result<()> {
     cluster.start_all()?;
     let mut next_notice = Instant::now() + PATIENCE;
     let mut admin = cluster.admin()?;
@@ -79,6 +82,7 @@ fn serve(cluster: &mut Cluster, description: &Path) -> anyhow::Result<()> {
         thread::sleep(Duration::from_millis(20));
     }
     drop(admin);
+    growth.record(cluster)?;
     output::replace_file(description, &describe(cluster)?)?;
     // Whoever started this may have stopped reading, and the cluster must stay up all the same.
     let _ = output::line(format_args!(

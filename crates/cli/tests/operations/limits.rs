@@ -171,3 +171,14 @@ fn with_few_descriptors_a_crowd_is_turned_away_and_silent_peers_are_dropped() {
     save(&fresh, "after");
     assert!(holds(&fresh, "before"));
 }
+
+#[test]
+fn a_full_node_answers_probes_of_its_health() {
+    let site = limited("-n 128");
+    let (tenant, node) = (RawTenant::new(&site, "acme"), &site.cluster.nodes[0].address);
+    let _peers = Vec::from_iter(std::iter::from_fn(|| dial_node(&site, &tenant).ok()));
+    for path in ["/healthz", "/readyz", "/metrics"] {
+        assert_eq!(crate::common::get(node, path).0, 200, "{path}");
+    }
+    assert!(matches!(dial_node(&site, &tenant), Err(Error::Rejected(Rejection::Full))));
+}

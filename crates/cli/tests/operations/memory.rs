@@ -62,3 +62,17 @@ fn an_idle_connection_that_has_moved_chunks_costs_a_node_under_64_kib() {
     falls_to(&site, before + CONNECTIONS * (64 << 10));
     assert!(peers.iter_mut().step_by(50).all(|peer| peer.read(read).is_ok()));
 }
+
+#[test]
+fn thousands_of_small_writes_at_once_take_little_memory() {
+    let site = Site::open(Spec { disk_size: 160 << 20, ..spec(1, 1) });
+    let empty = resident(&site);
+    thread::scope(|scope| {
+        for worker in 0..8 {
+            let client = site.client("acme");
+            scope.spawn(move || Objects::new(&format!("worker{worker}"), 2000, &[1000]).put(&client).unwrap());
+        }
+    });
+    let peak = Resources::of(&site.cluster.nodes[0]).unwrap().peak_bytes;
+    assert!(peak < empty + (200 << 20), "{peak} bytes, from {empty}");
+}

@@ -101,6 +101,21 @@ fn a_drive_that_fails_every_read_and_write_is_replaced_and_named_until_it_return
 }
 
 #[test]
+fn a_deleted_disk_is_named_takes_no_puts_and_can_be_drained() -> Result<()> {
+    let mut rig = Rig::new(2)?;
+    let (disk, old) = (rig.disk_of(0)?.id, rig.put("old", 40, &[40 * KB])?);
+    fs::remove_file(&rig.nodes[0].data)?;
+    let new = rig.put("new", 40, &[40 * KB])?;
+    rig.wait_for("the disk to be named", |status| status.problems.iter().any(|it| it.message.contains("deleted")))?;
+    rig.run(&["drain", &disk.to_string()]).succeeds();
+
+    rig.nodes[0].kill();
+    rig.all_hit(&old)?;
+    rig.all_hit(&new)?;
+    rig.finish()
+}
+
+#[test]
 fn space_is_reserved_at_the_start_and_the_size_holds_across_restarts() -> Result<()> {
     let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(1) })?;
     let file = rig.nodes[0].data.clone();

@@ -12,6 +12,7 @@ use std::{
 use anyhow::ensure;
 use kvkeep::PutOptions;
 use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_protocol::admin::{ClusterStatus, Problem};
 
 use crate::support::*;
 
@@ -108,5 +109,35 @@ fn as_root_a_stalled_disk_costs_only_its_own_keys_and_only_while_it_stalls() -> 
     drop(thaw);
     eventually("a put to land on the disk", || Ok(save(1)? == stalled.id))?;
     rig.all_hit(&series.numbered(0..numbers.start))?;
+    rig.finish()
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_drive_that_hangs_at_a_start_is_named_keeps_no_other_out_and_joins_later() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let mut cluster = Cluster::plan(spec(1))?;
+    let (drive, _unmount) = give_own_drive(&mut cluster, scratch.path())?;
+    let mut rig = Rig::start(cluster)?;
+    let old = rig.put("old", 40, &[40 * KB])?;
+
+    // The node's only disk moves to a good drive, and it is to make a second one on the drive that hangs.
+    rig.nodes[0].stop();
+    let moved = scratch.path().join("moved");
+    run("mv", &[&drive.join("disk"), &moved])?;
+    rig.nodes[0].argv.extend(["--disk".into(), moved.into()]);
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    rig.nodes[0].start()?;
+    let is_named = |problem: &Problem| problem.kind == "disk_unusable" && problem.message.contains("drive/disk");
+    rig.wait_for("the other disk", |status| status.problems.iter().any(is_named) && status.namespaces[0].writable)?;
+    rig.all_hit(&old)?;
+
+    drop(thaw);
+    let has_both = |status: &ClusterStatus| status.namespaces.iter().filter(|disk| disk.writable).count() == 2;
+    rig.wait_for("both disks", |status| has_both(status) && !status.problems.iter().any(is_named))?;
+    let new = rig.put("new", 40, &[40 * KB])?;
+    rig.all_hit(&new)?;
+    assert!(rig.status()?.namespaces.iter().all(|disk| disk.objects > 0));
     rig.finish()
 }

@@ -158,3 +158,35 @@ fn a_resumed_cluster_grows_its_disks_and_keeps_every_object() -> Result<()> {
     kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--disk-size", "16MiB"]).fails(1, "can only grow");
     Ok(())
 }
+
+#[test]
+fn a_growth_that_fails_binds_no_later_start() -> Result<()> {
+    let (dir, objects) = (tempfile::tempdir()?, Objects::new("key", 20, &[100 * KB]));
+    let up = Up::start(dir.path(), &SMALL)?;
+    objects.put(&up.client()?)?;
+    up.end(Signal::TERM)?;
+
+    kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--nodes", "3", "--disk-size", "128TiB"]).fails(1, "16 TiB");
+    Up::start(dir.path(), &["--disk-size", "128TiB"])?.end(Signal::TERM)?;
+    let up = Up::start(dir.path(), &SMALL)?;
+    assert_eq!(objects.hits(&up.client()?)?, objects);
+    up.end(Signal::TERM).map(drop)
+}
+
+#[test]
+fn a_start_without_the_masters_folders_forgets_nothing() -> Result<()> {
+    let (dir, away, objects) = (tempfile::tempdir()?, tempfile::tempdir()?, Objects::new("key", 20, &[100 * KB]));
+    let move_masters = |from: &Path, to: &Path| {
+        ["master-0", "master-1", "master-2"].iter().try_for_each(|name| fs::rename(from.join(name), to.join(name)))
+    };
+    let up = Up::start(dir.path(), &SMALL)?;
+    objects.put(&up.client()?)?;
+    up.end(Signal::TERM)?;
+
+    move_masters(dir.path(), away.path())?;
+    kvkeep([&["up", "--dir", dir.path().to_str().unwrap()], &SMALL[..]].concat()).fails(1, "belongs to cluster");
+    move_masters(away.path(), dir.path())?;
+    let up = Up::start(dir.path(), &SMALL)?;
+    assert_eq!(objects.hits(&up.client()?)?, objects);
+    up.end(Signal::TERM).map(drop)
+}

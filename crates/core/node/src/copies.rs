@@ -4,6 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
 };
 
 use kvkeep_protocol::{Extent, ExtentGeneration, Generations, NamespaceId, probe};
@@ -11,9 +12,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Disk,
-    index::{self, CLEARED, Entry, FreeSlots, SlotBytes},
+    index::{self, BLOCK_SLOTS, CLEARED, Entry, FreeSlots, SlotBytes},
     ranges::Ranges,
-    superblock::Superblock,
+    superblock::{SLOT_BYTES, Superblock},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,8 @@ pub(crate) struct Held {
     slots: Box<[u32]>,
 }
 
+const NOBODY: ExtentGeneration = ExtentGeneration(0);
+
 pub(crate) struct Copies {
     namespace: NamespaceId,
     /// Boxed, since a table is up to half empty, and is moved whole under the node's lock when it grows.
@@ -39,6 +42,8 @@ pub(crate) struct Copies {
     owners: Ranges,
     not_durable: BTreeSet<ExtentGeneration>,
     free: FreeSlots,
+    /// For each slot that has been used, the copy that has it, or [`NOBODY`].
+    slot_owners: Vec<ExtentGeneration>,
     /// Slots whose contents the next flush must write.
     dirty: BTreeMap<u32, SlotBytes>,
     pub damaged_at_start: usize,
@@ -51,8 +56,8 @@ impl Copies {
         let scan = index::scan(disk, superblock, keep)?;
         found.sort_unstable_by_key(|copy| (Reverse(copy.entry.generation), copy.entry.identity.object));
         let mut held = FxHashMap::with_capacity_and_hasher(found.len(), Default::default());
-        let mut owners = Ranges::default();
-        let mut dirty: BTreeMap<_, _> = scan.damaged.iter().map(|slot| (*slot, CLEARED)).collect();
+        let (mut owners, mut slot_owners) = (Ranges::default(), vec![NOBODY; scan.used_slots as usize]);
+        let mut dirty: BTreeMap<_, _> = scan.damaged.iter().chain(&scan.skipped).map(|slot| (*slot, CLEARED)).collect();
         for copy in found {
             let Held { entry, slots, .. } = &*copy;
             if held.contains_key(&entry.generation) || owners.overlapping(&entry.extents).next().is_some() {
@@ -61,12 +66,13 @@ impl Copies {
                 continue;
             }
             entry.extents.iter().for_each(|extent| owners.set(*extent, entry.generation));
+            slots.iter().for_each(|slot| slot_owners[*slot as usize] = entry.generation);
             held.insert(entry.generation, copy);
         }
         let taken = held.values().flat_map(|held| held.slots.iter().copied());
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
         let (namespace, damaged_at_start) = (superblock.namespace, scan.damaged.len());
-        Ok(Self { namespace, held, owners, not_durable: BTreeSet::new(), free, dirty, damaged_at_start })
+        Ok(Self { namespace, held, owners, not_durable: BTreeSet::new(), free, slot_owners, dirty, damaged_at_start })
     }
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
@@ -104,6 +110,17 @@ impl Copies {
         })
     }
 
+    /// Up to `most` durable copies, spread evenly over the index.
+    pub fn sample(&self, most: usize) -> impl Iterator<Item = &Entry> {
+        let durable = |generation: &ExtentGeneration| self.get(*generation).filter(|held| held.stage == Stage::Durable);
+        let stretches = self.slot_owners.chunks(self.slot_owners.len().div_ceil(most).max(1));
+        stretches.filter_map(move |owners| Some(&owners.iter().filter(|it| **it != NOBODY).find_map(durable)?.entry))
+    }
+
+    pub fn newest(&self) -> ExtentGeneration {
+        self.held.keys().copied().max().unwrap_or_default()
+    }
+
     /// Up to `most` durable copies from this offset on, and where the next begins if there are more.
     pub fn report_page(&self, from: u64, most: usize) -> (Generations, Option<u64>) {
         let mut durable = self.durable_from(from);
@@ -118,6 +135,10 @@ impl Copies {
         assert!(self.owners.overlapping(&entry.extents).next().is_none(), "admitted a write over a live copy");
         let Some(slots) = self.free.take(entry.slots_needed()) else { return false };
         entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
+        // A new slot is written with the next flush, whether or not its copy is, so that the used ones have no gap.
+        self.dirty.extend((self.slot_owners.len() as u32..self.free.used()).map(|slot| (slot, CLEARED)));
+        self.slot_owners.resize(self.free.used() as usize, NOBODY);
+        slots.iter().for_each(|slot| self.slot_owners[*slot as usize] = entry.generation);
         self.not_durable.insert(entry.generation);
         let replaced =
             self.held.insert(entry.generation, Box::new(Held { entry, stage: Stage::Writing, serial, slots }));
@@ -142,6 +163,7 @@ impl Copies {
         held.entry.extents.iter().for_each(|extent| self.owners.remove(*extent));
         for slot in &held.slots {
             self.free.give_back(*slot);
+            self.slot_owners[*slot as usize] = NOBODY;
             self.dirty.insert(*slot, CLEARED);
         }
         Some(*held)
@@ -149,6 +171,22 @@ impl Copies {
 
     pub fn is_dirty(&self) -> bool {
         !self.dirty.is_empty()
+    }
+
+    /// These bytes of the index may not have reached the disk. Their blocks are written again whole, from memory, which
+    /// also mends one that can't be read.
+    pub fn rewrite(&mut self, bytes: Range<u64>) {
+        let [first, end] = [bytes.start, bytes.end].map(|offset| (offset / SLOT_BYTES as u64) as u32);
+        for slot in first - first % BLOCK_SLOTS..end.next_multiple_of(BLOCK_SLOTS) {
+            self.dirty.insert(slot, self.contents(slot));
+        }
+    }
+
+    fn contents(&self, slot: u32) -> SlotBytes {
+        let Some(owner) = self.slot_owners.get(slot as usize) else { return [0; SLOT_BYTES] };
+        let written = self.get(*owner).filter(|held| held.stage != Stage::Writing);
+        let mut parts = written.into_iter().flat_map(|held| held.slots.iter().zip(held.entry.encode(self.namespace)));
+        parts.find(|(part, _)| **part == slot).map_or(CLEARED, |(_, bytes)| bytes)
     }
 
     /// The writes that bring the disk's index up to date, with neighbouring slots joined.

@@ -22,6 +22,8 @@ pub trait Disk {
     fn sync(&self) -> io::Result<()>;
     /// Makes the disk at least this long, with its space reserved. Bytes that this adds read as zero.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Lets a moment pass, before reads that have failed at a start are tried again.
+    fn pause(&self) {}
     /// Makes these bytes read as zero, as a write would.
     fn zero(&self, extent: Extent) -> io::Result<()> {
         self.write_zeros(extent)

@@ -28,6 +28,8 @@ const LAZY: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 #[must_use = "no other flush begins until this one is finished"]
 pub struct Flush {
+    syncs_first: bool,
+    /// To the index, and then of the superblock if there is one.
     writes: Vec<(u64, Vec<u8>)>,
     covers: Vec<Access>,
     superblock: Option<Superblock>,
@@ -45,6 +47,9 @@ impl Flush {
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
         if let Some(trial_read) = &self.trial_read {
             trial_read.run(disk)?;
+        }
+        if self.syncs_first {
+            disk.sync()?;
         }
         self.erasing.iter().flat_map(|step| &step.gaps).try_for_each(|&gap| disk.zero(gap))?;
         disk.write_each(&self.writes)
@@ -64,11 +69,15 @@ pub(crate) struct Flusher {
     pub waiting: Vec<Access>,
     pub running_since: Option<Time>,
     lazy_due: Time,
+    /// Until a flush succeeds, the superblock that the start read may be one that a killed process never synced. The next
+    /// overwrites the only other.
+    has_synced: bool,
 }
 
 impl Flusher {
     pub fn new(durable: Superblock) -> Self {
-        Self { durable, awaited_mark: None, waiting: Vec::new(), running_since: None, lazy_due: Time::default() }
+        let (awaited_mark, waiting, running_since, lazy_due) = Default::default();
+        Self { durable, awaited_mark, waiting, running_since, lazy_due, has_synced: false }
     }
 }
 
@@ -90,7 +99,7 @@ impl Node {
         let wanted = self.can_erase()
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
-            || self.monitor.wants_trial_read()
+            || self.monitor.wants_trial_read(now)
             || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
@@ -101,6 +110,9 @@ impl Node {
         }
         let used_slots = self.copies.used_slots().next_multiple_of(SEGMENT_SLOTS).min(self.superblock.slots);
         self.superblock.used_slots = self.superblock.used_slots.max(used_slots);
+        self.superblock.written_slots = self.copies.used_slots();
+        let generations = self.flusher.waiting.iter().map(|access| access.generation);
+        self.superblock.newest = generations.fold(self.superblock.newest, Ord::max);
         let lazy_due = now >= self.flusher.lazy_due;
         if lazy_due {
             self.flusher.lazy_due = now + LAZY;
@@ -121,14 +133,15 @@ impl Node {
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
-        let trial_read = self.begin_trial_read();
-        Some(Flush { writes, covers: std::mem::take(&mut self.flusher.waiting), superblock, erasing, trial_read })
+        let trial_read = self.begin_trial_read(now);
+        let (syncs_first, covers) = (!self.flusher.has_synced, std::mem::take(&mut self.flusher.waiting));
+        Some(Flush { syncs_first, writes, covers, superblock, erasing, trial_read })
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {
         self.flusher.running_since = None;
         flush.erasing.into_iter().for_each(|step| self.finish_erasing(step, succeeded));
-        flush.trial_read.into_iter().for_each(|trial_read| self.finish_trial_read(trial_read));
+        flush.trial_read.into_iter().for_each(|trial_read| self.finish_trial_read(now, trial_read));
         if !succeeded {
             // The kernel reports a lost page once and then calls it clean, so a later sync proves nothing about any
             // byte written so far. That includes writes that this flush did not cover.
@@ -137,8 +150,13 @@ impl Node {
             self.monitor.write_failed(now);
             self.stop_writers(Refusal::DiskFailed);
             self.flusher.waiting.clear();
+            for (offset, bytes) in &flush.writes[..flush.writes.len() - usize::from(flush.superblock.is_some())] {
+                let start = offset - self.superblock.index_offset();
+                self.copies.rewrite(start..start + bytes.len() as u64);
+            }
             return;
         }
+        self.flusher.has_synced = true;
         self.monitor.flushed(now, !flush.covers.is_empty());
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;

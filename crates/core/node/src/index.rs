@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 use twox_hash::XxHash3_64;
 
 use crate::{
-    Disk,
+    Disk, salvage,
     superblock::{SEGMENT_SLOTS, SLOT_BYTES, Superblock},
 };
 
@@ -22,6 +22,8 @@ const SLOT_EXTENTS: usize = 7;
 const CHECKED_BYTES: usize = SLOT_BYTES - 8;
 
 pub(crate) type SlotBytes = [u8; SLOT_BYTES];
+/// Those in one block, which is the least that a drive can write without reading.
+pub(crate) const BLOCK_SLOTS: u32 = (BLOCK_BYTES / SLOT_BYTES as u64) as u32;
 /// Not zeros, which mark the part of the index that was never used.
 pub(crate) const CLEARED: SlotBytes = [0xFE; SLOT_BYTES];
 
@@ -128,6 +130,8 @@ impl Entry {
 pub(crate) struct Scan {
     /// Slots that hold neither a whole entry's part nor nothing.
     pub damaged: Vec<u32>,
+    /// Slots that are zeros, below one that is not. A crash leaves some, as did any stop before version 3.
+    pub skipped: Vec<u32>,
     /// No slot from here on has been written.
     pub used_slots: u32,
 }
@@ -144,11 +148,12 @@ pub(crate) fn scan(
     let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
     for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
         let segment = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
-        disk.read_at(superblock.index_offset() + slot_offset(first), segment)?;
+        salvage::read(disk, superblock.index_offset() + slot_offset(first), segment)?;
         for (bytes, number) in segment.as_chunks().0.iter().zip(first..) {
-            if *bytes == [0; SLOT_BYTES] {
+            if *bytes == [0; SLOT_BYTES] && number >= superblock.written_slots {
                 continue;
             }
+            scan.skipped.extend(scan.used_slots..number);
             scan.used_slots = number + 1;
             let (checked, tail) = bytes.split_at(CHECKED_BYTES);
             if *bytes == CLEARED {

@@ -29,6 +29,7 @@ mod meter;
 mod node;
 mod popularity;
 mod ranges;
+mod salvage;
 mod schedule;
 mod session;
 mod store;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, Geometry, InstanceId, NamespaceId, TenantId, Time,
+    Address, ClusterId, ConnectionId, ExtentGeneration, Geometry, InstanceId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{Write, WriteReply},
     mount::{Health, Load, MountRefusal},
@@ -96,7 +96,7 @@ impl Node {
             session: Session::new(config.instance, superblock.mount),
             flusher: Flusher::new(superblock.clone()),
             config,
-            superblock,
+            superblock: Superblock { newest: superblock.newest.max(copies.newest()), ..superblock },
             copies,
             fence: None,
             pins: BTreeMap::new(),
@@ -141,6 +141,11 @@ impl Node {
         self.copies.durable_count()
     }
 
+    /// Of two copies of a disk, the one that was in use last has the greater.
+    pub fn recency(&self) -> (ExtentGeneration, u64) {
+        (self.superblock.newest, self.superblock.sequence)
+    }
+
     pub fn is_open(&self) -> bool {
         self.fence.as_ref().is_some_and(|fence| fence.open)
     }
@@ -161,6 +166,11 @@ impl Node {
     /// Whether transfers in this direction should give up on the drive, and not wait for it.
     pub fn is_stalled(&self, now: Time, direction: Direction) -> bool {
         self.monitor.is_stalled(now, direction, self.flusher.running_since)
+    }
+
+    /// Whether the drive has stood still for so long that the transfers under way show nothing of its usual pace.
+    pub fn has_paused(&self, now: Time, direction: Direction) -> bool {
+        self.monitor.has_paused(now, direction, self.flusher.running_since)
     }
 
     pub(crate) fn next_serial(&mut self) -> u64 {

@@ -160,7 +160,11 @@ impl<P: Ord + Clone> Scheduler<P> {
         let Some(transfer) = self.remove(name, id) else { return };
         let tenant = self.flows[name].tenant;
         let known_so_far = self.drives[drive].clone();
-        if let Some(lesson) = self.change(name, |flow| flow.learn(now, &transfer, is_whole, &known_so_far)) {
+        // Taking a pause for the usual time of a transfer would refuse all those that have waited it out.
+        let shows_the_pace = known_so_far.last_paused.is_none_or(|paused| transfer.started_after(paused));
+        if shows_the_pace
+            && let Some(lesson) = self.change(name, |flow| flow.learn(now, &transfer, is_whole, &known_so_far))
+        {
             let crowding = self.drives[drive].learn(now, &lesson);
             let queues = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues;
             queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
@@ -199,6 +203,11 @@ impl<P: Ord + Clone> Scheduler<P> {
     /// Says whether a drive [is behind](crate::DriveQueue::is_behind). Call it at least before each tick.
     pub fn set_behind(&mut self, now: Time, drive: usize, is_behind: bool) {
         self.drives[drive].set_behind(now, is_behind);
+    }
+
+    /// Call it before each tick at which a drive [has paused](crate::Node::has_paused).
+    pub fn paused(&mut self, now: Time, drive: usize) {
+        self.drives[drive].last_paused = Some(now);
     }
 
     /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).

@@ -6,16 +6,16 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    ClusterId, Extent, Geometry, MountGeneration, NamespaceId,
+    ClusterId, Extent, ExtentGeneration, Geometry, MountGeneration, NamespaceId,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES},
     mount::Mark,
     probe,
 };
 use twox_hash::XxHash3_64;
 
-use crate::Disk;
+use crate::{Disk, salvage};
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
 const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 pub(crate) const SLOT_BYTES: usize = 128;
@@ -25,7 +25,7 @@ pub(crate) const SEGMENT_SLOTS: u32 = 8192;
 const MAGIC: &[u8; 12] = b"kvkeep disk\n";
 /// The magic and the version. Every later format must keep these where they are.
 const HEADER_BYTES: usize = 16;
-/// A superblock fits one sector, and ends with its checksum.
+/// A superblock fits one sector, and ends with its checksum. Every later format must keep that too.
 const CHECKED_BYTES: usize = 504;
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -63,6 +63,10 @@ pub(crate) struct Superblock {
     pub mount: Option<MountGeneration>,
     /// Where the bodies start, once the index has moved to the end. Version 1's padding reads as `None`.
     pub grown_data_offset: Option<u64>,
+    /// Every slot below this has been written, so zeros there are damage. Before version 3, padding reads as zero.
+    pub written_slots: u32,
+    /// The highest generation that has been written here. It tells an older copy of the disk.
+    pub newest: ExtentGeneration,
 }
 
 impl Superblock {
@@ -112,15 +116,16 @@ impl Superblock {
     }
 
     fn decode(block: &[u8]) -> Result<Self, OpenError> {
-        let version = block.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).ok_or(OpenError::NotOurs)?;
-        let version = u32::from_le_bytes(*version);
-        if !(1..=FORMAT_VERSION).contains(&version) {
+        block.starts_with(MAGIC).then_some(()).ok_or(OpenError::NotOurs)?;
+        let (checked, checksum) = block.split_at(CHECKED_BYTES);
+        if !checksum.starts_with(&XxHash3_64::oneshot(checked).to_le_bytes()) {
+            return Err(OpenError::Damaged);
+        } else if let Some(version) = unknown_version(block) {
             return Err(OpenError::UnknownVersion(version));
         }
-        let (checked, checksum) = block.split_at(CHECKED_BYTES);
         Self::deserialize(&mut &checked[HEADER_BYTES..])
             .ok()
-            .filter(|_| checksum.starts_with(&XxHash3_64::oneshot(checked).to_le_bytes()))
+            .filter(|found| found.written_slots <= found.used_slots)
             .filter(|found| found.geometry().is_valid() && found.used_slots <= found.slots && found.sequence < 1 << 63)
             .ok_or(OpenError::Damaged)
     }
@@ -128,20 +133,24 @@ impl Superblock {
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
         let actual = disk.size()?;
         let mut blocks = vec![0; 2 * BLOCK];
-        disk.read_at(0, &mut blocks[..actual.min(SUPERBLOCKS_BYTES) as usize])?;
+        salvage::read(disk, 0, &mut blocks[..actual.min(SUPERBLOCKS_BYTES) as usize])?;
         // A crash can extend a file without landing the write that did it.
         if (actual == 0 || actual == BLOCK_BYTES) && blocks.iter().all(|byte| *byte == 0) {
             return Err(OpenError::Unformatted);
         }
         let current = match (Self::decode(&blocks[..BLOCK]), Self::decode(&blocks[BLOCK..])) {
             // A later kvkeep may have written it, so the other superblock proves nothing.
-            (Err(error @ OpenError::UnknownVersion(_)), _) => return Err(error),
+            (Err(error @ OpenError::UnknownVersion(_)), _) | (_, Err(error @ OpenError::UnknownVersion(_))) => {
+                return Err(error);
+            }
             (Ok(first), Ok(second)) => std::cmp::max_by_key(first, second, |found| found.sequence),
             (Ok(only), Err(_)) | (Err(_), Ok(only)) => {
                 probe::reached("node: one superblock is unreadable");
                 only
             }
-            (Err(OpenError::NotOurs), Err(error)) | (Err(error), Err(_)) => return Err(error),
+            (Err(OpenError::NotOurs), Err(error)) | (Err(error), Err(_)) => {
+                return Err(unknown_version(&blocks).map_or(error, OpenError::UnknownVersion));
+            }
         };
         match current {
             Self { sequence: 0, .. } => Err(OpenError::Unformatted),
@@ -149,6 +158,11 @@ impl Superblock {
             current => Ok(current),
         }
     }
+}
+
+fn unknown_version(block: &[u8]) -> Option<u32> {
+    let version = u32::from_le_bytes(*block.strip_prefix(MAGIC)?.first_chunk()?);
+    (!(1..=FORMAT_VERSION).contains(&version)).then_some(version)
 }
 
 /// What a disk was last formatted or grown to, and whose it is.
@@ -216,7 +230,7 @@ pub fn grow(disk: &impl Disk, size: u64) -> Result<(), OpenError> {
         let kept = segment.len().min(old.index_bytes().saturating_sub(at) as usize);
         segment[kept..].fill(0);
         if kept > 0 {
-            disk.read_at(old.index_offset() + at, &mut segment[..kept])?;
+            salvage::read(disk, old.index_offset() + at, &mut segment[..kept])?;
         }
         disk.write_at(new.index_offset() + at, &segment)?;
     }

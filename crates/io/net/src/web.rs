@@ -1,16 +1,19 @@
 //! HTTP shares a process's one port, and its rules: with credentials it is TLS, and only an operator or a monitor is
 //! trusted.
 
-use std::{io, net};
+use std::{io, net, time::Duration};
 
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use crate::{Endpoint, Error, Holder};
+
+const FIRST_BYTE_WHEN_FULL: Duration = Duration::from_secs(1);
 
 pub(crate) type WebServer = Box<dyn Fn(net::TcpStream) + Send + Sync>;
 
@@ -35,6 +38,17 @@ impl Endpoint {
     pub(crate) fn web_server(&self, first_byte: u8) -> Option<&WebServer> {
         const TLS_HANDSHAKE: u8 = 0x16;
         self.web.get().filter(|_| matches!(first_byte, b'G' | b'H' | b'P' | b'D' | b'O' | TLS_HANDSHAKE))
+    }
+
+    /// [`Self::refuse_full`], unless the peer soon begins like HTTP or TLS. Being full must fail no probe of health.
+    pub async fn refuse_full_unless_web(&self, socket: TcpStream) -> io::Result<()> {
+        let mut first = [0];
+        _ = timeout(FIRST_BYTE_WHEN_FULL, socket.peek(&mut first)).await;
+        match self.web_server(first[0]) {
+            Some(server) => server(socket.into_std()?),
+            None => self.refuse_full(socket),
+        }
+        Ok(())
     }
 
     /// Adds TLS to a connection given to the web server, if there are credentials. The caller bounds the time.

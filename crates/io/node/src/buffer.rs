@@ -12,33 +12,37 @@ use std::{
 
 use kvkeep_host::HUGE_PAGE_BYTES;
 use kvkeep_node::BUFFER_BYTES;
-use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
+use kvkeep_protocol::{
+    data::Refusal,
+    limits::{BLOCK_BYTES, CHUNK_BYTES},
+};
 use memmap2::{Advice, MmapMut, MmapRaw};
 
 /// The chunks in a large I/O. That is a megabyte, past which neither a drive nor the CPU gains.
 pub(crate) const SPAN: u32 = 4;
 
-/// Buffers for the I/Os of bodies.
-pub(crate) struct Buffers {
-    for_chunks: Arc<Pool>,
-    for_spans: Arc<Pool>,
-}
+/// Buffers for the I/Os of bodies, smallest first. The schedulers bound bytes of footprints, so a buffer's size must follow.
+pub(crate) struct Buffers(Vec<Arc<Pool>>);
 
 impl Buffers {
     pub fn new() -> Self {
-        let span_bytes = BUFFER_BYTES + (SPAN as usize - 1) * CHUNK_BYTES;
-        Self { for_chunks: Pool::new(BUFFER_BYTES), for_spans: Pool::new(span_bytes) }
+        let small = (0..).map(|doublings| (BLOCK_BYTES as usize) << doublings).take_while(|bytes| *bytes < CHUNK_BYTES);
+        Self(small.chain([1, SPAN].map(bytes_for)).map(Pool::new).collect())
     }
 
-    /// With room for this many chunks, up to a [`SPAN`].
-    pub fn take(&self, chunks: u32) -> Result<Buffer, Refusal> {
-        if chunks > 1 { self.for_spans.take() } else { self.for_chunks.take() }
+    /// With room for this many chunks, up to a [`SPAN`], or for all of a copy with this footprint.
+    pub fn take(&self, chunks: u32, footprint: u64) -> Result<Buffer, Refusal> {
+        let bytes = footprint.min(bytes_for(chunks) as u64);
+        self.0.iter().find(|pool| pool.buffer_bytes as u64 >= bytes).expect("the last holds a span").take()
     }
 
     pub fn trim(&self) {
-        self.for_chunks.trim();
-        self.for_spans.trim();
+        self.0.iter().for_each(|pool| pool.trim());
     }
+}
+
+fn bytes_for(chunks: u32) -> usize {
+    BUFFER_BYTES + (chunks.clamp(1, SPAN) as usize - 1) * CHUNK_BYTES
 }
 
 /// The only way to these bytes of a mapping, which goes when its last piece does.

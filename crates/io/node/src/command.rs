@@ -88,7 +88,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _web = kvkeep_telemetry::serve_node(&endpoint, move || {
         let node = watched.get().and_then(Weak::upgrade);
         node.is_some_and(|node| {
-            node.disks().iter().all(|disk| matches!(disk.state, DiskState::Open | DiskState::Stopped(_)))
+            !node.is_opening()
+                && node.disks().iter().all(|disk| matches!(disk.state, DiskState::Open | DiskState::Stopped(_)))
         })
     })?;
     let node = Arc::new(Node::start(Config {
@@ -107,8 +108,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tracing::info!(address = node.address().map(Address::as_str), "serving");
 
     while !interrupted.load(Relaxed) {
+        let is_opening = node.is_opening();
         let stopped: Option<Vec<_>> = node.disks().into_iter().map(why_stopped).collect();
-        if let Some(error) = stopped.and_then(|mut errors| errors.pop()) {
+        if let Some(error) = stopped.filter(|_| !is_opening).and_then(|mut errors| errors.pop()) {
             return Err(error.into());
         }
         node.report_problems();

@@ -11,11 +11,11 @@ use std::{
 
 use kvkeep_host::{ParentOnly, open_file_limit};
 use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
-use kvkeep_node::Scheduler;
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use rustc_hash::FxHashMap;
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     time::{sleep, timeout},
 };
 
@@ -29,6 +29,8 @@ use crate::{
 
 /// Nine lanes for each of 7,000 clients.
 const MAX_CONNECTIONS: usize = 65_536;
+/// Past the limit, so many connections at once are given a moment to show that they are probes of the node's health.
+const UNSORTED: usize = 16;
 /// Near the limit of connections, a session that has been idle this long makes room for others.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
 
@@ -54,11 +56,16 @@ impl Connections {
     }
 
     pub async fn keep_accepting(self: Arc<Self>, listener: ParentOnly<TcpListener>, threads: Spawner) {
+        let unsorted = Arc::new(Semaphore::new(UNSORTED));
         loop {
             match listener.accept().await {
-                Ok((socket, _)) if self.count() >= self.limit => {
-                    self.shared.endpoint.refuse_full(socket);
-                }
+                Ok((socket, _)) if self.count() >= self.limit => match unsorted.clone().try_acquire_owned() {
+                    Ok(place) => {
+                        let endpoint = self.shared.endpoint.clone();
+                        tokio::spawn(async move { (endpoint.refuse_full_unless_web(socket).await, place) });
+                    }
+                    Err(_) => self.shared.endpoint.refuse_full(socket),
+                },
                 Ok((socket, _)) => {
                     self.count.fetch_add(1, Relaxed);
                     // The socket leaves this thread's runtime for that of the thread that serves it.
@@ -85,7 +92,7 @@ impl Connections {
     pub async fn keep_ticking(self: Arc<Self>) {
         loop {
             sleep(TRANSFER_TICK).await;
-            self.turns.step_all(Scheduler::tick);
+            self.turns.tick(&self.shared);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
             for session in self.sessions.lock().unwrap().values() {
                 if session.tick(now) >= IDLE_WHEN_CROWDED && is_crowded {

@@ -48,6 +48,24 @@ fn end_of((offset, bytes): &(u64, Vec<u8>)) -> u64 {
     offset + bytes.len() as u64
 }
 
+impl DirectIndex<'_> {
+    fn write_joined(&self, run: &[(u64, Vec<u8>)]) -> io::Result<()> {
+        let mut blocks = Blocks::around(run[0].0, end_of(&run[run.len() - 1]));
+        let changed: usize = run.iter().map(|(_, bytes)| bytes.len()).sum();
+        if changed < blocks.all().len() {
+            match self.direct.read_at(blocks.start, blocks.all()) {
+                // The bad sector may lie between the changes.
+                Err(_) if run.len() > 1 => return run.chunks(1).try_for_each(|one| self.write_joined(one)),
+                read => read?,
+            }
+        }
+        for (offset, bytes) in run {
+            blocks.part(*offset, bytes.len()).copy_from_slice(bytes);
+        }
+        self.direct.write_at(blocks.start, blocks.all())
+    }
+}
+
 impl Disk for DirectIndex<'_> {
     fn size(&self) -> io::Result<u64> {
         self.buffered.size()
@@ -65,18 +83,8 @@ impl Disk for DirectIndex<'_> {
     }
 
     fn write_each(&self, writes: &[(u64, Vec<u8>)]) -> io::Result<()> {
-        for run in writes.chunk_by(|one, next| (end_of(one)..end_of(one) + JOINED_WITHIN).contains(&next.0)) {
-            let mut blocks = Blocks::around(run[0].0, end_of(&run[run.len() - 1]));
-            let changed: usize = run.iter().map(|(_, bytes)| bytes.len()).sum();
-            if changed < blocks.all().len() {
-                self.direct.read_at(blocks.start, blocks.all())?;
-            }
-            for (offset, bytes) in run {
-                blocks.part(*offset, bytes.len()).copy_from_slice(bytes);
-            }
-            self.direct.write_at(blocks.start, blocks.all())?;
-        }
-        Ok(())
+        let mut runs = writes.chunk_by(|one, next| (end_of(one)..end_of(one) + JOINED_WITHIN).contains(&next.0));
+        runs.try_for_each(|run| self.write_joined(run))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,41 +3,51 @@
 use std::{
     mem,
     net::TcpListener,
+    path::PathBuf,
     process,
-    sync::{Arc, Mutex, OnceLock, Weak, mpsc},
+    sync::{Arc, Mutex, OnceLock, Weak, mpsc::Receiver},
     thread,
-    time::{Duration, Instant},
 };
 
-use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Role};
-use kvkeep_node::Disk;
 use kvkeep_protocol::{
-    Address, ClusterId, InstanceId, NamespaceId, Principal, TenantId,
+    Address, NamespaceId, Principal, TenantId,
     admin::Problem,
-    control::{Announce, FromMaster},
     data::{Read, Refusal},
     limits::HEARTBEAT,
 };
 
 use crate::{
-    Config, DiskConfig, DiskProblem, Error,
-    file::{DiskFile, path_with_mount_point},
+    Config, DiskProblem, Error,
     node::Server,
+    opening::{Opened, open_all},
     read::Reading,
     shared::Shared,
     status::{DiskState, DiskStatus, status},
-    system::random_id,
-    volume::{CopyOrders, CopyQueue, Volume},
+    volume::{CopyOrders, Volume},
+    volumes::Volumes,
 };
 
 /// Dropping it stops the node and unlocks its disks. In a forked child it does nothing, and every disk reads as failed.
 pub struct Node {
     namespaces: Vec<NamespaceId>,
     served: Arc<OnceLock<Served>>,
-    volumes: Vec<Weak<Volume>>,
-    unopened: Vec<Problem>,
+    host: String,
+    fates: Arc<[Fate]>,
     process: u32,
     stage: Arc<Mutex<Stage>>,
+}
+
+/// What has come of one of the disks that were given.
+struct Fate {
+    path: PathBuf,
+    /// Unset while it is being opened.
+    outcome: OnceLock<Result<Weak<Volume>, Error>>,
+}
+
+impl Fate {
+    fn volume(&self) -> Option<Arc<Volume>> {
+        self.outcome.get()?.as_ref().ok()?.upgrade()
+    }
 }
 
 /// Where the disks are served, and by what.
@@ -45,11 +55,29 @@ struct Served(Address, Weak<Shared>);
 
 enum Stage {
     /// The way to the masters is not known yet, so nor is the interface that their other clients can reach.
-    Unaddressed(Vec<Arc<Volume>>, CopyOrders),
-    Serving {
-        _server: Server,
-    },
+    Unaddressed(Volumes, CopyOrders),
+    Serving(Server, Address),
     Stopped,
+}
+
+impl Stage {
+    fn add(&self, place: usize, volume: Arc<Volume>) -> Result<Weak<Volume>, DiskProblem> {
+        let added = Arc::downgrade(&volume);
+        match self {
+            Self::Unaddressed(volumes, _) => volumes.fill(place, unless_duplicate(volumes, volume)?),
+            Self::Serving(server, address) => {
+                let volumes = &server.shared().expect("a forked child opens no disk").volumes;
+                volume.step(|node, _| node.set_address(address.clone()));
+                server.add(place, &unless_duplicate(volumes, volume)?)?;
+            }
+            Self::Stopped => {}
+        }
+        Ok(added)
+    }
+}
+
+fn unless_duplicate(volumes: &Volumes, volume: Arc<Volume>) -> Result<Arc<Volume>, DiskProblem> {
+    volumes.place_of(volume.namespace).map_or(Ok(volume), |_| Err(DiskProblem::Duplicate))
 }
 
 /// Reads a node's disks from inside its own process, with no socket.
@@ -73,19 +101,33 @@ impl LocalDisks {
 
 impl Node {
     /// Locks the disks, formats any that is missing or empty, and reads their indexes. It goes on without those that it
-    /// can't open, unless that is all of them. The mounts go on in the background, so the masters need not be up.
+    /// can't open, unless that is all of them. Slow disks and the mounts go on in the background, so the masters need not be up.
     pub fn start(config: Config) -> Result<Self, Error> {
         let listening = config.listen_address().map(|listen| bind(&config, listen)).transpose()?;
         let (copies, copy_orders) = tokio::sync::mpsc::unbounded_channel();
-        let (volumes, unopened) = open_volumes(&config, &copies)?;
+        let volumes = Volumes::new(config.disks.len());
+        let (mut in_time, late) = open_all(&config, &volumes, &copies)?;
+        if in_time.iter().all(|(_, outcome)| outcome.is_err())
+            && let Some((place, Err(problem))) = in_time.drain(..).next()
+        {
+            return Err(problem.at(&config.disks[place].path));
+        }
+        let stage = Stage::Unaddressed(volumes, copy_orders);
+        let fates: Arc<[_]> =
+            config.disks.iter().map(|disk| Fate { path: disk.path.clone(), outcome: OnceLock::new() }).collect();
+        in_time.into_iter().for_each(|opened| settle(&stage, &fates, opened));
         let node = Self {
-            namespaces: volumes.iter().map(|volume| volume.namespace).collect(),
+            namespaces: fates.iter().filter_map(Fate::volume).map(|volume| volume.namespace).collect(),
             served: Arc::default(),
-            volumes: volumes.iter().map(Arc::downgrade).collect(),
-            unopened,
+            host: config.host_label(),
+            fates,
             process: process::id(),
-            stage: Arc::new(Mutex::new(Stage::Unaddressed(volumes, copy_orders))),
+            stage: Arc::new(Mutex::new(stage)),
         };
+        if node.is_opening() {
+            let (stage, fates) = (Arc::downgrade(&node.stage), node.fates.clone());
+            thread::Builder::new().name("kvkeep-late".into()).spawn(move || settle_late(&stage, &fates, &late))?;
+        }
         node.report_problems();
         if let Some(listening) = listening {
             serve(config, listening, &node.stage, &node.served)?;
@@ -110,7 +152,7 @@ impl Node {
         LocalDisks(self.served.clone())
     }
 
-    /// One for each disk that opened, in the order given.
+    /// One for each disk that opened before [`Self::start`] returned, in the order given.
     pub fn namespaces(&self) -> &[NamespaceId] {
         &self.namespaces
     }
@@ -122,22 +164,29 @@ impl Node {
             .all(|disk| matches!(disk.state, DiskState::Failing | DiskState::Displaced | DiskState::Stopped(_)))
     }
 
-    /// Never waits for a disk.
+    /// Whether some disk has neither opened nor been refused yet.
+    pub fn is_opening(&self) -> bool {
+        self.fates.iter().any(|fate| fate.outcome.get().is_none())
+    }
+
+    /// Of those that have opened. Never waits for a disk.
     pub fn disks(&self) -> Vec<DiskStatus> {
         self.volumes().map(|volume| status(&volume)).collect()
     }
 
     /// Has the disks that work tell the primary of those that did not open, or have stopped since.
     pub(crate) fn report_problems(&self) {
-        let stopped = self.volumes().filter_map(|volume| {
-            volume.step(|node, _| Some(unusable(node.host(), &DiskProblem::Stopped(node.stopped()?).at(&volume.path))))
-        });
-        let problems: Vec<_> = self.unopened.iter().cloned().chain(stopped).take(Problem::MOST_PER_NODE).collect();
+        let problem = |fate: &Fate| match fate.outcome.get() {
+            None => Some(unusable(&self.host, &DiskProblem::Late.at(&fate.path))),
+            Some(Err(error)) => Some(unusable(&self.host, error)),
+            Some(Ok(_)) => Some(unusable(&self.host, &fate.volume()?.problem()?.at(&fate.path))),
+        };
+        let problems: Vec<_> = self.fates.iter().filter_map(problem).take(Problem::MOST_PER_NODE).collect();
         self.volumes().for_each(|volume| volume.step(|node, now| node.set_problems(now, &problems)));
     }
 
     fn volumes(&self) -> impl Iterator<Item = Arc<Volume>> {
-        self.volumes.iter().filter(|_| self.process == process::id()).filter_map(Weak::upgrade)
+        self.fates.iter().filter(|_| self.process == process::id()).filter_map(Fate::volume)
     }
 }
 
@@ -173,8 +222,8 @@ fn serve(
     if let Stage::Unaddressed(volumes, copies) = mem::replace(&mut *stage, Stage::Stopped) {
         volumes.iter().for_each(|volume| volume.step(|node, _| node.set_address(address.clone())));
         let server = Server::start(config, listener, volumes, copies)?;
-        served.get_or_init(|| Served(address, server.shared().map(Arc::downgrade).unwrap_or_default()));
-        *stage = Stage::Serving { _server: server };
+        served.get_or_init(|| Served(address.clone(), server.shared().map(Arc::downgrade).unwrap_or_default()));
+        *stage = Stage::Serving(server, address);
     }
     Ok(())
 }
@@ -196,55 +245,18 @@ fn unusable(host: &str, error: &Error) -> Problem {
     Problem::new("disk_unusable", subject, format!("The node on {host} {error}."))
 }
 
-/// The cluster that the masters belong to, if that is settled soon.
-fn masters_cluster(config: &Config) -> Option<ClusterId> {
-    let (sender, announced) = mpsc::channel();
-    let sink = move |_: &LinkSender, event| {
-        if let LinkEvent::Message(_, FromMaster::Announce(Announce { cluster: Some(cluster), .. })) = event {
-            let _ = sender.send(cluster);
-        }
-    };
-    let _links = MasterLinks::start(config.endpoint.clone(), &config.masters, sink).ok()?;
-    announced.recv_timeout(Duration::from_secs(2)).ok()
+fn settle(stage: &Stage, fates: &[Fate], (place, opened): Opened) {
+    let Fate { path, outcome } = &fates[place];
+    let added = opened.and_then(|volume| stage.add(place, volume)).map_err(|problem| problem.at(path));
+    _ = outcome.set(added.inspect_err(|error| tracing::error!("going on without a disk: {error}")));
 }
 
-fn open_volumes(config: &Config, copies: &CopyQueue) -> Result<(Vec<Arc<Volume>>, Vec<Problem>), Error> {
-    let open = |disk: &DiskConfig| -> Result<Volume, DiskProblem> {
-        let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
-        let size = file.metadata().size()? as f64;
-        let logic = kvkeep_node::Config {
-            instance: InstanceId::new(file.lock_id()?, random_id::<u128>()? as u64),
-            address: "".into(),
-            host: config.host_label(),
-            path: path_with_mount_point(&disk.path)?,
-            write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
-            only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
-        };
-        let node = kvkeep_node::Node::open(&file.metadata(), logic)?;
-        let (namespace, objects, took) = (node.namespace(), node.objects(), began.elapsed());
-        tracing::info!(path = %disk.path.display(), %namespace, objects, ?took, "read the disk's index");
-        Ok(Volume::new(disk.path.clone(), file, node, copies.clone()))
-    };
-    let opened: Vec<_> = thread::scope(|scope| {
-        let opening: Vec<_> =
-            config.disks.iter().map(|disk| thread::Builder::new().spawn_scoped(scope, || open(disk))).collect();
-        let join = |thread: thread::ScopedJoinHandle<_>| thread.join().expect("opening a disk does not panic");
-        opening.into_iter().map(|thread| thread.map(join)).collect::<std::io::Result<_>>()
-    })?;
-    let (mut volumes, mut errors) = (Vec::<Arc<Volume>>::new(), Vec::new());
-    for (volume, disk) in opened.into_iter().zip(&config.disks) {
-        match volume {
-            Ok(volume) if volumes.iter().any(|other| other.namespace == volume.namespace) => {
-                // Only an operator knows which of the two is the later.
-                return Err(DiskProblem::Duplicate.at(&disk.path));
-            }
-            Ok(volume) => volumes.push(Arc::new(volume)),
-            Err(problem) => errors.push(problem.at(&disk.path)),
-        }
+fn settle_late(stage: &Weak<Mutex<Stage>>, fates: &[Fate], late: &Receiver<Opened>) {
+    for fate in fates.iter().filter(|fate| fate.outcome.get().is_none()) {
+        tracing::warn!("going on without a disk: {}", DiskProblem::Late.at(&fate.path));
     }
-    if volumes.is_empty() && !errors.is_empty() {
-        return Err(errors.swap_remove(0));
+    for opened in late {
+        let Some(stage) = stage.upgrade() else { return };
+        settle(&stage.lock().unwrap(), fates, opened);
     }
-    errors.iter().for_each(|error| tracing::error!("going on without a disk: {error}"));
-    Ok((volumes, errors.iter().map(|error| unusable(&config.host_label(), error)).collect()))
 }

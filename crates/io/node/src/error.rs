@@ -48,8 +48,12 @@ pub enum DiskProblem {
     DeviceNotBlank,
     #[error("the device has {actual} bytes, fewer than the {asked} asked for")]
     DeviceTooSmall { asked: u64, actual: u64 },
+    #[error("it has been deleted or cut short, so it takes no puts, and what it holds goes when this process stops")]
+    Deleted,
     #[error("it is a copy of another of this node's disks")]
     Duplicate,
+    #[error("it is still being opened, and its drive may hang; it is served as soon as it opens")]
+    Late,
     #[error(transparent)]
     Format(#[from] OpenError),
     #[error(transparent)]

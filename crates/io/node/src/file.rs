@@ -1,18 +1,23 @@
 //! A locked disk file or block device. Nothing is written to one that is not empty and not ours.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
     os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use kvkeep_host::ParentOnly;
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
 use kvkeep_protocol::Extent;
-use kvkeep_protocol::{ClusterId, limits::MAX_DISK_BYTES};
-use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use kvkeep_protocol::{
+    ClusterId,
+    limits::{BLOCK_BYTES, MAX_DISK_BYTES},
+};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
 
 use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, system::random_id};
 
@@ -27,6 +32,8 @@ pub(crate) struct DiskFile {
     file: ParentOnly<File>,
     /// For all I/O after that, unless the file system has no direct I/O.
     direct: Option<File>,
+    /// As it was opened. `None` for a device.
+    length: Option<u64>,
 }
 
 /// One descriptor of a disk file.
@@ -48,6 +55,14 @@ impl DiskFile {
             return Err(DiskProblem::NoDevice);
         }
         let mut disk = Self::lock(path, File::options().read(true).write(true).create(true).mode(PRIVATE))?;
+        // After a failed sync, the page cache can hold what the drive never got.
+        rustix::fs::fadvise(&*disk.file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+        disk.direct = disk.open_direct(path)?;
+        if disk.direct.is_some() {
+            // Read-ahead from the index would bring bodies into the page cache, where direct writes must chase them. It would
+            // also let one bad sector fail the reads around it.
+            rustix::fs::fadvise(&*disk.file, 0, None, Advice::Random).map_err(io::Error::from)?;
+        }
         let (formatted, asked) = if is_device(&disk.file)? {
             let asked = size.unwrap_or(disk.metadata().size()?.min(MAX_DISK_BYTES));
             (disk.prepare_device(asked)?, Some(asked))
@@ -61,22 +76,32 @@ impl DiskFile {
                 disk.grow(path, size, asked)?;
             }
         }
-        disk.direct = disk.open_direct(path)?;
-        if disk.direct.is_some() {
-            // Read-ahead from the index would bring bodies into the page cache, where direct writes must chase them.
-            rustix::fs::fadvise(&*disk.file, 0, None, Advice::Random).map_err(io::Error::from)?;
-        }
+        disk.length = Some(disk.file.metadata()?).filter(Metadata::is_file).map(|found| found.len());
         Ok(disk)
+    }
+
+    /// Fails if the next start would not find what is written now. Writes and syncs would go on succeeding.
+    pub fn check_still_there(&self) -> Result<(), DiskProblem> {
+        let Some(length) = self.length else { return Ok(()) };
+        let found = self.file.metadata()?;
+        if found.nlink() == 0 || found.len() < length { Err(DiskProblem::Deleted) } else { Ok(()) }
     }
 
     /// Gives what the file held, or formats it.
     fn prepare_file(&self, path: &Path, size: Option<u64>, existed: bool) -> Result<Option<Formatted>, DiskProblem> {
         let formatted = kvkeep_node::inspect(&self.metadata())?;
         if formatted.is_none() {
-            self.format_file(path, size.ok_or(DiskProblem::NeedsSize)?).inspect_err(|_| {
+            self.format_file(size.ok_or(DiskProblem::NeedsSize)?).inspect_err(|_| {
                 // Give back whatever was reserved. If even that fails, the next start formats the file again.
                 let _ = if existed { self.file.set_len(0) } else { fs::remove_file(path) };
             })?;
+        } else if let Err(error) = self.reserve_holes() {
+            tracing::warn!(path = %path.display(), %error, "the disk has holes, and puts fail once its file system is full");
+        }
+        // At every start, since an earlier one may have been killed before it came to this.
+        match File::open(path.canonicalize()?.parent().unwrap_or(path)) {
+            Err(error) if existed && error.kind() == io::ErrorKind::PermissionDenied => {}
+            folder => folder?.sync_all()?,
         }
         let kind = rustix::fs::fstatfs(&*self.file).map_err(io::Error::from)?.f_type as u32;
         if let Some((_, file_system)) = COPY_ON_WRITE.iter().find(|(magic, _)| *magic == kind) {
@@ -89,24 +114,39 @@ impl DiskFile {
         Ok(formatted)
     }
 
+    /// A file that was copied or restored may have lost its reserved space.
+    fn reserve_holes(&self) -> io::Result<()> {
+        let found = self.file.metadata()?;
+        match found.len().saturating_sub(found.blocks() * 512) {
+            0 => Ok(()),
+            holes => {
+                check_room(&self.file, holes)?;
+                Ok(reserve(&self.file, found.len())?)
+            }
+        }
+    }
+
     /// Gives what the device held, or formats it.
     fn prepare_device(&self, asked: u64) -> Result<Option<Formatted>, DiskProblem> {
         let disk = self.metadata();
         let actual = disk.size()?;
-        let mut front = vec![0; actual.min(SIGNATURES_BYTES) as usize];
-        disk.read_at(0, &mut front)?;
-        if front.iter().any(|byte| *byte != 0) {
-            match kvkeep_node::inspect(&disk) {
-                Ok(Some(formatted)) => return Ok(Some(formatted)),
-                Ok(None) => {}
-                Err(OpenError::NotOurs) => return Err(DiskProblem::DeviceNotBlank),
-                Err(error) => return Err(error.into()),
+        match kvkeep_node::inspect(&disk) {
+            Ok(Some(formatted)) => return Ok(Some(formatted)),
+            Ok(None) => {}
+            Err(OpenError::NotOurs) => {
+                let mut front = vec![0; actual.min(SIGNATURES_BYTES) as usize];
+                disk.read_at(0, &mut front)?;
+                if front.iter().any(|byte| *byte != 0) {
+                    return Err(DiskProblem::DeviceNotBlank);
+                }
             }
+            Err(error) => return Err(error.into()),
         }
         if asked > actual {
             return Err(DiskProblem::DeviceTooSmall { asked, actual });
         }
-        let metadata = kvkeep_node::metadata_bytes(asked).min(actual);
+        // A device zeroes only whole sectors, which may be larger than a block.
+        let metadata = kvkeep_node::metadata_bytes(asked).next_multiple_of(SIGNATURES_BYTES).min(actual);
         rustix::fs::fallocate(&*self.file, FallocateFlags::ZERO_RANGE, 0, metadata).map_err(io::Error::from)?;
         disk.sync()?;
         kvkeep_node::format(&disk, asked, random_id()?)?;
@@ -132,6 +172,11 @@ impl DiskFile {
         let identity = |file: &File| file.metadata().map(|found| (found.dev(), found.ino()));
         if identity(&direct)? != identity(&self.file)? {
             return Err(io::Error::other("it was replaced while it was being opened"));
+        }
+        // A kernel that can't say has no sectors larger than a block.
+        let needs = rustix::fs::statx(&direct, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        if needs.is_ok_and(|needs| u64::from(needs.stx_dio_offset_align.max(needs.stx_dio_mem_align)) > BLOCK_BYTES) {
+            return Ok(None);
         }
         // Otherwise a read after each write updates the access time, and waits for the file system's journal. Only the
         // file's owner may ask for this.
@@ -174,18 +219,16 @@ impl DiskFile {
             opened => opened?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
-            Ok(Self { file, direct: None })
+            Ok(Self { file, direct: None, length: None })
         } else {
             Err(DiskProblem::Locked)
         }
     }
 
-    fn format_file(&self, path: &Path, size: u64) -> Result<(), DiskProblem> {
+    fn format_file(&self, size: u64) -> Result<(), DiskProblem> {
         self.file.set_permissions(Permissions::from_mode(PRIVATE))?;
         self.file.set_len(0)?;
-        kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))?;
-        let path = path.canonicalize()?;
-        Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+        kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))
     }
 }
 
@@ -200,6 +243,17 @@ pub(crate) fn path_with_mount_point(path: &Path) -> io::Result<String> {
 
 fn is_device(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.file_type().is_block_device())
+}
+
+/// Asking first spares the file system's other users a moment with no space at all.
+fn check_room(file: &File, bytes: u64) -> io::Result<()> {
+    let space = rustix::fs::fstatvfs(file)?;
+    let is_short = space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < bytes;
+    if is_short { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+fn reserve(file: &File, size: u64) -> rustix::io::Result<()> {
+    rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size))
 }
 
 /// Says why a disk could not be given this size.
@@ -239,10 +293,14 @@ impl Disk for Descriptor<'_> {
         self.0.sync_data()
     }
 
+    fn pause(&self) {
+        thread::sleep(Duration::from_millis(100));
+    }
+
     fn zero(&self, extent: Extent) -> io::Result<()> {
         match rustix::fs::fallocate(self.0, FallocateFlags::ZERO_RANGE, extent.offset, extent.length) {
-            // A hole would give up space that is reserved.
-            Err(rustix::io::Errno::OPNOTSUPP) => self.write_zeros(extent),
+            // A hole would give up space that is reserved. A device refuses parts of its sectors.
+            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INVAL) => self.write_zeros(extent),
             outcome => Ok(outcome?),
         }
     }
@@ -252,20 +310,15 @@ impl Disk for Descriptor<'_> {
         if is_device(self.0)? {
             return if size <= before { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) };
         }
-        // Asking first spares the file system's other users a moment with no space at all.
-        let space = rustix::fs::fstatvfs(self.0)?;
-        if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < size.saturating_sub(before) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        check_room(self.0, size.saturating_sub(before))?;
         let mut huge_pages = 0..size / kvkeep_host::HUGE_PAGE_BYTES as u64;
         if kvkeep_host::is_in_memory(self.0)
             && let Err(error) = huge_pages.try_for_each(|page| kvkeep_host::make_huge_page(self.0, page))
         {
             tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }
-        let reserved = rustix::io::retry_on_intr(|| rustix::fs::fallocate(self.0, FallocateFlags::empty(), 0, size));
         // A failure can leave part of the space taken.
-        Ok(reserved.inspect_err(|_| drop(self.0.set_len(before)))?)
+        Ok(reserve(self.0, size).inspect_err(|_| drop(self.0.set_len(before)))?)
     }
 }
 

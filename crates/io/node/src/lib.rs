@@ -16,6 +16,7 @@ mod file;
 mod lane;
 mod lane_threads;
 mod node;
+mod opening;
 mod pacer;
 mod peer_cache;
 mod ram_cache;
@@ -27,6 +28,7 @@ mod status;
 mod system;
 mod turns;
 mod volume;
+mod volumes;
 mod write;
 
 pub use command::{Args, run};

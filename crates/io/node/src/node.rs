@@ -1,18 +1,18 @@
 //! A running node, and the threads that it always has: master links, heartbeats, lanes, and a flusher for each disk.
 
 use std::{
-    collections::BTreeSet,
-    mem,
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
     net::TcpListener,
     process,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
 use kvkeep_host::ParentOnly;
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks};
-use kvkeep_protocol::{ClusterId, control::FromMaster, limits::HEARTBEAT};
+use kvkeep_protocol::{ClusterId, ConnectionId, control::FromMaster, limits::HEARTBEAT};
 use metrics::gauge;
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     status::{DiskState, DiskStatus, status},
     system::spawn,
     volume::{CopyOrders, Volume},
+    volumes::Volumes,
 };
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -35,13 +36,21 @@ const STOP_WAIT: Duration = Duration::from_secs(6);
 pub(crate) struct Server {
     process: u32,
     running: Option<(Arc<Shared>, Option<MasterLinks>, Thread, LaneThreads)>,
+    heard: Arc<Mutex<Heard>>,
+}
+
+/// What a disk that opens late has missed.
+#[derive(Default)]
+struct Heard {
+    links: Option<LinkSender>,
+    announcements: BTreeMap<ConnectionId, FromMaster>,
 }
 
 impl Server {
     pub fn start(
         mut config: Config,
         listener: TcpListener,
-        volumes: Vec<Arc<Volume>>,
+        volumes: Volumes,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
         // A lender's disk keeps to its cluster, even if its client follows a new one.
@@ -49,7 +58,7 @@ impl Server {
         let shared = Arc::new(Shared::new(&config, volumes)?);
         let connections = Arc::new(Connections::new(shared.clone()));
         // With no disk it only serves a local cache, which the masters know nothing of.
-        let has_disks = !shared.volumes.is_empty();
+        let has_disks = shared.volumes.places() > 0;
         let threads = LaneThreads::start(if has_disks { MAX_THREADS } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
@@ -61,18 +70,30 @@ impl Server {
 
         let (for_links, for_binding) = (shared.clone(), shared.clone());
         let own = move || own_clusters(&for_binding);
-        let sink = move |links: &LinkSender, event| on_link_event(&for_links, links, event);
+        let heard = Arc::<Mutex<Heard>>::default();
+        let hearing = heard.clone();
+        let sink = move |links: &LinkSender, event| on_link_event(&for_links, &hearing, links, event);
         let links =
             has_disks.then(|| MasterLinks::start_for_disks(config.endpoint, &config.masters, own, sink)).transpose()?;
         let heartbeat = spawn("kvkeep-beat", &connections, keep_beating)?;
         // From here on, a failure stops what has been started.
         let running = Some((shared, links, heartbeat, threads));
-        let node = Self { process: process::id(), running };
+        let node = Self { process: process::id(), running, heard };
         let shared = node.shared().expect("it was just started");
-        for volume in &shared.volumes {
-            spawn("kvkeep-flush", volume, |volume| volume.keep_flushing())?;
-        }
+        shared.volumes.iter().try_for_each(start_flushing)?;
         Ok(node)
+    }
+
+    /// Serves a disk that has opened since the start.
+    pub fn add(&self, place: usize, volume: &Arc<Volume>) -> io::Result<()> {
+        let (Some(shared), heard) = (self.shared(), self.heard.lock().unwrap()) else { return Ok(()) };
+        start_flushing(volume)?;
+        shared.volumes.fill(place, volume.clone());
+        heard.links.iter().for_each(|links| link_up(volume, links));
+        for (&connection, announcement) in &heard.announcements {
+            volume.step(|node, now| node.on_master(now, connection, announcement.clone()));
+        }
+        Ok(())
     }
 
     pub fn shared(&self) -> Option<&Arc<Shared>> {
@@ -106,13 +127,22 @@ fn own_clusters(shared: &Shared) -> BTreeSet<ClusterId> {
     shared.volumes.iter().filter_map(in_use).collect()
 }
 
-fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
+fn start_flushing(volume: &Arc<Volume>) -> io::Result<()> {
+    spawn("kvkeep-flush", volume, |volume| volume.keep_flushing()).map(drop)
+}
+
+fn link_up(volume: &Volume, links: &LinkSender) {
+    drop(volume.links.set(links.clone()));
+    volume.step(|node, now| node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default()));
+}
+
+fn on_link_event(shared: &Arc<Shared>, heard: &Mutex<Heard>, links: &LinkSender, event: LinkEvent) {
+    // Held throughout, so that a disk which is being added hears each event once.
+    let mut heard = heard.lock().unwrap();
     match event {
         LinkEvent::Up(_) => {
-            for volume in &shared.volumes {
-                drop(volume.links.set(links.clone()));
-                volume.step(|node, now| node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default()));
-            }
+            heard.links = Some(links.clone());
+            shared.volumes.iter().for_each(|volume| link_up(volume, links));
         }
         LinkEvent::Message(connection, message @ FromMaster::Node(namespace, _)) => {
             let Ok(volume) = shared.volume(namespace) else { return };
@@ -125,11 +155,15 @@ fn on_link_event(shared: &Arc<Shared>, links: &LinkSender, event: LinkEvent) {
             });
         }
         LinkEvent::Message(connection, message) => {
-            for volume in &shared.volumes {
+            for volume in shared.volumes.iter() {
                 volume.step(|node, now| node.on_master(now, connection, message.clone()));
+            }
+            if matches!(message, FromMaster::Announce(_)) {
+                heard.announcements.insert(connection, message);
             }
         }
         LinkEvent::Down(connection) => {
+            heard.announcements.remove(&connection);
             shared.volumes.iter().for_each(|volume| volume.step(|node, now| node.on_closed(now, connection)));
         }
         // The links have logged these.
@@ -144,8 +178,8 @@ fn keep_beating(connections: &Arc<Connections>) {
         // Each disk has its own beat, and one measurement serves them all.
         if Instant::now() >= next_measurement {
             next_measurement = Instant::now() + HEARTBEAT * 3 / 4;
-            for (volume, load) in shared.volumes.iter().zip(connections.turns.measure(shared)) {
-                volume.step(|node, _| node.set_load(load));
+            for (place, load) in connections.turns.measure(shared).into_iter().enumerate() {
+                shared.volumes.get(place).inspect(|volume| volume.step(|node, _| node.set_load(load)));
             }
         }
         let waits = shared.volumes.iter().map(|volume| {

@@ -124,7 +124,8 @@ impl Source for CachedReading {
         self.readers.spawn(async move {
             for (index, outcome) in reads {
                 // Taken only now, so that what waits for a folder that hangs holds no buffer.
-                let buffer = shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(1));
+                let buffer =
+                    shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(1, u64::MAX));
                 _ = outcome.set(buffer.and_then(|buffer| object.read(index, buffer)));
             }
         });

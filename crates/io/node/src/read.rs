@@ -119,7 +119,7 @@ impl Reading {
     fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
         let volume = &self.volume;
         let first = indexes.start;
-        let mut buffer = self.shared.buffers.take(indexes.len() as u32)?;
+        let mut buffer = self.shared.buffers.take(indexes.len() as u32, self.footprint())?;
         let pin = volume.pin(self.reader.access())?;
         let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);

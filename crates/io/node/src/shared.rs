@@ -13,11 +13,13 @@ use kvkeep_node::Holders;
 use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
-use crate::{Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, volume::Volume};
+use crate::{
+    Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, volume::Volume, volumes::Volumes,
+};
 
 pub(crate) struct Shared {
     pub endpoint: Endpoint,
-    pub volumes: Vec<Arc<Volume>>,
+    pub volumes: Volumes,
     pub peer_cache: Option<PeerCache>,
     pub holders: Mutex<Holders>,
     pub buffers: Buffers,
@@ -30,7 +32,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: &Config, volumes: Vec<Arc<Volume>>) -> io::Result<Self> {
+    pub fn new(config: &Config, volumes: Volumes) -> io::Result<Self> {
         Ok(Self {
             endpoint: config.endpoint.clone(),
             volumes,
@@ -48,16 +50,16 @@ impl Shared {
 
     /// A disk's place among the node's.
     pub fn drive(&self, namespace: NamespaceId) -> Result<usize, Refusal> {
-        self.volumes.iter().position(|volume| volume.namespace == namespace).ok_or(Refusal::UnknownNamespace)
+        self.volumes.place_of(namespace).ok_or(Refusal::UnknownNamespace)
     }
 
     /// The local cache is scheduled as one more drive, after the disks.
     pub fn cache_drive(&self) -> usize {
-        self.volumes.len()
+        self.volumes.places()
     }
 
     pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
-        Ok(&self.volumes[self.drive(namespace)?])
+        self.volumes.get(self.drive(namespace)?).ok_or(Refusal::UnknownNamespace)
     }
 
     pub fn is_stopping(&self) -> bool {

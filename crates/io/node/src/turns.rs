@@ -40,12 +40,12 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new(shared: &Shared) -> Self {
-        let drives = shared.volumes.len() + usize::from(shared.peer_cache.is_some());
+        let drives = shared.volumes.places() + usize::from(shared.peer_cache.is_some());
         let zeros = || (0..drives).map(|_| AtomicU64::new(0)).collect();
         Self {
             origin: Instant::now(),
             schedulers: DIRECTIONS.map(|_| Mutex::new(Scheduler::new(drives))),
-            device_queues: shared.volumes.iter().map(|volume| volume.threads.clone()).collect(),
+            device_queues: shared.volumes.queues.clone(),
             unread_bytes: zeros(),
             read_rates: zeros(),
             send_rate: AtomicU64::new(0),
@@ -70,6 +70,18 @@ impl Turns {
         for direction in DIRECTIONS {
             self.step_for(0..self.unread_bytes.len(), direction, &step);
         }
+    }
+
+    /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
+    pub fn tick(&self, shared: &Shared) {
+        for drive in 0..shared.volumes.places() {
+            let Some(volume) = shared.volumes.get(drive).filter(|volume| !volume.is_broken()) else { continue };
+            let has_paused = volume.step(|node, now| DIRECTIONS.map(|direction| node.has_paused(now, direction)));
+            for direction in DIRECTIONS.into_iter().filter(|direction| has_paused[*direction as usize]) {
+                self.step((drive, direction), |scheduler, now| scheduler.paused(now, drive));
+            }
+        }
+        self.step_all(Scheduler::tick);
     }
 
     /// Tells a scheduler how these drives are doing, runs one step of it, and carries out what it decides.

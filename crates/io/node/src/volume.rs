@@ -4,7 +4,10 @@ use std::{
     io,
     path::PathBuf,
     pin::pin,
-    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -21,7 +24,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{disk_threads::DiskThreads, file::DiskFile};
+use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
@@ -36,6 +39,8 @@ pub(crate) struct Volume {
     pub file: DiskFile,
     pub threads: Arc<DiskThreads>,
     pub links: OnceLock<LinkSender>,
+    /// As of the last flush.
+    is_deleted: AtomicBool,
     copies: CopyQueue,
     started: Instant,
     state: Mutex<State>,
@@ -54,13 +59,14 @@ struct State {
 type Locked<'a> = MutexGuard<'a, State>;
 
 impl Volume {
-    pub fn new(path: PathBuf, file: DiskFile, node: Node, copies: CopyQueue) -> Self {
+    pub fn new(path: PathBuf, file: DiskFile, node: Node, threads: Arc<DiskThreads>, copies: CopyQueue) -> Self {
         Self {
             namespace: node.namespace(),
             path,
             file,
-            threads: Arc::default(),
+            threads,
             links: OnceLock::new(),
+            is_deleted: AtomicBool::new(false),
             copies,
             started: Instant::now(),
             state: Mutex::new(State { node, syncing: FxHashMap::default(), waiting_for_change: 0, closed: false }),
@@ -169,7 +175,9 @@ impl Volume {
     fn flush<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {
         let Some(flush) = state.node.begin_flush(self.now()) else { return state };
         drop(state);
-        let outcome = flush.run(&self.file.index());
+        let outcome =
+            flush.run(&self.file.index()).map_err(DiskProblem::Io).and_then(|()| self.file.check_still_there());
+        self.is_deleted.store(matches!(outcome, Err(DiskProblem::Deleted)), Relaxed);
         if let Err(error) = &outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk sync failed");
         }
@@ -190,6 +198,12 @@ impl Volume {
             }
             state = self.flush(state);
         }
+    }
+
+    /// What is wrong with it that only an operator can mend.
+    pub fn problem(&self) -> Option<DiskProblem> {
+        let stopped = self.step(|node, _| node.stopped()).map(DiskProblem::Stopped);
+        stopped.or_else(|| self.is_deleted.load(Relaxed).then_some(DiskProblem::Deleted))
     }
 
     /// Whether the logic has panicked, after which it is never run again.

@@ -58,10 +58,12 @@ impl Writing {
     /// Reads the chunk that `header` announced, whose length the caller has checked.
     pub async fn receive(&mut self, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<Received> {
         let room = self.writer().room(&header);
+        // A chunk that is too long for its copy is refused only once it has been taken off the lane.
+        let enough = self.writer().access().footprint().max(room.end as u64);
         let Gathered { buffer, length, .. } = match &mut self.gathered {
             Some(gathered) => gathered,
             none => {
-                let buffer = self.shared.buffers.take(self.span).map_err(io::Error::other)?;
+                let buffer = self.shared.buffers.take(self.span, enough).map_err(io::Error::other)?;
                 none.insert(Gathered { buffer, length: 0, at: None })
             }
         };

@@ -18,6 +18,8 @@ pub(super) struct Drive {
     /// Its I/Os wait for the device.
     pub is_behind: bool,
     last_behind: Option<Time>,
+    /// When it was last seen to stand still.
+    pub last_paused: Option<Time>,
     /// Those that are running or waiting.
     pub transfers: usize,
     /// The flows that have a transfer running, whether or not they have kept their turns.

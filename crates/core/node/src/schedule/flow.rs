@@ -63,6 +63,10 @@ impl Transfer {
         Self { rank, arrived, deadline, bytes: bytes.max(1), start: None }
     }
 
+    pub fn started_after(&self, time: Time) -> bool {
+        self.start.is_some_and(|start| start.at > time)
+    }
+
     /// A queue that has just formed says nothing yet about the rate that it drains at.
     pub fn has_waited(&self, now: Time) -> bool {
         self.arrived + TARGET <= now

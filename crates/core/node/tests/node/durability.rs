@@ -1,11 +1,13 @@
 //! An acknowledged write survives any crash, and a failing disk says so.
 
-use kvkeep_node::Direction;
+use std::ops::Range;
+
+use kvkeep_node::{Direction, Disk, Node, audit};
 use kvkeep_protocol::{
     Generations,
     data::{Refusal, Write},
     limits::CHUNK_BYTES,
-    mount::{Health, NodeOrder},
+    mount::{Health, Mark, NodeOrder},
 };
 use proptest::prelude::*;
 
@@ -126,7 +128,7 @@ fn a_bad_sector_loses_its_copy_though_nothing_else_is_read() {
     let sector = bad.grant.extents[0];
     rig.disk.set_unreadable_range(sector.offset..sector.end());
     assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-    rig.flush();
+    wait(&mut rig, 125);
     assert_eq!(rig.node.health(rig.now), Health::Good);
     assert_eq!(rig.report(), [good.grant.generation]);
 }
@@ -166,8 +168,94 @@ fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
     let sector = bad.grant.extents[0].offset + 300_000;
     rig.disk.set_unreadable_range(sector..sector + 1);
     assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-    rig.flush();
+    wait(&mut rig, 125);
     assert_eq!(rig.report(), [good.grant.generation]);
+}
+
+fn wait(rig: &mut Rig, seconds: u64) {
+    for _ in 0..seconds {
+        rig.flush();
+        rig.pass(1000);
+    }
+}
+
+/// Forty objects, of which these can't be read for so long. Gives how the drive was judged meanwhile, and what is left.
+fn after_an_outage_of(objects: Range<usize>, seconds: u64) -> (Health, usize) {
+    let mut rig = Rig::open(8 << 20);
+    let saved = Vec::from_iter((0..40).map(|block| rig.put(block, 100)));
+    let offset = |object: usize| saved[0].grant.extents[0].offset + 4096 * object as u64;
+    rig.disk.set_unreadable_range(offset(objects.start)..offset(objects.end));
+    for write in &saved[objects] {
+        assert_eq!(rig.get(write), Err(Refusal::DiskFailed));
+        rig.flush();
+    }
+    wait(&mut rig, seconds);
+    let health = rig.node.health(rig.now);
+    rig.disk.set_unreadable(false);
+    wait(&mut rig, 300);
+    assert_eq!(rig.node.health(rig.now), Health::Good);
+    (health, saved.iter().filter(|write| rig.get(write).is_ok()).count())
+}
+
+#[test]
+fn a_small_part_of_a_drive_that_is_away_for_a_minute_loses_nothing() {
+    assert_eq!(after_an_outage_of(30..33, 60), (Health::Good, 40));
+}
+
+#[test]
+fn half_of_a_drive_that_is_away_for_an_hour_marks_the_drive_and_loses_nothing() {
+    assert_eq!(after_an_outage_of(20..40, 3600), (Health::Failed, 40));
+}
+
+#[test]
+fn a_bad_patch_under_the_first_objects_costs_only_those() {
+    assert_eq!(after_an_outage_of(0..3, 3600), (Health::Good, 37));
+}
+
+#[test]
+fn a_flush_that_stands_still_counts_as_failed_until_it_ends() {
+    let mut rig = Rig::open(1 << 20);
+    let saved = rig.put(0, 100);
+    rig.order(NodeOrder::Witness(Mark { position: 9, ..rig.mark() }));
+    let flush = rig.node.begin_flush(rig.now).unwrap();
+    rig.pass(3000);
+    assert_eq!((rig.node.health(rig.now), rig.get(&saved)), (Health::ReadOnly, Ok(())));
+    flush.run(&rig.disk).unwrap();
+    rig.node.finish_flush(rig.now, flush, true);
+    assert_eq!(rig.node.health(rig.now), Health::Good);
+}
+
+#[test]
+fn what_a_failed_flush_would_have_cleared_is_cleared_by_the_next() {
+    let mut rig = Rig::open(1 << 20);
+    let (released, kept) = (rig.put(0, 100), rig.put(1, 100));
+    rig.order(NodeOrder::Release(Generations(vec![released.grant.generation])));
+    rig.disk.set_failing(true);
+    wait(&mut rig, 5);
+    rig.disk.set_failing(false);
+    wait(&mut rig, 10);
+    rig.restart();
+    assert_eq!((rig.report(), rig.get(&kept)), (vec![kept.grant.generation], Ok(())));
+}
+
+#[test]
+fn a_power_cut_after_a_kill_in_mid_flush_leaves_a_recent_superblock() {
+    let mut rig = Rig::open(1 << 20);
+    let durable = rig.epoch;
+    for _ in 0..2 {
+        rig.epoch.0 += 1;
+        rig.announce();
+        rig.fence();
+        rig.node.begin_flush(rig.now).unwrap().write(&rig.disk).unwrap();
+        rig.node = Node::open(&rig.disk, config()).unwrap();
+    }
+    // Each superblock that is not yet durable is torn.
+    let written = rig.disk.image();
+    rig.disk.crash(|| false);
+    for at in [0, 4096].into_iter().filter(|&at| rig.disk.image()[at..at + 512] != written[at..at + 512]) {
+        rig.disk.write_at(at as u64 + 100, b"torn").unwrap();
+    }
+    assert!(audit(&rig.disk).unwrap().epoch >= Some(durable));
 }
 
 proptest! {

@@ -208,14 +208,83 @@ fn files_that_are_not_whole_or_not_ours_are_refused_by_name() {
     };
     assert!(matches!(open(b"a user's notes".to_vec()), Err(OpenError::NotOurs)));
     assert!(matches!(open(vec![0; 64 << 10]), Err(OpenError::NotOurs)));
-    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(5))));
+    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(4))));
     assert!(matches!(changed(&[30, 4096 + 30]), Err(OpenError::Damaged)));
     for length in [600, 4096, 40_000] {
         assert!(matches!(open(image[..length].to_vec()), Err(OpenError::Truncated { expected: 65_536, .. })));
     }
-    for one_superblock in [0, 30, 4096, 4096 + 30] {
+    for one_superblock in [0, 12, 30, 4096, 4096 + 12, 4096 + 30] {
         assert_eq!(changed(&[one_superblock]).unwrap().objects(), 4);
     }
+}
+
+#[test]
+fn one_whole_superblock_of_a_later_version_refuses_the_disk() {
+    for at in [0, 4096] {
+        let mut image = small_disk().0.disk.image();
+        image[at + 12] = 99;
+        let checksum = twox_hash::XxHash3_64::oneshot(&image[at..at + 504]);
+        image[at + 504..at + 512].copy_from_slice(&checksum.to_le_bytes());
+        assert!(matches!(open(image), Err(OpenError::UnknownVersion(99))));
+    }
+}
+
+/// Its index has three full blocks and a part of a fourth.
+fn hundred_objects() -> Rig {
+    let mut rig = Rig::open(4 << 20);
+    (0..100).for_each(|block| _ = rig.put(block, 100));
+    rig.pass(5000);
+    rig.flush();
+    rig
+}
+
+#[test]
+fn an_unreadable_sector_costs_only_the_entries_in_its_block() {
+    for (sector, left) in [(0, 100), (4096, 100), (INDEX as u64 + 1024, 68), (INDEX as u64 + (64 << 10), 100)] {
+        let mut rig = hundred_objects();
+        rig.disk.set_unreadable_range(sector..sector + 512);
+        assert_eq!(audit(&rig.disk).unwrap().objects, left);
+        rig.restart();
+        assert_eq!(rig.report().len() as u64, left);
+        grow(&rig.disk, 8 << 20).unwrap();
+        assert_eq!(audit(&rig.disk).unwrap().objects, left);
+    }
+}
+
+#[test]
+fn an_index_that_cannot_be_read_at_all_is_not_taken_for_an_empty_one() {
+    let rig = hundred_objects();
+    rig.disk.set_unreadable_range(INDEX as u64..u64::MAX);
+    assert!(matches!(Node::open(&rig.disk, config()), Err(OpenError::Io(_))));
+}
+
+#[test]
+fn a_flush_after_a_failed_one_writes_whole_blocks_and_keeps_their_other_entries() {
+    let mut rig = hundred_objects();
+    let write = rig.grant(200, 100);
+    rig.write_unsynced(&write).unwrap();
+    rig.disk.write_at(INDEX as u64 + 3 * 4096, &[0x55; 4096]).unwrap();
+    let flush = rig.node.begin_flush(rig.now).unwrap();
+    rig.node.finish_flush(rig.now, flush, false);
+    rig.pass(5000);
+    rig.flush();
+    assert_eq!(audit(&rig.disk).map(|found| (found.objects, found.is_clean())).unwrap(), (100, true));
+}
+
+#[test]
+fn an_audit_finds_a_zeroed_block_of_the_index_and_not_a_write_under_way() {
+    for (block, damaged) in [(1, 32), (3, 4)] {
+        let rig = hundred_objects();
+        rig.disk.write_at(INDEX as u64 + block * 4096, &[0; 4096]).unwrap();
+        assert_eq!(audit(&rig.disk).unwrap().damaged_index_slots, damaged);
+    }
+    let mut rig = hundred_objects();
+    let unfinished = rig.grant(200, 100);
+    let _writer = rig.begin(&unfinished).unwrap();
+    rig.put(201, 100);
+    rig.pass(5000);
+    rig.flush();
+    assert!(audit(&rig.disk).unwrap().is_clean());
 }
 
 #[test]

@@ -426,3 +426,17 @@ fn the_writes_likeliest_to_be_read_go_first() {
     assert!(link.calls.iter().skip(9).step_by(10).all(|call| call.arrived == BLOCKS));
     assert!(link.calls.iter().filter(|call| call.arrived == 0).count() > 50);
 }
+
+#[test]
+fn a_load_that_has_waited_out_a_pause_of_its_drive_is_not_cut_short() {
+    let mut link = Link::new(1000 * MB);
+    link.load((1, 0), 2 * MB, 5000);
+    link.stalled_drive = Some(0);
+    for _ in 0..22 {
+        link.run(100);
+        link.scheduler.paused(link.now, 0);
+    }
+    link.stalled_drive = None;
+    link.run(1000);
+    assert_eq!(link.calls[0].arrived, BLOCKS);
+}

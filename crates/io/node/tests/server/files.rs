@@ -9,6 +9,7 @@ use std::{
 };
 
 use kvkeep_node_server::{DiskConfig, Node};
+use kvkeep_protocol::data::Refusal;
 use tempfile::tempdir;
 
 use crate::rig::*;
@@ -146,14 +147,59 @@ fn as_root_a_file_system_without_fallocate_is_refused_for_that() {
 }
 
 #[test]
-fn one_node_refuses_a_disk_and_its_clone() {
+fn of_a_disk_and_its_older_copy_a_node_serves_the_disk_and_its_others_too() {
     let dir = tempdir().unwrap();
-    let (disk, clone) = (dir.path().join("disk"), dir.path().join("clone"));
+    let [copy, disk, other] = ["copy", "disk", "other"].map(|name| dir.path().join(name));
     start(&disk).unwrap();
-    fs::copy(&disk, &clone).unwrap();
-    let mut config = config(&disk, vec![]);
-    config.disks.push(DiskConfig { path: clone, size: None });
-    assert!(Node::start(config).err().unwrap().to_string().contains("a copy of another"));
+    fs::copy(&disk, &copy).unwrap();
+    Rig::open(&disk).put(0, 100);
+    let mut config = config(&copy, vec![]);
+    config.disks.extend([&disk, &other].map(|path| DiskConfig { path: path.clone(), size: Some(24 << 20) }));
+    let served = Node::start(config).unwrap().disks();
+    assert_eq!(Vec::from_iter(served.into_iter().map(|disk| (disk.path, disk.objects))), [(disk, 1), (other, 0)]);
+}
+
+#[test]
+fn a_file_that_was_restored_with_holes_is_reserved_again() {
+    for dir in both_kinds() {
+        let (disk, restored) = (dir.path().join("disk"), dir.path().join("restored"));
+        Rig::open(&disk).put(0, 100);
+        run(Command::new("cp").arg("--sparse=always").args([&disk, &restored]));
+        assert!(restored.metadata().unwrap().blocks() * 512 < 1 << 20);
+        assert_eq!(start(&restored).unwrap().disks()[0].objects, 1);
+        assert!(restored.metadata().unwrap().blocks() * 512 >= 24 << 20);
+    }
+}
+
+#[test]
+fn no_write_is_confirmed_into_a_file_that_was_deleted_or_cut_short() {
+    let cut_short = |path: &Path| File::options().write(true).open(path)?.set_len(12 << 20);
+    for harm in [|path: &Path| fs::remove_file(path), cut_short] {
+        let dir = tempdir().unwrap();
+        let mut rig = Rig::open(&dir.path().join("disk"));
+        let (earlier, later) = (rig.put(0, 100), rig.grant(1 << 20, 100));
+        harm(&dir.path().join("disk")).unwrap();
+        assert_eq!(rig.connect().write(&later, &body(&later)), Err(Refusal::DiskFailed));
+        assert_eq!(rig.get(&earlier), Ok(()));
+    }
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_device_whose_sectors_are_larger_than_a_block_works() {
+    let dir = tempdir().unwrap();
+    let backing = dir.path().join("backing");
+    File::create(&backing).unwrap().set_len(24 << 20).unwrap();
+    let attached =
+        Command::new("losetup").args(["--find", "--show", "--sector-size=16384"]).arg(&backing).output().unwrap();
+    if !attached.status.success() {
+        return eprintln!("this kernel has no sectors larger than a page");
+    }
+    let device = PathBuf::from(String::from_utf8(attached.stdout).unwrap().trim());
+    let _detach = Undo(&["losetup", "--detach"], device.clone());
+    let mut rig = Rig::open(&device);
+    let write = rig.put(0, 100_000);
+    assert_eq!(rig.get(&write), Ok(()));
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Opens a node's disks side by side, so that a drive that hangs keeps no other out.
+
+use std::{
+    cmp::Reverse,
+    io,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use kvkeep_net::{LinkEvent, LinkSender, MasterLinks, Role};
+use kvkeep_node::Disk;
+use kvkeep_protocol::{
+    ClusterId, InstanceId, TenantId,
+    control::{Announce, FromMaster},
+};
+
+use crate::{
+    Config, DiskConfig, DiskProblem,
+    disk_threads::DiskThreads,
+    file::{DiskFile, path_with_mount_point},
+    system::random_id,
+    volume::{CopyQueue, Volume},
+    volumes::Volumes,
+};
+
+/// Once one disk has opened, a start waits this long for the others.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A disk's place, and what came of it.
+pub(crate) type Opened = (usize, Result<Arc<Volume>, DiskProblem>);
+
+/// Gives the disks that were in time, the most recently written first, and where the others will come.
+pub(crate) fn open_all(
+    config: &Config,
+    volumes: &Volumes,
+    copies: &CopyQueue,
+) -> io::Result<(Vec<Opened>, mpsc::Receiver<Opened>)> {
+    let (sender, outcomes) = mpsc::channel();
+    for (place, queue) in volumes.queues.iter().cloned().enumerate() {
+        let (config, copies, sender) = (config.clone(), copies.clone(), sender.clone());
+        thread::Builder::new().name("kvkeep-open".into()).spawn(move || {
+            _ = sender.send((place, open(&config, &config.disks[place], queue, copies).map(Arc::new)));
+        })?;
+    }
+    drop(sender);
+    let (mut in_time, mut deadline) = (Vec::<Opened>::new(), None::<Instant>);
+    let time_left = |deadline: Option<Instant>| deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
+    while let Ok(opened) = outcomes.recv_timeout(time_left(deadline)) {
+        deadline = deadline.or(opened.1.is_ok().then(|| Instant::now() + PATIENCE));
+        in_time.push(opened);
+    }
+    let recency = |volume: &Arc<Volume>| volume.step(|node, _| node.recency());
+    in_time.sort_by_cached_key(|(place, volume)| (Reverse(volume.as_ref().ok().map(recency)), *place));
+    Ok((in_time, outcomes))
+}
+
+fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: CopyQueue) -> Result<Volume, DiskProblem> {
+    let (began, file) = (Instant::now(), DiskFile::open(disk, || masters_cluster(config))?);
+    let size = file.metadata().size()? as f64;
+    let logic = kvkeep_node::Config {
+        instance: InstanceId::new(file.lock_id()?, random_id::<u128>()? as u64),
+        address: "".into(),
+        host: config.host_label(),
+        path: path_with_mount_point(&disk.path)?,
+        write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
+        only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
+    };
+    let node = kvkeep_node::Node::open(&file.metadata(), logic)?;
+    let (namespace, objects, took) = (node.namespace(), node.objects(), began.elapsed());
+    tracing::info!(path = %disk.path.display(), %namespace, objects, ?took, "read the disk's index");
+    Ok(Volume::new(disk.path.clone(), file, node, queue, copies))
+}
+
+/// The cluster that the masters belong to, if that is settled soon.
+fn masters_cluster(config: &Config) -> Option<ClusterId> {
+    let (sender, announced) = mpsc::channel();
+    let sink = move |_: &LinkSender, event| {
+        if let LinkEvent::Message(_, FromMaster::Announce(Announce { cluster: Some(cluster), .. })) = event {
+            let _ = sender.send(cluster);
+        }
+    };
+    let _links = MasterLinks::start(config.endpoint.clone(), &config.masters, sink).ok()?;
+    announced.recv_timeout(Duration::from_secs(2)).ok()
+}
