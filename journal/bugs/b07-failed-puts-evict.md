@@ -22,3 +22,6 @@ joined. Two existing tests caught it.
 
 The claims of puts that had given up could come to hold all of the headroom, which stopped the ballast of `bench fleet` for a second
 at a time. Claims now hold a hundredth of a disk, or room for a few puts.
+
+A last block that the policy holds worthless was then evicted by its own commit, which the control of another script showed. The
+policy now passes over it once: `a_last_block_is_not_evicted_to_pay_for_its_own_commit`.

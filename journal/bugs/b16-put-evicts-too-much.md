@@ -18,3 +18,7 @@ nodes once it would take a quarter of its own.
 
 **Left, or guessed wrongly.** A put that fits in no 64 holes still evicts on a disk that is half empty. Ending that takes moving
 objects within a disk, or declining every large put there.
+
+A wider stripe did not cure long saves, and the test of a long chain passes without it. With real processes, two of three chains of
+1,024 blocks on 30 small disks still lost 10 and 85 blocks, and one of those could load only its first. The likely cause is that only
+the 512 blocks behind a growing end are spared.

@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     tasks::{RunAll, map_all},
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
@@ -29,6 +29,8 @@ pub(crate) struct Ranker {
     queues: Queues,
     /// The ends of chains that saves are adding to, with their deadlines.
     growing: FxHashMap<End, Time>,
+    /// Saved since the last advice, and first to go. They are passed over once, or their own commits would evict them.
+    just_saved: FxHashSet<Slot>,
     next_review: Time,
     pub(super) read_log: ReadLog,
 }
@@ -39,6 +41,7 @@ impl Ranker {
             policy: Policy::new(seed),
             queues: Queues::default(),
             growing: FxHashMap::default(),
+            just_saved: FxHashSet::default(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
         }
@@ -107,6 +110,9 @@ impl Ranker {
                 } else {
                     self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
                 }
+                if self.policy.expected_hits(copy.slot) == Some(0.0) {
+                    self.just_saved.insert(copy.slot);
+                }
             }
             Note::Copied { copy, original, may_be_pinned } => {
                 let rank = original.map(|original| self.policy.rank(original));
@@ -171,7 +177,7 @@ impl Ranker {
     /// Gives enough victims for each order, if there are that many. The policy knows their sizes only roughly, so it
     /// may give a few more.
     pub(super) fn advise(&mut self, now: Time, orders: impl Iterator<Item = Order>) -> Advice {
-        let (mut advice, mut queues) = (Advice::default(), Vec::new());
+        let (mut advice, mut queues, mut passed_over) = (Advice::default(), Vec::new(), Vec::new());
         for order in orders {
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
@@ -187,6 +193,10 @@ impl Ranker {
                 && count < order.most_victims
                 && let Some(slot) = victims.next()
             {
+                if self.just_saved.contains(&slot) {
+                    passed_over.push(slot);
+                    continue;
+                }
                 missing = missing.less(Amount { bytes: victims.least_bytes(slot), extents: 1 });
                 advice.victims.push(Some(slot));
                 count += 1;
@@ -194,6 +204,8 @@ impl Ranker {
             drop(victims);
             advice.orders.push((order, count));
         }
+        passed_over.into_iter().for_each(|slot| self.policy.put_back(slot));
+        self.just_saved.clear();
         advice
     }
 

@@ -196,3 +196,18 @@ fn a_long_chain_on_many_small_disks_keeps_its_middle() {
     }
     assert_eq!(stage.hits(10_000..10_000 + length as u128), length);
 }
+
+#[test]
+fn a_last_block_is_not_evicted_to_pay_for_its_own_commit() {
+    let mut stage = Stage::with_nodes(30);
+    let digest = |number: u128| u128::from_be_bytes(KeyDigest::of(tenant(), &number.to_le_bytes()).0);
+    (0..2200).for_each(|key| _ = stage.put(digest(key)));
+    for head in (10_000..14_000).step_by(100) {
+        Saving::new(&mut stage, head, 34).blocks.iter().for_each(|block| _ = stage.save(CLIENT, block));
+        let lone = digest(head);
+        let last = kvkeep_catalog::Name { tenant: tenant(), key: (head + 33).into() };
+        assert!(stage.master.catalog().holder(last).is_some(), "{head}");
+        stage.put(lone);
+        assert!(stage.master.catalog().holder(kvkeep_catalog::Name { key: lone.into(), ..last }).is_some(), "{head}");
+    }
+}
