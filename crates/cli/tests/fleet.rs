@@ -68,6 +68,16 @@ fn wait_for_hits(fleet: &mut Fleet, traffic: &Traffic) -> Result<()> {
     fleet.wait("more hits", |_| Ok(hits() >= before + 100))
 }
 
+/// An election is rare and hard to repeat, so a failure shows what the masters said of it.
+fn assert_same_primary(fleet: &mut Fleet, before: (usize, Epoch)) -> Result<()> {
+    let log = |master: &kvkeep_cluster::Process| {
+        let tail = master.log_tail(2000);
+        Vec::from_iter(tail.lines().filter(|line| !line.contains("namespace="))).join("\n")
+    };
+    assert_eq!(fleet.primary()?, before, "{}", Vec::from_iter(fleet.cluster.masters.iter().map(log)).join("\n---\n"));
+    Ok(())
+}
+
 fn assert_sound(fleet: &mut Fleet, traffic: Traffic) -> Result<()> {
     assert_eq!(traffic.end()?.wrong_bytes, 0);
     assert_eq!(fleet.audit(true)?, Findings::default());
@@ -104,21 +114,22 @@ fn a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys() -> Result<(
 
 #[test]
 fn three_join_storms_at_once_cause_no_election() -> Result<()> {
+    // At about 28 threads each, all of them take under half of the 32,768 that Linux may allow.
+    const NODES: usize = 140;
     let _machine = MACHINE.write();
     let storm = |fleet: &mut Fleet, all_ready: &Barrier| {
         let before = fleet.primary();
         let traffic = traffic(fleet, 0.0);
         all_ready.wait();
-        fleet.start_nodes(20..220)?;
+        fleet.start_nodes(20..NODES)?;
         fleet.wait_open(Epoch(0))?;
         wait_for_hits(fleet, &traffic)?;
-        let logs = Vec::from_iter(fleet.cluster.masters.iter().map(|master| master.log_tail(40)));
-        assert_eq!(fleet.primary()?, before?, "{}", logs.join("\n---\n"));
+        assert_same_primary(fleet, before?)?;
         assert_sound(fleet, traffic)
     };
     let mut fleets = Vec::new();
     for _ in 0..3 {
-        let mut fleet = Fleet::start(shape(220, RECORDS / 32))?;
+        let mut fleet = Fleet::start(shape(NODES, RECORDS / 32))?;
         fleet.start_nodes(0..20)?;
         fleet.wait_open(Epoch(0))?;
         fleet.worker.fill(RECORDS / 2)?;
@@ -301,7 +312,8 @@ fn masters_short_of_descriptors_keep_their_group_and_recover_unaided() -> Result
     fleet.kill_nodes(20..200);
     fleet.wait_open(Epoch(0))?;
     fleet.worker.fill(RECORDS)?;
-    assert_eq!((fleet.primary()?, fleet.audit(true)?), (primary, Findings::default()));
+    assert_same_primary(&mut fleet, primary)?;
+    assert_eq!(fleet.audit(true)?, Findings::default());
     Ok(())
 }
 
