@@ -1,5 +1,7 @@
 # What keeps a removed value from returning when history is lost
 
+This is the design of 0.3.0. Its roll call could end on silence: [the bug](bugs/b27-removed-value-returns.md) has what took its place.
+
 ## The problem
 
 [The rejoin rule](master-rejoin.md) survives one bad master disk. Two can lose committed entries, and so can one with a sole master

@@ -1,5 +1,4 @@
 //! Masters' disks go back in time. One costs nothing, and two or a `recover` may cost objects, but no removed value returns.
-//! No setting is changed.
 
 use std::{
     thread,
@@ -148,6 +147,8 @@ fn with_two_old_disks_nothing_is_served_before_the_witness_speaks_nor_after() ->
     let replaced = || Scene::after(|old, client| old.version(1).put(client));
     for scene in [removed, replaced] {
         let mut scene = scene()?;
+        // Longer than the test's patience, so that gets wait for the witness however late it starts.
+        scene.rig.masters.iter_mut().for_each(|master| master.argv.push("--lease=120s".into()));
         scene.two_disks_go_back()?;
         scene.rig.disk_of(0)?;
         none_hits_for(Duration::from_secs(2), &scene.old, &scene.client)?;
@@ -164,6 +165,26 @@ fn with_two_old_disks_nothing_is_served_before_the_witness_speaks_nor_after() ->
         scene.recover_and_finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_witness_that_stays_away_keeps_restored_objects_hidden_until_it_is_forgotten() -> Result<()> {
+    let mut scene = Scene::after_removals()?;
+    scene.two_disks_go_back()?;
+    let holder = scene.rig.disk_of(0)?.id;
+    none_hits_for(LEASE + Duration::from_secs(2), &scene.old, &scene.client)?;
+    let status = scene.rig.wait_for("the advice", |status| {
+        status.problems.iter().any(|it| it.kind == "history_unconfirmed" && it.message.contains("kvkeep forget"))
+    })?;
+    let new = scene.rig.put("new", 10, &[KB])?;
+
+    let witness = status.namespaces.iter().find(|disk| disk.id != holder).expect("there are two").id;
+    scene.rig.run(&["forget", &witness.to_string()]).succeeds();
+    eventually("misses", || Ok(count(&scene.old.try_get(&scene.client)?, Status::Miss) == scene.old.len()))?;
+    scene.rig.all_hit(&new)?;
+    scene.old.version(1).put(&scene.client)?;
+    scene.rig.all_hit(&scene.old.version(1))?;
+    scene.rig.finish()
 }
 
 #[test]
@@ -252,12 +273,12 @@ fn a_sole_master_on_an_old_disk_is_caught_by_a_node_or_by_the_tenants_own_lender
 
 #[test]
 fn a_disk_that_stays_away_delays_a_restart_by_one_lease() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let mut rig = Rig::with(as_shipped(3, 3))?;
     let (kept, _) = rig.split(&rig.put("old", 40, &[KB])?, rig.disk_of(0)?.id)?;
     rig.kill_all();
     let began = Instant::now();
     rig.masters.iter_mut().try_for_each(|master| master.start())?;
-    rig.nodes[0].start()?;
+    rig.nodes[..2].iter_mut().try_for_each(|node| node.start())?;
     rig.all_hit(&kept)?;
     assert!(began.elapsed() >= LEASE);
     rig.finish()
@@ -269,7 +290,7 @@ fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
     let old = rig.put("old", 2, &[KB])?;
     rig.nodes[0].kill();
     for key in ["old-0", "never put"] {
-        rig.run(&["remove", key]).fails(4, "no node is up to witness");
+        rig.run(&["remove", key]).fails(4, "too few nodes are up to witness");
     }
     rig.revive()?;
     old.remove(&rig.client)?;

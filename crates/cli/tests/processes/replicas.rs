@@ -32,8 +32,12 @@ fn saved_means_that_every_copy_is_on_its_own_host() -> Result<()> {
     objects.put(&with_copies(&rig, 2)?)?;
     // At once, and then each node alone holds everything.
     rig.kill_all();
+    // Of two nodes, both must show their marks first. A copy that was missing then would count as lost.
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    assert_eq!(rig.status()?.totals.lost, 0);
+    rig.nodes.iter_mut().for_each(|node| node.kill());
     for node in 0..2 {
-        rig.masters.iter_mut().filter(|master| master.pid().is_none()).try_for_each(|master| master.start())?;
         rig.nodes[node].start()?;
         rig.all_hit(&objects)?;
         rig.nodes[node].kill();

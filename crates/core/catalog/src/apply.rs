@@ -210,7 +210,13 @@ impl Catalog {
                 self.position = previous;
                 self.doubt_all();
             }
-            Command::MarksShown { owner } => _ = self.doubts.awaited.remove(&owner),
+            Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
+            Command::Called { owner, through, outcome } => self.called(owner, through, outcome),
+            Command::Seat { owner, ref panel } => self.doubts.seat(owner, panel, position),
+            Command::Retire { owner } => self.doubts.retire(owner),
+            Command::Witnessed(ref positions) => {
+                positions.iter().for_each(|&(tenant, position)| self.doubts.unwitnessed.witnessed(tenant, position));
+            }
             Command::HistoryLost { owner, witness } => _ = self.doubts.lost.entry(owner).or_insert(witness),
             Command::Enrol(tenant) => _ = self.enrol(tenant),
             Command::Barrier(token) => changes.push(Change::Barrier(token)),
@@ -375,6 +381,7 @@ impl Catalog {
             self.remove_object(name, replaced, changes);
         }
         self.objects += 1;
+        self.doubts.unwitnessed.saved(name);
         for place in &save.places {
             let home = self.namespace_number(place.namespace).expect("it was admitted");
             let slot = self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), place);
@@ -461,6 +468,9 @@ impl Catalog {
         namespace.usage.count(&record, |sum, less| sum - less);
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
+        if heir.is_none() {
+            self.doubts.emptied(Name { tenant: self.tenant(record.tenant).id, key: record.key }, self.position);
+        }
         if self.has_extra_copies(&record) {
             self.count_extra(&record);
         }

@@ -11,6 +11,8 @@ use kvkeep_protocol::{
     mount::{CopyId, Disk},
 };
 
+use crate::{CallOutcome, Panel};
+
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
 /// Version 3 has fewer commands.
@@ -118,9 +120,9 @@ pub enum Command {
     /// Changes nothing. Version 2 logs hold it.
     NotReplaced(NamespaceId),
     /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
-    /// until [`Command::MarksShown`].
+    /// until [`Command::Called`].
     Doubt,
-    /// Each of this owner's disks has shown its mark, or has been silent for a lease.
+    /// Ends a roll call in a version 3 log.
     MarksShown {
         owner: Option<TenantId>,
     },
@@ -138,6 +140,23 @@ pub enum Command {
     Pin {
         tenant: TenantId,
         keys: Vec<KeyDigest>,
+    },
+    /// Names the witnesses among this owner's disks. Void while an earlier panel is still leaving.
+    Seat {
+        owner: Option<TenantId>,
+        panel: Panel,
+    },
+    /// The panel that is leaving has witnessed that.
+    Retire {
+        owner: Option<TenantId>,
+    },
+    /// How far each tenant's witnesses have stored the log.
+    Witnessed(Vec<(TenantId, u64)>),
+    /// What has come of a roll call.
+    Called {
+        owner: Option<TenantId>,
+        through: Epoch,
+        outcome: CallOutcome,
     },
 }
 

@@ -16,12 +16,14 @@ mod index;
 mod load;
 mod paged;
 mod pages;
+mod panel;
 mod prefetch;
 mod record;
 mod rows;
 mod section;
 mod taken;
 mod unapplied;
+mod unwitnessed;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -37,16 +39,18 @@ use rustc_hash::FxHashMap;
 pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
 pub use compact::Move;
-pub use doubts::{Doubts, Trust};
+pub use doubts::{Call, CallOutcome, Doubts, Trust};
 pub use freezing::PartialImage;
 pub use image::{Frozen, Image};
 pub use increment::{Increment, Recorder, StoredIncrement};
 pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
 pub use load::{AgeRank, Ranks};
+pub use panel::{Panel, Seats};
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
 pub use taken::Taken;
 pub use unapplied::Unapplied;
+pub use unwitnessed::Unwitnessed;
 
 use crate::{
     extra::Extra,

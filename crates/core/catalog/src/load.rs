@@ -107,8 +107,12 @@ impl Preamble {
         check_version(version, "the snapshot")?;
         let header = Header::deserialize_reader(input)?;
         let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
-        let (doubts, evicted) =
-            if version >= 3 { BorshDeserialize::deserialize_reader(input)? } else { Default::default() };
+        let doubts = match version {
+            ..=2 => Doubts::default(),
+            3 => Doubts::read_version_3(input)?,
+            _ => Doubts::deserialize_reader(input)?,
+        };
+        let evicted = if version >= 3 { u64::deserialize_reader(input)? } else { 0 };
         let clock_leads = match version {
             ..=2 => ClockLeads::from_whole_seconds(0),
             3 => ClockLeads::from_whole_seconds(i64::deserialize_reader(input)?),

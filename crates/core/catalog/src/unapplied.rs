@@ -3,7 +3,7 @@
 use kvkeep_protocol::{NamespaceId, TenantId};
 use rustc_hash::FxHashSet;
 
-use crate::{Catalog, Command, Name, Slot};
+use crate::{CallOutcome, Catalog, Command, Name, Slot};
 
 #[derive(Default)]
 pub struct Unapplied {
@@ -21,9 +21,11 @@ impl Unapplied {
         match *command {
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
-            Command::Recover | Command::Forget { .. } | Command::Doubt | Command::HistoryLost { .. } => {
-                self.forgets = true
-            }
+            Command::Recover
+            | Command::Forget { .. }
+            | Command::Doubt
+            | Command::HistoryLost { .. }
+            | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
             Command::Promote { .. } => self.promotes = true,
             Command::Mount { namespace, .. } => self.mounted.push(namespace),
             Command::AddCopy { name, .. } => _ = self.names.insert(name),

@@ -1,26 +1,32 @@
 //! The rules by which disks witness history, as an abstract model of one key, searched exhaustively within bounds.
 //!
-//! The log may go back to any prefix, after which the next leader's first entry is a doubt: the model in
-//! `kvkeep-consensus` checks that it is. An answer may be witnessed by any disks at all, so long as there is one.
-//! A value that a client was told is gone must not be served, unless each of those has been silent for a lease.
+//! The log may go back to any prefix, or to the history that it last gave up. The next leader's first entry is then a
+//! doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must not be served
+//! once a client has been told that it is gone, or could have read a later one.
 
-use stateright::{Checker, Model, Property};
+use kvkeep_catalog::Panel;
+use kvkeep_protocol::NamespaceId;
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
-/// A set of disks, one bit each. The last is lent by the key's tenant.
+/// A set of disks, one bit each.
 type Set = u8;
-const DISKS: usize = 2;
-const EVERY_DISK: Set = (1 << DISKS) - 1;
-const LENT: usize = DISKS - 1;
-const VALUES: usize = 2;
-const RECOVERY_LEAP: u8 = 8;
+const DISKS: usize = 3;
+const VALUES: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortcut {
-    /// A removal, or a miss after an eviction, is answered before the witnesses have stored the mark.
+    /// A removal is answered before half of the witnesses have stored a mark of it.
     AnswerAtOnce,
-    GrantsCarryNoMark,
-    /// A put that replaces a value relies on its grant's mark, like any other put.
-    ReplacementTrustsGrant,
+    /// A value is served before the end of the one before it is witnessed, whether that was evicted or replaced.
+    NextValueAtOnce,
+    /// A roll call ends on hearing half of the witnesses, as if the rest had been silent for too long.
+    HalfAreHeard,
+    /// A panel leaves without knowing it.
+    PanelLeavesAtOnce,
+    /// A panel leaves once half of it knows.
+    HalfAgreeToLeave,
+    /// A roll call is of whoever sits now, and not of those who sat at the doubt.
+    CallFollowsSeats,
     MarksHaveNoNonce,
     /// The doubt counts as the last command of the epoch before it.
     DoubtLengthensEpoch,
@@ -28,8 +34,6 @@ enum Shortcut {
     DoubtDiesWithPrimary,
     /// Only the primary that met the witness knows that history is lost.
     LossDiesWithPrimary,
-    /// A lent disk's mark is not believed even for its own tenant.
-    LendersAreIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,20 +42,21 @@ enum Entry {
         nonce: u8,
     },
     Save(u8),
-    /// An eviction or a removal.
+    /// An eviction, an expiry or a removal.
     Drop,
+    Witnessed,
+    Seat(Set),
+    Retire,
     Doubt,
-    MarksShown,
+    Heard,
     HistoryLost,
-    Recover,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Mark {
     epoch: u8,
-    /// Zero in an epoch that a recovery began.
     nonce: u8,
-    position: usize,
+    position: u8,
 }
 
 /// What applying a log gives.
@@ -60,63 +65,101 @@ struct Applied {
     /// The last mark of each epoch.
     epochs: Vec<Mark>,
     holder: Option<u8>,
+    /// The values that have been held and no longer are, one bit each.
+    ended: u8,
+    /// Where the key last lost a value, unless the log says that this is witnessed.
+    unwitnessed: Option<u8>,
     is_holder_doubted: bool,
-    awaits_marks: bool,
+    sitting: Set,
+    leaving: Option<(Set, u8)>,
+    called: Vec<Set>,
     is_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     log: Vec<Entry>,
+    /// The log as it was before the last rollback, if another may follow.
+    given_up: Vec<Entry>,
     marks: [Mark; DISKS],
-    /// The disks that this primary's roll call has yet to hear, and those that it has fenced.
-    unheard: Set,
+    /// The disks that have shown this primary their marks, and those of them that it has fenced.
+    heard: Set,
     fenced: Set,
-    has_been_silent: Set,
-    /// For each value that a client was told is gone, the witnesses of that.
-    witnesses: [Set; VALUES],
-    /// A disk has been refused, and no rollback or recovery has followed.
-    is_alarmed: bool,
+    /// The values that a client knows to be gone, one bit each.
+    retired: u8,
     primary_knows_loss: bool,
     puts: u8,
     nonces: u8,
-    failovers_left: u8,
-    rollbacks_left: u8,
+    left: Bounds,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Bounds {
+    panel: Set,
+    /// It may be seated once.
+    next_panel: Option<Set>,
+    failovers: u8,
+    rollbacks: u8,
+    /// To the history that was given up.
+    returns: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
-    Put {
+    Put,
+    Append(Entry),
+    Store {
         disk: usize,
     },
-    Drop,
     /// Tells a client that the key's earlier values are gone.
-    Answer {
-        witnesses: Set,
-    },
+    Answer,
     Mount {
         disk: usize,
     },
-    GiveUpOn {
-        disk: usize,
-    },
-    EndRollCall,
     FailOver,
     RollBack {
         keep: usize,
     },
-    Recover,
+    Return,
 }
 
 struct Rules {
-    failovers: u8,
-    rollbacks: u8,
+    bounds: Bounds,
     shortcut: Option<Shortcut>,
+}
+
+fn contains(set: Set, disk: NamespaceId) -> bool {
+    set & 1 << u128::from_be_bytes(disk.0) != 0
+}
+
+/// The product's own arithmetic says what is enough.
+fn panel(set: Set) -> Panel {
+    Panel((0..DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
+}
+
+fn is_half(set: Set, of: Set) -> bool {
+    panel(of).has_half(|disk| contains(set, disk))
+}
+
+fn is_majority(set: Set, of: Set) -> bool {
+    panel(of).has_majority(|disk| contains(set, disk))
 }
 
 impl Applied {
     fn mark(&self) -> Mark {
         self.epochs.last().copied().unwrap_or_default()
+    }
+
+    fn panels(&self) -> impl Iterator<Item = Set> + use<> {
+        self.leaving.map(|(old, _)| old).into_iter().chain([self.sitting])
+    }
+}
+
+impl State {
+    /// The disks that have told this primary that they hold this position.
+    fn stored(&self, position: u8) -> Set {
+        (0..DISKS).filter(|&disk| self.marks[disk].position >= position).fold(0, |set, disk| set | 1 << disk)
+            & self.fenced
     }
 }
 
@@ -126,20 +169,27 @@ impl Rules {
     }
 
     fn apply(&self, log: &[Entry]) -> Applied {
-        let mut it = Applied::default();
-        for (position, &entry) in log.iter().enumerate() {
-            let epoch = it.mark().epoch;
+        let mut it = Applied { sitting: self.bounds.panel, ..Applied::default() };
+        for (position, &entry) in (0..).zip(log) {
+            if matches!(entry, Entry::Save(_) | Entry::Drop)
+                && let Some(value) = it.holder.take()
+            {
+                it.ended |= 1 << value;
+                it.unwitnessed = Some(position);
+            }
             match entry {
-                Entry::Promote { nonce } => it.epochs.push(Mark { epoch: epoch + 1, nonce, position }),
+                Entry::Promote { nonce } => it.epochs.push(Mark { epoch: it.mark().epoch + 1, nonce, position }),
                 Entry::Save(value) => (it.holder, it.is_holder_doubted) = (Some(value), false),
-                Entry::Drop => it.holder = None,
-                Entry::Doubt => (it.awaits_marks, it.is_holder_doubted) = (true, true),
-                Entry::MarksShown => (it.awaits_marks, it.is_holder_doubted) = (false, false),
-                Entry::HistoryLost => it.is_lost = true,
-                Entry::Recover => {
-                    it.epochs.push(Mark { epoch: epoch + RECOVERY_LEAP, nonce: 0, position });
-                    it = Applied { epochs: it.epochs, ..Applied::default() };
+                Entry::Drop => {}
+                Entry::Witnessed => it.unwitnessed = None,
+                Entry::Seat(new) => (it.leaving, it.sitting) = (Some((it.sitting, position)), new),
+                Entry::Retire => it.leaving = None,
+                Entry::Doubt => {
+                    it.called.extend(it.panels());
+                    it.is_holder_doubted = true;
                 }
+                Entry::Heard => (it.called, it.is_holder_doubted) = (Vec::new(), false),
+                Entry::HistoryLost => it.is_lost = true,
             }
             if entry != Entry::Doubt || self.takes(Shortcut::DoubtLengthensEpoch) {
                 it.epochs.last_mut().expect("a log begins with a promotion").position = position;
@@ -150,41 +200,48 @@ impl Rules {
 
     fn has_seen(&self, applied: &Applied, mark: Mark) -> bool {
         applied.epochs.iter().any(|last| {
-            let is_same_epoch =
-                last.epoch == mark.epoch && (last.nonce == mark.nonce || self.takes(Shortcut::MarksHaveNoNonce));
-            let is_later_recovery = last.epoch > mark.epoch && last.nonce == 0;
-            is_same_epoch && mark.position <= last.position || is_later_recovery
+            let is_same_nonce = last.nonce == mark.nonce || self.takes(Shortcut::MarksHaveNoNonce);
+            last.epoch == mark.epoch && is_same_nonce && mark.position <= last.position
         })
     }
 
     fn promote(&self, state: &mut State) {
         state.nonces += 1;
         state.log.push(Entry::Promote { nonce: state.nonces });
-        let called = if self.takes(Shortcut::LendersAreIgnored) { EVERY_DISK ^ 1 << LENT } else { EVERY_DISK };
-        state.unheard = if self.apply(&state.log).awaits_marks { called } else { 0 };
-        (state.fenced, state.primary_knows_loss) = (0, false);
+        (state.heard, state.fenced, state.primary_knows_loss) = (0, 0, false);
     }
 
-    /// Every value but the holder is now known to be gone.
-    fn retire(&self, state: &mut State, witnesses: Set) {
-        let holder = self.apply(&state.log).holder;
-        for entry in &state.log {
-            if let &Entry::Save(value) = entry
-                && Some(value) != holder
-                && state.witnesses[value as usize] == 0
-            {
-                state.witnesses[value as usize] = witnesses;
-            }
+    fn restore(&self, state: &mut State, log: Vec<Entry>) {
+        let given_up = std::mem::replace(&mut state.log, log);
+        state.given_up = if state.left.returns > 0 { given_up } else { Vec::new() };
+        state.log.push(Entry::Doubt);
+        self.promote(state);
+    }
+
+    fn served(&self, state: &State, applied: &Applied) -> Option<u8> {
+        let awaits_witnesses = applied.unwitnessed.is_some() && !self.takes(Shortcut::NextValueAtOnce);
+        let is_withheld = applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted || awaits_witnesses;
+        applied.holder.filter(|_| !is_withheld)
+    }
+
+    /// What the primary may propose now, puts apart.
+    fn proposals(&self, state: &State, applied: &Applied) -> Vec<Entry> {
+        let mut entries = Vec::from_iter(applied.holder.map(|_| Entry::Drop));
+        let is_witnessed = |position| applied.panels().all(|panel| is_half(state.stored(position), panel));
+        entries.extend(applied.unwitnessed.is_some_and(is_witnessed).then_some(Entry::Witnessed));
+        if let Some((old, since)) = applied.leaving {
+            let is_enough = if self.takes(Shortcut::HalfAgreeToLeave) { is_half } else { is_majority };
+            let may_leave = is_enough(state.stored(since), old) || self.takes(Shortcut::PanelLeavesAtOnce);
+            entries.extend(may_leave.then_some(Entry::Retire));
+        } else {
+            entries.extend(state.left.next_panel.map(Entry::Seat));
         }
-    }
-
-    fn serves_a_retired_value(&self, state: &State) -> bool {
-        let applied = self.apply(&state.log);
-        let is_withheld = applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted;
-        applied.holder.filter(|_| !is_withheld).is_some_and(|value| {
-            let witnesses = state.witnesses[value as usize];
-            witnesses != 0 && (state.is_alarmed || witnesses & !state.has_been_silent != 0)
-        })
+        let called =
+            if self.takes(Shortcut::CallFollowsSeats) { vec![applied.sitting] } else { applied.called.clone() };
+        let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
+        let is_heard = !applied.called.is_empty() && called.iter().all(|&panel| is_enough(state.heard, panel));
+        entries.extend(is_heard.then_some(Entry::Heard));
+        entries
     }
 }
 
@@ -193,43 +250,44 @@ impl Model for Rules {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let log = vec![Entry::Promote { nonce: 1 }];
+        let log = vec![Entry::Promote { nonce: 1 }, Entry::Save(0)];
         vec![State {
             marks: [self.apply(&log).mark(); DISKS],
             log,
-            unheard: 0,
-            fenced: EVERY_DISK,
-            has_been_silent: 0,
-            witnesses: [0; VALUES],
-            is_alarmed: false,
+            given_up: Vec::new(),
+            heard: 0,
+            fenced: (1 << DISKS) - 1,
+            retired: 0,
             primary_knows_loss: false,
-            puts: 0,
+            puts: 1,
             nonces: 1,
-            failovers_left: self.failovers,
-            rollbacks_left: self.rollbacks,
+            left: self.bounds,
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let applied = self.apply(&state.log);
-        for disk in 0..DISKS {
-            if state.fenced & 1 << disk == 0 {
-                actions.push(Action::Mount { disk });
-            } else if (state.puts as usize) < VALUES && !applied.is_lost {
-                actions.push(Action::Put { disk });
-            }
-            if state.unheard & 1 << disk != 0 {
-                actions.push(Action::GiveUpOn { disk });
-            }
+        actions.extend((state.left.failovers > 0).then_some(Action::FailOver));
+        if state.left.rollbacks > 0 {
+            actions.extend((2..=state.log.len()).map(|keep| Action::RollBack { keep }));
         }
-        let sets = (1..=EVERY_DISK).filter(|witnesses| witnesses & !state.fenced == 0);
-        actions.extend(sets.map(|witnesses| Action::Answer { witnesses }));
-        actions.extend(applied.holder.map(|_| Action::Drop));
-        actions.extend((applied.awaits_marks && state.unheard == 0).then_some(Action::EndRollCall));
-        actions.extend(applied.is_lost.then_some(Action::Recover));
-        actions.extend((state.failovers_left > 0).then_some(Action::FailOver));
-        if state.rollbacks_left > 0 {
-            actions.extend((1..=state.log.len()).map(|keep| Action::RollBack { keep }));
+        actions.extend((!state.given_up.is_empty()).then_some(Action::Return));
+        // Nothing more is served from this log, and no new value is taken.
+        if applied.is_lost {
+            return;
+        }
+        let is_last_history = state.left.rollbacks == 0 && state.given_up.is_empty();
+        let ever_seated = self.bounds.panel | self.bounds.next_panel.unwrap_or_default();
+        for disk in (0..DISKS).filter(|disk| ever_seated & 1 << disk != 0) {
+            let is_fenced = state.fenced & 1 << disk != 0;
+            actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
+        }
+        actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
+        // What a client learns there can't be taken back any more.
+        if !is_last_history {
+            actions.extend((state.puts < VALUES).then_some(Action::Put));
+            let is_witnessed = applied.panels().all(|panel| is_half(state.stored(applied.mark().position), panel));
+            actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
         }
     }
 
@@ -237,90 +295,83 @@ impl Model for Rules {
         let mut state = before.clone();
         let applied = self.apply(&state.log);
         match action {
-            Action::Put { disk } => {
-                if !self.takes(Shortcut::GrantsCarryNoMark) {
-                    state.marks[disk] = applied.mark();
-                }
+            Action::Put => {
                 state.log.push(Entry::Save(state.puts));
                 state.puts += 1;
-                if applied.holder.is_none() || self.takes(Shortcut::ReplacementTrustsGrant) {
-                    self.retire(&mut state, 1 << disk);
-                }
             }
-            Action::Drop => state.log.push(Entry::Drop),
-            Action::Answer { witnesses } => {
-                for disk in (0..DISKS).filter(|disk| witnesses & 1 << disk != 0 && !self.takes(Shortcut::AnswerAtOnce))
-                {
-                    state.marks[disk] = applied.mark();
-                }
-                self.retire(&mut state, witnesses);
+            Action::Append(entry) => {
+                state.left.next_panel.take_if(|_| matches!(entry, Entry::Seat(_)));
+                state.log.push(entry);
             }
+            Action::Store { disk } => state.marks[disk] = applied.mark(),
+            Action::Answer => state.retired |= applied.ended,
             Action::Mount { disk } => {
-                state.unheard &= !(1 << disk);
+                state.heard |= 1 << disk;
                 if self.has_seen(&applied, state.marks[disk]) {
                     state.marks[disk] = applied.mark();
                     state.fenced |= 1 << disk;
-                } else if disk != LENT || !self.takes(Shortcut::LendersAreIgnored) {
-                    (state.is_alarmed, state.primary_knows_loss) = (true, true);
-                    let is_logged = !applied.is_lost && !self.takes(Shortcut::LossDiesWithPrimary);
-                    state.log.extend(is_logged.then_some(Entry::HistoryLost));
+                } else if self.takes(Shortcut::LossDiesWithPrimary) {
+                    state.primary_knows_loss = true;
+                } else {
+                    state.log.push(Entry::HistoryLost);
                 }
             }
-            Action::GiveUpOn { disk } => {
-                state.unheard &= !(1 << disk);
-                state.has_been_silent |= 1 << disk;
-            }
-            Action::EndRollCall => state.log.push(Entry::MarksShown),
             Action::FailOver => {
-                state.failovers_left -= 1;
-                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::MarksShown));
+                state.left.failovers -= 1;
+                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::Heard));
                 self.promote(&mut state);
             }
             Action::RollBack { keep } => {
-                state.rollbacks_left -= 1;
-                state.is_alarmed = false;
-                state.log.truncate(keep);
-                state.log.push(Entry::Doubt);
-                self.promote(&mut state);
+                state.left.rollbacks -= 1;
+                self.restore(&mut state, before.log[..keep].to_vec());
             }
-            Action::Recover => {
-                // One that a disk is still ahead of would be repeated without end.
-                let latest = state.marks.iter().map(|mark| mark.epoch).max()?;
-                (latest < applied.mark().epoch + RECOVERY_LEAP).then_some(())?;
-                state.is_alarmed = false;
-                state.log.push(Entry::Recover);
-                self.promote(&mut state);
+            Action::Return => {
+                state.left.returns -= 1;
+                self.restore(&mut state, before.given_up.clone());
             }
+        }
+        // Whatever can be read is read at once.
+        let applied = self.apply(&state.log);
+        if self.served(&state, &applied).is_some() {
+            state.retired |= applied.ended;
         }
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always(SAFE, |rules: &Self, state| !rules.serves_a_retired_value(state))]
+        vec![
+            Property::always(SAFE, |rules: &Self, state| {
+                rules.served(state, &rules.apply(&state.log)).is_none_or(|value| state.retired & 1 << value == 0)
+            }),
+            Property::sometimes(SERVES, |rules: &Self, state: &State| {
+                state.log.contains(&Entry::Heard) && rules.served(state, &rules.apply(&state.log)) == Some(VALUES - 1)
+            }),
+        ]
     }
 }
 
-const SAFE: &str = "no value returns past a witness";
+const SAFE: &str = "no value returns";
+const SERVES: &str = "a replacement is served after a roll call";
 
-/// Returns the steps to a violation, if any.
-fn search(failovers: u8, rollbacks: u8, shortcut: Option<Shortcut>) -> Option<Vec<Action>> {
-    let checker = Rules { failovers, rollbacks, shortcut }.checker().threads(2);
-    let (states, path) = if shortcut.is_some() {
-        let shortest = checker.spawn_bfs().join();
-        (shortest.unique_state_count(), shortest.discovery(SAFE))
-    } else {
-        let frugal = checker.spawn_dfs().join();
-        (frugal.unique_state_count(), frugal.discovery(SAFE))
-    };
-    let steps = path.map(|path| path.into_actions());
-    println!("{failovers} failovers, {rollbacks} rollbacks, {shortcut:?}: {states} states, {steps:?}");
-    steps
-}
+const SEARCHES: [Bounds; 6] = {
+    const ONCE: Bounds = Bounds { panel: 0b011, next_panel: None, failovers: 0, rollbacks: 1, returns: 0 };
+    [
+        Bounds { failovers: 1, ..ONCE },
+        Bounds { rollbacks: 2, ..ONCE },
+        Bounds { panel: 0b001, next_panel: Some(0b010), ..ONCE },
+        Bounds { next_panel: Some(0b110), ..ONCE },
+        Bounds { panel: 0b111, next_panel: Some(0b011), ..ONCE },
+        Bounds { next_panel: Some(0b001), returns: 1, ..ONCE },
+    ]
+};
 
 #[test]
-fn no_value_returns_past_a_witness() {
-    assert_eq!(search(1, 1, None), None);
-    assert_eq!(search(0, 2, None), None);
+fn no_value_returns_however_long_its_witnesses_are_silent() {
+    for bounds in SEARCHES {
+        let searched = Rules { bounds, shortcut: None }.checker().threads(4).spawn_dfs().join();
+        println!("{bounds:?}: {} states", searched.unique_state_count());
+        searched.assert_properties();
+    }
 }
 
 #[test]
@@ -328,14 +379,21 @@ fn every_shortcut_of_the_witnesses_fails() {
     use Shortcut::*;
     let shortcuts = [
         AnswerAtOnce,
-        GrantsCarryNoMark,
-        ReplacementTrustsGrant,
+        NextValueAtOnce,
+        HalfAreHeard,
+        PanelLeavesAtOnce,
+        HalfAgreeToLeave,
+        CallFollowsSeats,
         MarksHaveNoNonce,
         DoubtLengthensEpoch,
         DoubtDiesWithPrimary,
         LossDiesWithPrimary,
-        LendersAreIgnored,
     ];
-    let survivors: Vec<_> = shortcuts.into_iter().filter(|&it| search(1, 1, Some(it)).is_none()).collect();
-    assert_eq!(survivors, []);
+    let fails = |shortcut, bounds| {
+        let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
+        let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join().discovery(SAFE);
+        path.inspect(|path| println!("{shortcut:?}: {:?}", path.clone().into_actions())).is_some()
+    };
+    let survivors = shortcuts.into_iter().filter(|&shortcut| !SEARCHES.into_iter().any(|it| fails(shortcut, it)));
+    assert_eq!(Vec::from_iter(survivors), []);
 }

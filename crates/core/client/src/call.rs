@@ -231,7 +231,7 @@ pub enum Cause {
     NoRoom(NoRoom),
     #[error("the primary changed during the commit")]
     CommitLost,
-    #[error("no node is up to witness that the key's earlier value is gone")]
+    #[error("too few nodes are up to witness that the key's earlier value is gone")]
     NoWitness,
     #[error("the buffer changed while it was being saved")]
     Changed,

@@ -112,7 +112,7 @@ impl Master {
             problems,
             masters,
             waiting_for: group.waiting_for,
-            withholding: !catalog.doubts().awaited.is_empty(),
+            withholding: catalog.doubts().is_calling(),
             namespaces,
             tenants: ((0..=u16::MAX).map(TenantNumber).zip(catalog.tenants()))
                 .map(|(number, tenant)| TenantStatus {

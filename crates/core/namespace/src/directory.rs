@@ -164,6 +164,7 @@ fn each_readable<'a>(
         let this = match catalog.trust(slot) {
             Trust::Trusted => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),
             Trust::Doubted => Err(Found::Later),
+            Trust::Hidden => Err(Found::Hidden),
             Trust::Lost => Err(Found::Miss),
         };
         if matches!((&best, &this), (_, Ok(())) | (Err(Found::Miss | Found::Hidden), _) | (Err(_), Err(Found::Later))) {

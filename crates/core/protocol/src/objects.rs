@@ -233,7 +233,7 @@ pub enum Committed {
     /// object was never stored and the put may start over. Otherwise it may have been stored and then removed, so the
     /// put must end as unavailable: starting over could bring back a removed value.
     Gone,
-    /// It is stored, but it may have replaced another object and no node is up to witness that. The put is unavailable.
+    /// It is stored, but too few witnesses are up to confirm that the key's last value is gone. The put is unavailable.
     Unwitnessed,
 }
 
@@ -245,6 +245,6 @@ pub enum Removed {
     Holds(ObjectId),
     /// No object was named, and the key holds none.
     Miss,
-    /// `Done` or `Miss`, but no node is up to witness it. The remove is unavailable.
+    /// `Done` or `Miss`, but too few witnesses are up. The remove is unavailable.
     Unwitnessed,
 }

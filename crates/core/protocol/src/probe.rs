@@ -55,6 +55,12 @@ pub enum Guard {
     MarkWithWrite,
     /// Broken: restored records are served before the disks have shown their marks.
     RollCall,
+    /// Broken: a roll call ends once the witnesses have been silent for a lease.
+    MajorityHeard,
+    /// Broken: witnesses are replaced without a majority of them knowing.
+    OldWitnessesAgree,
+    /// Broken: a key's next value is served before the end of its last one is witnessed.
+    NextValueWaits,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
     /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.

@@ -118,11 +118,6 @@ impl World {
                 Segment::Lost => {}
                 Segment::Message(message) => {
                     tracing::debug!(from, ?message);
-                    if let ToMaster::Node(disk, _) = message
-                        && world.primary().is_some_and(|(primary, _)| primary == to.host)
-                    {
-                        world.oracle.heard(disk);
-                    }
                     world.read_message(id, message);
                 }
                 Segment::End => world.pass_close_to_core(to.host, id),

@@ -377,6 +377,9 @@ impl Oracle {
         self.require(held, Promise::RightBytes, || {
             format!("{name:?} gave {object:?}, which it did not hold during the call")
         });
+        if let Some(object) = object.filter(|_| held) {
+            self.retire_before(name, object);
+        }
     }
 
     /// Only damage excuses a miss of an object that was there throughout. That its copy moved does not.

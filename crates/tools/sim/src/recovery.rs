@@ -1,10 +1,10 @@
-//! After the faults: service must return unaided, and every object that no fault destroyed must hit.
+//! After the faults: service must return, unaided but for forgetting destroyed witnesses, and every object that no fault destroyed must hit.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_catalog::Name;
 use kvkeep_client_core::{Call, PutOptions, Status};
-use kvkeep_protocol::{NamespaceId, admin::AdminRequest};
+use kvkeep_protocol::{NamespaceId, admin::AdminRequest, probe};
 
 use crate::{
     Promise,
@@ -29,13 +29,13 @@ impl World {
 
     /// `None` once anything has been violated.
     fn audit(&mut self) -> Option<()> {
+        self.forget_missing_witnesses();
         self.wait_until("every master has caught up and every disk is open", |world| {
             let disks = world.live_disks();
             world.master_hosts().all(|host| world.has_caught_up(host))
                 && world.clients.values().all(|client| client.is_idle())
                 && world.primary().is_some_and(|(_, master)| {
-                    // A disk that is gone for good keeps earlier objects withheld for a lease.
-                    master.catalog().doubts().awaited.is_empty()
+                    master.catalog().doubts().calls.is_empty()
                         && disks.iter().all(|&(host, id)| is_open(master, id) && world.is_serving(host))
                 })
         })?;
@@ -75,6 +75,23 @@ impl World {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
         Some(())
+    }
+
+    /// What `status` tells an operator to do, about witnesses whose disks a fault has destroyed.
+    fn forget_missing_witnesses(&mut self) {
+        let problems = self.primary().map(|(_, master)| master.status().problems).unwrap_or_default();
+        let advice = Vec::from_iter(problems.iter().filter(|it| it.message.contains("gone for good, `kvkeep forget`")));
+        let known =
+            self.primary().map(|(_, it)| Vec::from_iter(it.catalog().namespaces().map(|(_, it)| it.mounted.id)));
+        for disk in known.unwrap_or_default() {
+            let is_named = advice.iter().any(|problem| problem.message.contains(&disk.to_string()));
+            if is_named && self.live_disks().iter().all(|&(_, live)| live != disk) {
+                probe::reached("sim: forgot a missing witness");
+                self.oracle.may_forget(disk);
+                self.ask_primary(AdminRequest::Forget(disk));
+            }
+        }
+        self.later(Duration::from_millis(500), World::forget_missing_witnesses);
     }
 
     fn misses(&mut self, names: Vec<Name>) -> Option<Vec<Name>> {

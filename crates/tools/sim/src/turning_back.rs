@@ -32,7 +32,7 @@ impl World {
 
         let missed = self.up_to(Duration::from_millis(1500));
         self.later(missed, move |world| {
-            world.oracle.fork(world.plan.lease);
+            world.oracle.fork();
             for (host, files) in backups.into_iter().enumerate().filter(|&(host, _)| Some(host) != paused) {
                 world.kill(host, false);
                 world.masters.entry(host).or_default().folder = MemoryFolder::with_files(files);

@@ -114,6 +114,8 @@ guards! {
     acknowledging_a_removal_without_a_witness_is_caught: Witnesses, under TurnBack, breaks RightBytes;
     writing_without_the_grants_mark_is_caught: MarkWithWrite, under PowerCut, breaks OneHistory;
     serving_before_the_roll_call_is_caught: RollCall, under TurnBack, breaks RightBytes;
+    ending_a_roll_call_on_silence_is_caught: MajorityHeard, under TurnBack, breaks RightBytes;
+    replacing_witnesses_behind_their_backs_is_caught: OldWitnessesAgree, under Kill, breaks OneHistory;
     keeping_lost_history_out_of_the_log_is_caught: LostHistoryLogged, under TurnBack, breaks RightBytes;
     taking_over_from_a_live_instance_is_caught: HolderAnswers, under ClonedDisk, breaks NoLoss;
     verifying_nowhere_is_caught: NodeVerifies ClientVerifies, under BitRot MisdirectedWrite, breaks OwnBytes;

@@ -23,6 +23,7 @@ use super::{
     eviction::{Charge, Evictions},
     placement::{Need, Placed, Placement, Prefer},
     reservations::{Reservation, Reservations},
+    seating::Seating,
 };
 use crate::context::{Caller, Context};
 
@@ -225,6 +226,11 @@ impl Granting<'_> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
+        // Its value could not be read, and the hidden one would be lost for nothing.
+        let needs_witnesses = block.replaces.is_some() || cx.catalog.doubts().unwitnessed.awaited_by(name).is_some();
+        if needs_witnesses && !(Seating { catalog: cx.catalog, namespaces: self.namespaces }).can_witness(name.tenant) {
+            return Err(NotGranted::Blocked);
+        }
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }

@@ -10,6 +10,7 @@ use kvkeep_protocol::{
     probe,
 };
 
+use super::seating::Seating;
 use crate::context::Context;
 
 /// Rounds further apart than this mean that the primary itself was stalled.
@@ -49,7 +50,7 @@ impl Leases {
         let earlier = mem::take(&mut self.proposed);
         for (number, namespace) in namespaces.iter() {
             let mounted = &cx.catalog.namespace(number).mounted;
-            if let Some(command) = giving_up(cx, mounted, cx.now - namespace.heard) {
+            if let Some(command) = giving_up(cx, namespaces, mounted, cx.now - namespace.heard) {
                 let step = (mounted.mount, mounted.is_dormant());
                 if !earlier.contains(&step) {
                     cx.out.propose(&command);
@@ -60,7 +61,7 @@ impl Leases {
     }
 }
 
-fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Command> {
+fn giving_up(cx: &Context, namespaces: &Namespaces, mounted: &Mounted, unheard: Duration) -> Option<Command> {
     let &Mounted { id: namespace, mount, .. } = mounted;
     let Some(since) = mounted.dormant_since_unix_s else {
         let unix_s = cx.unix_s.max(cx.time.latest_unix_s);
@@ -71,5 +72,7 @@ fn giving_up(cx: &Context, mounted: &Mounted, unheard: Duration) -> Option<Comma
     let retention = cx.config.retention;
     let own_part = if cx.time.is_vouched_for { retention / 7 } else { retention };
     let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > own_part;
-    (!mounted.forgetting && has_run_out).then_some(Command::Forget { namespace, mount })
+    // No length of silence shows that a witness is gone, so only an operator gives up on one that is needed.
+    let is_needed = || Seating { catalog: cx.catalog, namespaces }.is_missed(mounted);
+    (!mounted.forgetting && has_run_out && !is_needed()).then_some(Command::Forget { namespace, mount })
 }

@@ -26,6 +26,7 @@ mod reads;
 mod relief;
 mod reservations;
 mod roll_call;
+mod seating;
 mod sweeps;
 mod witnesses;
 

@@ -108,8 +108,6 @@ struct Commit {
     caller: Caller,
     tenant: TenantId,
     objects: Vec<Written>,
-    /// Whether any of them may have taken the place of an earlier value.
-    may_replace: bool,
 }
 
 /// Whoever takes a reservation out must cancel or settle it.
@@ -189,23 +187,19 @@ impl Reservations {
         objects: Vec<Written>,
     ) {
         let mut in_log = false;
-        let mut may_replace = false;
         for (at, written) in objects.iter().enumerate() {
             let name = Name { tenant, key: written.key };
             let Some(reservation) = self.by_name.get_mut(&name).filter(|held| held.is_for(written)) else {
                 probe::reached("master: a commit had no reservation");
-                // If it was sent again, nothing says any longer what it replaced.
-                may_replace = true;
                 continue;
             };
             in_log = true;
-            may_replace |= reservation.save.replaces.is_some();
             reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
             if !reservation.is_proposed() {
                 reservation.propose(cx);
             }
         }
-        let commit = Commit { caller, tenant, objects, may_replace };
+        let commit = Commit { caller, tenant, objects };
         if in_log {
             self.commits.push_back(commit);
             self.unbarred += 1;
@@ -263,10 +257,12 @@ impl Commit {
             _ => Committed::Gone,
         };
         let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
-        if self.may_replace && verdicts.contains(&Committed::Saved) {
-            witnesses.hold(cx, self.tenant, self.caller, Answer::Committed(verdicts));
+        let names = self.objects.iter().map(|written| Name { tenant: self.tenant, key: written.key });
+        let withheld = Vec::from_iter(names.filter(|&name| cx.catalog.doubts().unwitnessed.withholds(name)));
+        if withheld.is_empty() {
+            Answer::Committed(verdicts, withheld).give(cx, self.caller);
         } else {
-            Answer::Committed(verdicts).give(cx, self.caller);
+            witnesses.hold(cx, self.tenant, self.caller, Answer::Committed(verdicts, withheld));
         }
     }
 }

@@ -1,13 +1,15 @@
 //! Hearing the witnesses. Every mount shows its disk's mark, and one that the log lacks proves lost history.
 //!
-//! After an election that could not rule that out, the catalog withholds the restored records. This ends the wait, once
-//! every disk in the log has shown its mark or been silent for a lease. A new primary begins the roll call again.
+//! After an election that could not rule that out, the catalog withholds the restored records. Only the marks of a
+//! majority of the witnesses end that, and silence never does. The other disks get a lease to speak, in case some witness
+//! has gone back in time too. A new primary begins the roll call again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Command};
+use kvkeep_catalog::{Call, CallOutcome, Catalog, Command};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    NamespaceId, TenantId,
+    Epoch, ExtentGeneration, NamespaceId, TenantId,
     admin::Problem,
     limits::SILENT_AFTER,
     probe::{self, Guard},
@@ -16,26 +18,74 @@ use kvkeep_protocol::{
 use super::{
     ROUND,
     mounts::{self, MountRequest},
+    seating::{is_forgotten, list},
 };
 use crate::context::Context;
 
 pub(super) struct RollCall {
-    /// The disks that have yet to show their marks, by owner, each with what `waited` was when it last spoke.
-    unheard: BTreeMap<Option<TenantId>, BTreeMap<NamespaceId, Duration>>,
+    calls: Vec<Calling>,
     /// Leaves out the primary's own stalls, during which it could hear no one.
     waited: Duration,
 }
 
+struct Calling {
+    call: Call,
+    /// The disks that have yet to show their marks, each with what `waited` was when it last spoke.
+    unheard: BTreeMap<NamespaceId, Duration>,
+}
+
+impl Calling {
+    fn new(catalog: &Catalog, call: &Call) -> Self {
+        let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+        let others = disks.filter(|disk| disk.owner == call.owner && (!disk.is_dormant() || call.panels.is_empty()));
+        let witnesses = call.panels.iter().flat_map(|panel| &panel.0).copied();
+        let unheard = witnesses.chain(others.map(|disk| disk.id)).map(|disk| (disk, Duration::ZERO));
+        Self { call: call.clone(), unheard: unheard.collect() }
+    }
+
+    /// Whether enough witnesses have been heard, or else are among those that `may_come`.
+    fn has_majorities(&self, may_come: impl Fn(NamespaceId) -> bool) -> bool {
+        let counts = |disk| !self.unheard.contains_key(&disk) || may_come(disk);
+        self.call.panels.iter().all(|panel| panel.has_majority(counts)) || probe::broken(Guard::MajorityHeard)
+    }
+
+    fn propose(&self, cx: &mut Context, outcome: CallOutcome) {
+        cx.out.propose(&Command::Called { owner: self.call.owner, through: self.call.through, outcome });
+    }
+
+    /// Returns whether the call has ended.
+    fn finish(&mut self, cx: &mut Context, waited: Duration) -> bool {
+        if self.unheard.values().any(|&spoke| waited - spoke <= cx.config.lease) {
+            return false;
+        }
+        let is_heard = self.has_majorities(|_| false);
+        if is_heard {
+            if !self.unheard.is_empty() {
+                probe::reached("master: a roll call ended without some disks");
+            }
+            self.propose(cx, CallOutcome::Heard);
+        } else if !mem::replace(&mut self.call.is_stalled, true) {
+            probe::reached("master: a roll call stalled");
+            tracing::warn!(disks = self.unheard.len(), "hiding restored records until more witnesses show their marks");
+            self.propose(cx, CallOutcome::Stalled);
+        }
+        is_heard
+    }
+
+    fn abandon(&self, cx: &mut Context, namespaces: &mut Namespaces) {
+        probe::reached("master: a roll call was abandoned");
+        tracing::warn!("dropping restored records, since the witnesses that could vouch for them have been forgotten");
+        let after_doubt = ExtentGeneration::new(Epoch(self.call.through.0 + 1), 0);
+        // Each purge's bound is above the last one's.
+        let below = if after_doubt > cx.catalog.last_purge_of_any() { after_doubt } else { namespaces.divide_grants() };
+        self.propose(cx, CallOutcome::Abandoned { below });
+    }
+}
+
 impl RollCall {
     pub fn new(catalog: &Catalog) -> Self {
-        let mut unheard: BTreeMap<_, _> =
-            catalog.doubts().awaited.iter().map(|&owner| (owner, BTreeMap::new())).collect();
-        for (_, namespace) in catalog.namespaces() {
-            if let Some(disks) = unheard.get_mut(&namespace.mounted.owner) {
-                disks.insert(namespace.mounted.id, Duration::ZERO);
-            }
-        }
-        Self { unheard, waited: Duration::ZERO }
+        let calls = catalog.doubts().calls.iter().map(|call| Calling::new(catalog, call));
+        Self { calls: calls.collect(), waited: Duration::ZERO }
     }
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
@@ -53,50 +103,47 @@ impl RollCall {
                 cx.out.propose(&Command::HistoryLost { owner, witness: namespace });
             }
         }
-        if let Some(disks) = self.unheard.get_mut(&owner) {
-            disks.remove(&namespace);
-            self.finish(cx);
-        }
+        self.calls.retain_mut(|calling| {
+            let is_news = calling.call.owner == owner && calling.unheard.remove(&namespace).is_some();
+            !(is_news && calling.finish(cx, self.waited))
+        });
     }
 
     /// A disk that has not heard of this primary may send it heartbeats and no mount. It is not silent.
     pub fn heard(&mut self, owner: Option<TenantId>, disk: NamespaceId) {
-        if let Some(spoke) = self.unheard.get_mut(&owner).and_then(|disks| disks.get_mut(&disk)) {
-            *spoke = self.waited;
+        for calling in self.calls.iter_mut().filter(|calling| calling.call.owner == owner) {
+            calling.unheard.entry(disk).and_modify(|spoke| *spoke = self.waited);
         }
     }
 
     /// `gap` is the time since the last round.
-    pub fn review(&mut self, cx: &mut Context, gap: Duration) {
+    pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, gap: Duration) {
         self.waited += gap.min(2 * ROUND);
-        self.finish(cx);
-    }
-
-    fn finish(&mut self, cx: &mut Context) {
-        let lease = cx.config.lease;
-        let is_silent = |spoke: &Duration| self.waited - *spoke > lease;
-        for (owner, silent) in self.unheard.extract_if(.., |_, disks| disks.values().all(is_silent)) {
-            if !silent.is_empty() {
-                probe::reached("master: a roll call ended without some disks");
-                tracing::warn!(
-                    disks = silent.len(),
-                    "serving restored records, though some disks have not shown their marks"
-                );
+        self.calls.retain_mut(|calling| {
+            if calling.has_majorities(|disk| !is_forgotten(cx.catalog, disk)) {
+                return !calling.finish(cx, self.waited);
             }
-            cx.out.propose(&Command::MarksShown { owner });
-        }
+            calling.abandon(cx, namespaces);
+            false
+        });
     }
 
-    pub fn problems(&self, problems: &mut Vec<Problem>) {
-        if self.waited <= SILENT_AFTER {
-            return;
-        }
-        for disks in self.unheard.values() {
-            let Some(first) = disks.keys().next() else { continue };
-            let message = format!(
-                "The masters have restarted, and withhold earlier objects until {} disks, such as {first}, show that no history was lost or have been silent for a lease.",
-                disks.len()
-            );
+    pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
+        for Calling { call, unheard } in self.calls.iter().filter(|it| self.waited > SILENT_AFTER || it.call.is_stalled)
+        {
+            let Some(first) = unheard.keys().next() else { continue };
+            let is_witness = |disk: &NamespaceId| call.panels.iter().any(|panel| panel.0.contains(disk));
+            let message = if call.is_stalled {
+                format!(
+                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, which drops those objects.",
+                    list(catalog, unheard.keys().copied().filter(is_witness))
+                )
+            } else {
+                format!(
+                    "The masters have restarted, and withhold earlier objects while they wait for {} disks, such as {first}, to show that no history was lost.",
+                    unheard.len()
+                )
+            };
             problems.push(Problem::new("history_unconfirmed", first, message));
         }
     }

@@ -1,34 +1,36 @@
-//! Answers that say an object is gone wait here, until nodes have stored a mark of the log as it was then.
+//! Has the witnesses store marks of the log, and holds back each answer that says an object is gone until they have.
 //!
-//! If the masters later lose that history, those nodes tell them so: see `roll_call`. A put that replaces nothing does
-//! not wait, because its grant took a mark to the node that it wrote to.
+//! If the masters later lose that history, the witnesses tell them so: see `roll_call`. Evictions and expiries are
+//! witnessed too, once a round, and only a put of such a key waits for that.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    time::Duration,
 };
 
-use kvkeep_catalog::Catalog;
-use kvkeep_namespace::{Namespace, Namespaces};
+use kvkeep_catalog::{Catalog, Command, Name};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Address, NamespaceId, TenantId, Time,
+    NamespaceId, TenantId, Time,
     admin::AdminReply,
-    mount::{Health, Mark, NodeOrder},
+    mount::{Mark, NodeOrder},
     objects::{Committed, Removed, Reply},
     probe::{self, Guard},
 };
 
-use super::ROUND;
+use super::{barriers::Barriers, seating::Seating};
 use crate::context::{Caller, Context};
 
-/// With fewer nodes up, all of those.
-const WITNESSES: usize = 3;
 /// About a second of the fleet's peak. Further answers are given as unwitnessed.
 const MAX_HELD: usize = 1 << 16;
+/// A witness that stores no mark for this long gives up its seat, if another disk can take it.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) enum Answer {
     Removed(Removed),
-    Committed(Vec<Committed>),
+    /// With those of its keys whose new values are withheld.
+    Committed(Vec<Committed>, Vec<Name>),
     Purged,
 }
 
@@ -37,31 +39,31 @@ struct Held {
     answer: Answer,
     /// How far the log had been applied.
     position: u64,
-    since: Time,
 }
 
+/// One disk's positions in this epoch.
 #[derive(Default)]
-struct Queue {
-    /// Oldest first.
-    held: VecDeque<Held>,
-    /// The latest position that witnesses have been asked for.
+struct Progress {
+    stored: Option<u64>,
+    /// In this round.
     asked: Option<u64>,
+    owes_since: Option<Time>,
 }
 
 #[derive(Default)]
 pub(super) struct Witnesses {
-    /// The position in this epoch that each disk has stored.
-    stored: BTreeMap<NamespaceId, u64>,
-    queues: BTreeMap<TenantId, Queue>,
+    disks: BTreeMap<NamespaceId, Progress>,
+    /// Oldest first.
+    queues: BTreeMap<TenantId, VecDeque<Held>>,
     held: usize,
-    /// Some answer may have become due, or a witness may have to be asked.
+    /// What the log has been told that each tenant's witnesses have stored.
+    logged: BTreeMap<TenantId, u64>,
+    /// News for the log waits until the last has been applied.
+    in_log: Barriers<()>,
+    /// Some answer or news may have become due, or a witness may have to be asked.
     changed: bool,
-}
-
-/// One disk of a node that is up, and the position that it has stored.
-struct Witness<'a> {
-    disk: &'a Namespace,
-    stored: Option<u64>,
+    /// Seats may have to change.
+    may_reseat: bool,
 }
 
 impl Witnesses {
@@ -72,31 +74,41 @@ impl Witnesses {
         if self.held >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        let held = Held { caller, answer, position: cx.catalog.mark().position, since: cx.now };
-        self.queues.entry(tenant).or_default().held.push_back(held);
+        self.queues.entry(tenant).or_default().push_back(Held { caller, answer, position: cx.catalog.mark().position });
         self.held += 1;
         self.changed = true;
     }
 
     pub fn witnessed(&mut self, catalog: &Catalog, disk: NamespaceId, mark: Mark) {
-        if mark.is_same_epoch(catalog.mark()) {
-            self.stored.insert(disk, mark.position);
+        if let Some(progress) = self.disks.get_mut(&disk).filter(|_| mark.is_same_epoch(catalog.mark())) {
+            progress.stored = Some(mark.position);
+            progress.owes_since = None;
             self.changed = true;
+            self.may_reseat |= catalog.doubts().seats.values().any(|seats| seats.leaving.is_some());
         }
     }
 
     /// The disk is gone, or has been mounted again and may be an older copy.
     pub fn forget(&mut self, disk: NamespaceId) {
-        self.stored.remove(&disk);
+        self.disks.remove(&disk);
     }
 
-    /// Call once a round. A witness may be slow or gone, so answers that have waited a whole round ask every node.
-    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+    pub fn disks_changed(&mut self) {
         self.changed = true;
-        for (&tenant, queue) in &self.queues {
-            let Some(oldest) = queue.held.front().filter(|oldest| cx.now - oldest.since >= ROUND) else { continue };
-            let witnesses = choose(cx.catalog, namespaces, &self.stored, tenant);
-            ask(cx, witnesses.iter().filter(|witness| witness.stored < Some(oldest.position)));
+        self.may_reseat = true;
+    }
+
+    pub fn passed(&mut self, token: u64) {
+        self.changed |= self.in_log.passed(token).is_some();
+    }
+
+    /// Call once a round.
+    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        self.disks_changed();
+        self.disks.values_mut().for_each(|progress| progress.asked = None);
+        let seating = Seating { catalog: cx.catalog, namespaces };
+        for (tenant, position) in seating.catalog.doubts().unwitnessed.tenants() {
+            self.ask_for(cx, &seating, tenant, position);
         }
     }
 
@@ -104,82 +116,91 @@ impl Witnesses {
         if !mem::take(&mut self.changed) {
             return;
         }
-        for (&tenant, queue) in &mut self.queues {
-            let witnesses = choose(cx.catalog, namespaces, &self.stored, tenant);
-            let before = queue.held.len();
-            queue.advance(cx, &witnesses[..witnesses.len().min(WITNESSES)]);
-            self.held -= before - queue.held.len();
+        let seating = Seating { catalog: cx.catalog, namespaces };
+        for (tenant, mut queue) in mem::take(&mut self.queues) {
+            self.held -= queue.len();
+            self.advance(cx, &seating, tenant, &mut queue);
+            self.held += queue.len();
+            if !queue.is_empty() {
+                self.queues.insert(tenant, queue);
+            }
         }
-        self.queues.retain(|_, queue| !queue.held.is_empty());
+        for (old, since) in seating.catalog.doubts().seats.values().filter_map(|seats| seats.leaving.as_ref()) {
+            old.0.iter().for_each(|&disk| self.ask(cx, &seating, disk, *since));
+        }
+        if self.in_log.len() == 0 {
+            self.tell_log(cx, &seating);
+        }
     }
 
     pub fn operators(&self) -> impl Iterator<Item = Caller> {
-        let all = self.queues.values().flat_map(|queue| &queue.held);
-        all.filter(|held| matches!(held.answer, Answer::Purged)).map(|held| held.caller)
+        self.queues.values().flatten().filter(|held| matches!(held.answer, Answer::Purged)).map(|held| held.caller)
     }
-}
 
-impl Queue {
-    /// Gives the answers that all these have witnessed, and asks them about the rest.
-    fn advance(&mut self, cx: &mut Context, witnesses: &[Witness]) {
-        let Some(least) = witnesses.last() else {
-            probe::reached("master: no witness was up");
-            return self.held.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller));
+    fn stored(&self, disk: NamespaceId) -> Option<u64> {
+        self.disks.get(&disk)?.stored
+    }
+
+    /// How far the log has been witnessed for this tenant.
+    fn position(&self, catalog: &Catalog, tenant: TenantId) -> Option<u64> {
+        catalog.doubts().panels_for(tenant).map(|panel| panel.witnessed(|disk| self.stored(disk))).min()?
+    }
+
+    /// Gives the answers that have been witnessed, and asks about the rest.
+    fn advance(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, queue: &mut VecDeque<Held>) {
+        let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog, tenant));
+        let is_due = |held: &mut Held| match &held.answer {
+            Answer::Committed(_, names) => !names.iter().any(|&name| catalog.doubts().unwitnessed.withholds(name)),
+            Answer::Removed(_) | Answer::Purged => Some(held.position) <= witnessed,
         };
-        while let Some(held) = self.held.pop_front_if(|held| Some(held.position) <= least.stored) {
+        while let Some(held) = queue.pop_front_if(is_due) {
             held.answer.give(cx, held.caller);
         }
-        let newest = self.held.back().map(|held| held.position);
-        if self.asked < newest {
-            self.asked = newest;
-            ask(cx, witnesses.iter().filter(|witness| witness.stored < newest));
+        let Some(newest) = queue.back() else { return };
+        if seating.can_witness(tenant) {
+            self.ask_for(cx, seating, tenant, newest.position);
+        } else {
+            probe::reached("master: no witness was up");
+            queue.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller));
         }
     }
-}
 
-/// One disk of each node that is up, those that have stored the most first. So the quickest are asked again.
-/// With no node up, the disks that the tenant lends stand in.
-fn choose<'a>(
-    catalog: &'a Catalog,
-    namespaces: &'a Namespaces,
-    stored: &BTreeMap<NamespaceId, u64>,
-    tenant: TenantId,
-) -> Vec<Witness<'a>> {
-    let of_owner = |owner| {
-        let mut by_node: BTreeMap<&Address, Witness> = BTreeMap::new();
-        for (number, disk) in namespaces.iter() {
-            let mounted = &catalog.namespace(number).mounted;
-            let can_write = matches!(disk.health, Health::Good | Health::Behind);
-            if mounted.owner != owner || disk.silent || !can_write {
-                continue;
-            }
-            let witness = Witness { disk, stored: stored.get(&disk.id).copied() };
-            if by_node.get(&mounted.disk.address).is_none_or(|other| other.rank() < witness.rank()) {
-                by_node.insert(&mounted.disk.address, witness);
-            }
+    fn ask_for(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, position: u64) {
+        for &disk in seating.catalog.doubts().panels_for(tenant).flat_map(|panel| &panel.0) {
+            self.ask(cx, seating, disk, position);
         }
-        Vec::from_iter(by_node.into_values())
-    };
-    let mut witnesses = of_owner(None);
-    if witnesses.is_empty() {
-        witnesses = of_owner(Some(tenant));
     }
-    witnesses.sort_by_key(|witness| std::cmp::Reverse(witness.stored));
-    witnesses
-}
 
-impl Witness<'_> {
-    /// Which of one node's disks is the better to ask.
-    fn rank(&self) -> impl Ord + use<> {
-        (self.disk.health == Health::Good, self.disk.link.is_some(), self.stored)
-    }
-}
-
-fn ask<'a>(cx: &mut Context, witnesses: impl Iterator<Item = &'a Witness<'a>>) {
-    for Witness { disk, .. } in witnesses {
+    fn ask(&mut self, cx: &mut Context, seating: &Seating, disk: NamespaceId, position: u64) {
         // One that has yet to mount on this primary is asked in a later round.
-        if let Some(link) = disk.link {
-            cx.out.order(link, disk.id, NodeOrder::Witness(cx.catalog.mark()));
+        let Some(link) = seating.namespace(disk).and_then(|namespace| namespace.link) else { return };
+        let (progress, mark) = (self.disks.entry(disk).or_default(), cx.catalog.mark());
+        if progress.stored.max(progress.asked) < Some(position) {
+            progress.asked = Some(mark.position);
+            progress.owes_since.get_or_insert(cx.now);
+            cx.out.order(link, disk, NodeOrder::Witness(mark));
+        }
+    }
+
+    fn tell_log(&mut self, cx: &mut Context, seating: &Seating) {
+        let mut commands = Vec::new();
+        if self.may_reseat {
+            let owed_since = |disk| self.disks.get(&disk)?.owes_since;
+            let is_hung = |disk| owed_since(disk).is_some_and(|since| cx.now - since > HUNG_AFTER);
+            commands = seating.changes(|disk| self.stored(disk), is_hung);
+            // One change may make way for the next.
+            self.may_reseat = !commands.is_empty();
+        }
+        let awaiting = cx.catalog.doubts().unwitnessed.tenants();
+        let positions = awaiting.filter_map(|(tenant, _)| Some((tenant, self.position(cx.catalog, tenant)?)));
+        let news = Vec::from_iter(positions.filter(|(tenant, position)| self.logged.get(tenant) < Some(position)));
+        if !news.is_empty() {
+            self.logged.extend(news.iter().copied());
+            commands.push(Command::Witnessed(news));
+        }
+        if !commands.is_empty() {
+            commands.iter().for_each(|command| cx.out.propose(command));
+            self.in_log.push(cx, ());
         }
     }
 }
@@ -188,7 +209,7 @@ impl Answer {
     pub fn give(self, cx: &mut Context, caller: Caller) {
         match self {
             Self::Removed(removed) => cx.out.reply(caller, Reply::Removed(removed)),
-            Self::Committed(verdicts) => cx.out.reply(caller, Reply::Committed(verdicts)),
+            Self::Committed(verdicts, _) => cx.out.reply(caller, Reply::Committed(verdicts)),
             Self::Purged => cx.out.answer(caller, AdminReply::Done),
         }
     }
@@ -196,11 +217,11 @@ impl Answer {
     fn give_unwitnessed(self, cx: &mut Context, caller: Caller) {
         match self {
             Self::Removed(_) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
-            Self::Committed(verdicts) => {
+            Self::Committed(verdicts, _) => {
                 let withhold = |verdict| if verdict == Committed::Saved { Committed::Unwitnessed } else { verdict };
                 cx.out.reply(caller, Reply::Committed(verdicts.into_iter().map(withhold).collect()));
             }
-            Self::Purged => cx.out.answer(caller, AdminReply::Busy("no node is up to witness the purge".into())),
+            Self::Purged => cx.out.answer(caller, AdminReply::Busy("too few witnesses are up for the purge".into())),
         }
     }
 }

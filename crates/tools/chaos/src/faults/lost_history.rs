@@ -57,7 +57,6 @@ impl Faults<'_> {
             let copy = self.copy_path(index);
             self.stage.process(index).restore_copy(&copy)?;
         }
-        // First, since a value may return if every witness is silent for a lease.
         nodes.clone().try_for_each(|index| self.stage.revive(index))?;
         let absent = self.rng.random_ratio(1, 3).then_some(others[0]);
         masters.clone().filter(|&index| Some(index) != absent).try_for_each(|index| self.stage.revive(index))?;

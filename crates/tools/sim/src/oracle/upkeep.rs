@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Command, Name, TenantNumber, run_in_turn};
+use kvkeep_catalog::{CallOutcome, Catalog, Command, Name, TenantNumber, run_in_turn};
 use kvkeep_master::Master;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
 
@@ -61,7 +61,11 @@ impl Oracle {
     }
 
     pub(super) fn before(&mut self, command: &Command) {
+        if let &Command::Retire { owner } = command {
+            self.check_retirement(owner);
+        }
         let &Command::Mount { namespace, instance, replaces, ref disk, .. } = command else { return };
+        self.note_displaced(namespace, &disk.address);
         let old = self.catalog.namespace_number(namespace).map(|number| &self.catalog.namespace(number).mounted);
         // The last clone is killed before the next starts at its address, and may have been the holder.
         let takes_over = old.is_some_and(|old| {
@@ -95,7 +99,17 @@ impl Oracle {
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
+            Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => {
+                self.require(!self.upkeep.unwanted.is_empty(), Promise::NoLoss, || {
+                    "restored records were dropped, and no operator forgot a witness".into()
+                });
+                self.end_tenures(|oracle, name| oracle.catalog.live_holder(name).is_none());
+            }
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
+            Command::Recover | Command::Forced { .. } => {
+                let catalog = &self.catalog;
+                self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
+            }
             Command::Drain { namespace, on: false } => _ = self.upkeep.drained.remove(&namespace),
             Command::Forget { namespace, .. } => {
                 // No run is as long as the retention.

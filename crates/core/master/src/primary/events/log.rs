@@ -89,6 +89,7 @@ impl Primary {
         self.reservations.passed(cx, &mut self.witnesses, token);
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
+        self.witnesses.passed(token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));
         if let Some((tenant, caller)) = self.removals.passed(token) {
             self.witnesses.hold(cx, tenant, caller, Answer::Removed(Removed::Done));

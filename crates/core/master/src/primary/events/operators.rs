@@ -8,7 +8,7 @@ use kvkeep_protocol::{
 };
 
 use crate::context::{Caller, Context};
-use crate::primary::{Primary, clashes, handover::Handover, reads::Read};
+use crate::primary::{Primary, clashes, handover::Handover, reads::Read, seating::Seating};
 
 impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
@@ -68,7 +68,8 @@ impl Primary {
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);
         problems.extend(clashes::problems(catalog, &self.namespaces));
-        self.roll_call.problems(problems);
+        self.roll_call.problems(catalog, problems);
+        Seating { catalog, namespaces: &self.namespaces }.problems(problems);
         self.drives.problems(catalog, problems);
         self.copies.problems(catalog, &self.namespaces, problems);
         problems.extend(self.placement.reachability.problems(catalog));

@@ -21,7 +21,7 @@ impl Primary {
             self.drives.review(cx.now);
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
-            self.roll_call.review(cx, gap);
+            self.roll_call.review(cx, &mut self.namespaces, gap);
             self.witnesses.review(cx, &self.namespaces);
             let being_written = self.placement.loads.being_written();
             self.cancel_reservations(|reservation| reservation.has_lapsed(cx, &being_written));
@@ -42,6 +42,7 @@ impl Primary {
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, cx: &mut Context) {
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
+            self.witnesses.disks_changed();
             self.copies.audit_soon();
         }
         if !self.closed.is_empty() {

@@ -1,0 +1,54 @@
+//! Which disks are witnesses, and how many of them it takes.
+//!
+//! Half of a panel, rounded up, witnesses a removal. A majority must be heard in a roll call, and must witness the
+//! panel's own replacement. Any such half and any majority share a disk.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::NamespaceId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Panel(pub BTreeSet<NamespaceId>);
+
+impl Panel {
+    pub fn has_half(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        2 * self.count(counts) >= self.0.len()
+    }
+
+    pub fn has_majority(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        2 * self.count(counts) > self.0.len()
+    }
+
+    /// The latest position that half have stored.
+    pub fn witnessed(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<u64> {
+        let positions = self.0.iter().filter_map(|&disk| stored(disk));
+        positions.filter(|&position| self.has_half(|disk| stored(disk) >= Some(position))).max()
+    }
+
+    fn count(&self, counts: impl Fn(NamespaceId) -> bool) -> usize {
+        self.0.iter().filter(|&&disk| counts(disk)).count()
+    }
+}
+
+/// The witnesses among one owner's disks.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Seats {
+    /// Empty only while the last panel leaves.
+    pub sitting: Panel,
+    /// The panel before it, and where in the log it was replaced. It counts too until it has witnessed that, so a log
+    /// that has gone back always names disks that know.
+    pub leaving: Option<(Panel, u64)>,
+}
+
+impl Seats {
+    /// Each of these must witness a removal, and each must be heard.
+    pub fn panels(&self) -> impl Iterator<Item = &Panel> {
+        let leaving = self.leaving.iter().map(|(panel, _)| panel);
+        leaving.chain([&self.sitting]).filter(|panel| !panel.0.is_empty())
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = NamespaceId> {
+        self.panels().flat_map(|panel| &panel.0).copied()
+    }
+}

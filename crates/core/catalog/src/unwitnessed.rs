@@ -1,0 +1,83 @@
+//! The keys whose last value has gone, in any way, with no witness of that yet.
+//!
+//! If the log went back now, that value could return. So the key's next value is withheld until there is a witness.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{KeyDigest, TenantId};
+
+use crate::Name;
+
+/// Three seconds of the fleet's evictions, in about 12 MB. Past it, a tenant's every key counts as one of them.
+const MAX_EMPTIED: u64 = 1 << 18;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Unwitnessed {
+    tenants: BTreeMap<TenantId, Backlog>,
+    /// Sums over the tenants.
+    emptied: u64,
+    withheld: u64,
+}
+
+/// Each number is the position in the log that must be witnessed.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Backlog {
+    latest: u64,
+    emptied: BTreeMap<KeyDigest, u64>,
+    /// For the keys that `emptied` had no room for.
+    unlisted: Option<u64>,
+    /// Those that have been saved again.
+    withheld: BTreeMap<KeyDigest, u64>,
+}
+
+impl Unwitnessed {
+    /// Each tenant that has any, with the position that would witness them all.
+    pub fn tenants(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        self.tenants.iter().map(|(&tenant, backlog)| (tenant, backlog.latest))
+    }
+
+    /// The position that a new value of this key would wait for.
+    pub fn awaited_by(&self, name: Name) -> Option<u64> {
+        let backlog = self.tenants.get(&name.tenant)?;
+        backlog.emptied.get(&name.key).copied().max(backlog.unlisted)
+    }
+
+    pub fn withholds(&self, name: Name) -> bool {
+        self.tenants.get(&name.tenant).is_some_and(|backlog| backlog.withheld.contains_key(&name.key))
+    }
+
+    pub(crate) fn withholds_none(&self) -> bool {
+        self.withheld == 0
+    }
+
+    pub(crate) fn emptied(&mut self, name: Name, position: u64) {
+        let backlog = self.tenants.entry(name.tenant).or_default();
+        backlog.latest = position;
+        if self.emptied < MAX_EMPTIED {
+            self.emptied += u64::from(backlog.emptied.insert(name.key, position).is_none());
+        } else {
+            backlog.unlisted = Some(position);
+        }
+    }
+
+    pub(crate) fn saved(&mut self, name: Name) {
+        if let Some(position) = self.awaited_by(name) {
+            let backlog = self.tenants.get_mut(&name.tenant).expect("it awaits a position");
+            self.withheld += u64::from(backlog.withheld.insert(name.key, position).is_none());
+        }
+    }
+
+    pub(crate) fn witnessed(&mut self, tenant: TenantId, position: u64) {
+        let Some(backlog) = self.tenants.get_mut(&tenant) else { return };
+        for (keys, sum) in [(&mut backlog.emptied, &mut self.emptied), (&mut backlog.withheld, &mut self.withheld)] {
+            let before = keys.len();
+            keys.retain(|_, awaited| *awaited > position);
+            *sum = sum.saturating_sub((before - keys.len()) as u64);
+        }
+        backlog.unlisted.take_if(|awaited| *awaited <= position);
+        if backlog.latest <= position {
+            self.tenants.remove(&tenant);
+        }
+    }
+}
