@@ -13,6 +13,10 @@ SEEDS = itertools.count()
 CACHED = 512
 
 
+def copy_input(out, hidden, *_):
+    out.copy_(hidden)
+
+
 class WorkerExtension:
     """What a reinforcement-learning trainer adds to vLLM's workers."""
 
@@ -25,6 +29,12 @@ class WorkerExtension:
 
     def stop_steering(self):
         self.steering.remove()
+
+    def swap_kernel(self):
+        """In a file that defines none of the model's modules. A second call swaps it back."""
+        from vllm import _custom_ops
+
+        _custom_ops.rms_norm, self.spare_kernel = getattr(self, "spare_kernel", copy_input), _custom_ops.rms_norm
 
     def negate_rope(self):
         next(table for name, table in self.get_model().named_buffers() if "rotary_emb" in name).neg_()
@@ -147,6 +157,18 @@ def test_a_buffer_written_in_place_changes_the_keys(servers, prompt):
         assert (hit(first, prompt), hit(first, prompt), hit(second, prompt)) == (0, CACHED, 0)
     finally:
         call(first, "negate_rope")
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
+def test_a_patch_in_any_of_vllms_files_changes_the_keys(servers, prompt):
+    first, second = servers
+    assert hit(second, prompt) == 0
+    call(first, "swap_kernel")
+    try:
+        assert (hit(first, prompt), hit(first, prompt)) == (0, CACHED)
+    finally:
+        call(first, "swap_kernel")
     other = tokens(next(SEEDS), 600)
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
 

@@ -97,6 +97,7 @@ def describe_models(config: Any, models: dict[str, torch.nn.Module], model_id: s
     facts = BuiltModelFacts(HARMLESS, engine=["vllm"], named=bool(model_id))
     for name, model in models.items():
         facts.add_model(name, model)
+    facts.add_patches(["vllm"])
     _add_process(facts, config)
     return facts
 
