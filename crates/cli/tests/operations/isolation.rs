@@ -152,6 +152,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         disk,
         cluster: None,
         seen: None,
+        newest: Default::default(),
         path: String::new(),
         problems: Vec::new(),
         version: String::new(),

@@ -159,12 +159,44 @@ fn a_clone_is_refused_however_often_it_starts_while_the_original_answers() -> Re
 }
 
 #[test]
-fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
+fn an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forgotten() -> Result<()> {
     let (mut rig, early, late) = with_clone()?;
-    let load = Load::start(&rig)?;
+    let (load, disk) = (Load::start(&rig)?, rig.disk_of(0)?.id);
     rig.nodes[0].freeze();
     rig.nodes[1].start()?;
+    ends_with_an_error(&mut rig.nodes[1], "older copy");
+    rig.nodes[0].wake();
+    rig.all_hit(&late)?;
+
+    rig.nodes[0].kill();
+    rig.wait_state(disk, Dormant)?;
+    rig.primary_process()?.restart()?;
+    rig.nodes[1].start()?;
+    ends_with_an_error(&mut rig.nodes[1], "older copy");
+    rig.nodes[0].start()?;
+    rig.wait_state(disk, Open)?;
+    rig.all_hit(&early)?;
+    rig.all_hit(&late)?;
+    load.end_intact(&rig)?;
+
+    rig.nodes[0].kill();
+    rig.wait_state(disk, Dormant)?;
+    rig.run(&["forget", &disk.to_string()]).succeeds();
+    rig.nodes[1].start()?;
     rig.disk_of(1)?;
+    rig.all_miss(&late)?;
+    heals(&rig, &late)?;
+    rig.finish()
+}
+
+#[test]
+fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
+    let (mut rig, early, late) = with_clone()?;
+    rig.nodes[0].freeze();
+    rig.nodes[0].save_copy(&rig.nodes[1].data)?;
+    rig.nodes[1].start()?;
+    rig.disk_of(1)?;
+    let load = Load::start(&rig)?;
     rig.nodes[0].wake();
     ends_with_an_error(&mut rig.nodes[0], "has mounted a copy of this disk");
     rig.nodes[0].start()?;
@@ -172,9 +204,8 @@ fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()
 
     assert_eq!(rig.status()?.namespaces.len(), 1);
     rig.all_hit(&early)?;
-    rig.all_miss(&late)?;
-    heals(&rig, &late)?;
-    load.end()?;
+    rig.all_hit(&late)?;
+    load.end_intact(&rig)?;
     rig.finish()
 }
 

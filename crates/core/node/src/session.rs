@@ -189,6 +189,7 @@ impl Node {
             disk,
             cluster: self.cluster(),
             seen,
+            newest: self.superblock.newest,
             path,
             problems,
             version: kvkeep_protocol::VERSION.into(),
@@ -324,7 +325,11 @@ impl Node {
                 self.close();
             }
             (
-                MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::TooManyDisks | MountRefusal::InUse,
+                MountRefusal::NotAllowed
+                | MountRefusal::Invalid
+                | MountRefusal::TooManyDisks
+                | MountRefusal::InUse
+                | MountRefusal::OlderCopy,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),
         }

@@ -139,6 +139,8 @@ pub struct Mount {
     pub cluster: Option<ClusterId>,
     /// The latest mark that the node has seen.
     pub seen: Option<Mark>,
+    /// The highest generation that the disk has ever held. A record above it shows the disk to be an older copy.
+    pub newest: ExtentGeneration,
     /// The disk file's absolute path, which marks its mount point. It proves nothing, and serves only the status.
     pub path: String,
     /// What is wrong with the node's other disks, which can't speak for themselves.
@@ -193,6 +195,12 @@ pub enum MountRefusal {
     /// Look for another master.
     #[error("this disk belongs to another cluster")]
     OtherCluster,
+    /// Stop for good.
+    #[error(
+        "it is an older copy of a disk that has saved objects since; start the original, or if that is gone, put this copy \
+         in its place, or `kvkeep forget` the disk"
+    )]
+    OlderCopy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

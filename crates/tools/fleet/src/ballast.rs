@@ -283,6 +283,7 @@ impl Disk {
             disk,
             cluster: None,
             seen: None,
+            newest: Default::default(),
             path,
             problems: Vec::new(),
             version: String::new(),

@@ -103,6 +103,7 @@ impl Draw {
             disk,
             cluster: None,
             seen,
+            newest: Default::default(),
             path: self.of(&["", "/disk"]).into(),
             problems,
             version: String::new(),

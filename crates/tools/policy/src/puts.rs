@@ -217,6 +217,7 @@ impl Bench {
                 disk,
                 cluster: None,
                 seen: None,
+                newest: Default::default(),
                 path: "disk".into(),
                 problems: Vec::new(),
                 version: String::new(),

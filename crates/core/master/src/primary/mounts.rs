@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_catalog::{Catalog, Command, MAX_NAMESPACES, Mounted, NamespaceNumber};
-use kvkeep_namespace::Namespaces;
+use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
     admin::Problem,
@@ -133,6 +133,11 @@ impl Mounts {
                 }
                 return self.contenders.push(contender);
             }
+            if !stands_in_its_place(mount, old, holder) && is_older(cx.catalog, number, mount) {
+                probe::reached("master: refused an older copy of a disk");
+                tracing::warn!(%namespace, address = %mount.disk.address, "refused an older copy of a disk");
+                return self.refuse(cx, &contender.request, MountRefusal::OlderCopy);
+            }
         }
         let Mount { instance, replaces, .. } = *mount;
         cx.out.propose(&Command::Mount { namespace, instance, replaces, disk: mount.disk.clone(), owner });
@@ -246,6 +251,21 @@ impl Mounts {
     pub fn problems(&self, problems: &mut Vec<Problem>) {
         problems.extend(self.node_problems.values().flatten().cloned());
     }
+}
+
+/// Whether this is the file that was mounted last, or one that an operator has restored over it. Otherwise that file may
+/// well be intact, and return.
+fn stands_in_its_place(mount: &Mount, old: &Mounted, holder: &Namespace) -> bool {
+    // A lender or a pod gets a new address at each start. Machines may share a label, so its process must have gone.
+    let is_same_node =
+        mount.disk.address == old.disk.address || mount.disk.host == old.disk.host && holder.link.is_none();
+    mount.instance.lock() == old.instance.lock() || is_same_node && mount.path == old.path
+}
+
+/// This reads all of the disk's records, which only a disk that has moved costs.
+fn is_older(catalog: &Catalog, number: NamespaceNumber, mount: &Mount) -> bool {
+    let frozen = catalog.freeze(number);
+    frozen.records().any(|(_, record)| record.generation > mount.newest && !frozen.is_dead(record))
 }
 
 fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {

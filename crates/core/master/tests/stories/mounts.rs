@@ -327,6 +327,45 @@ fn after_a_failover_only_the_holders_lock_proves_that_it_is_dead() {
 }
 
 #[test]
+fn an_older_copy_is_refused_unless_it_stands_in_the_originals_place() {
+    // What differs from the original, whether that is frozen or dead, and whether the copy is let in.
+    let cases = [
+        ("path", false, false),
+        ("address", true, false),
+        ("address and host", false, false),
+        ("address", false, true),
+        ("host", true, true),
+        ("path, address and host, but it is current", true, true),
+    ];
+    for (differs, is_frozen, is_let_in) in cases {
+        let mut stage = Stage::with_nodes(1);
+        let generations = [0, 1].map(|key| stage.put(key).generation);
+        let original = stage.nodes.remove(&0.into()).unwrap();
+        if !is_frozen {
+            stage.master.closed(original.link);
+        }
+        stage.pass_ms(2000);
+        let mut mount = original.mount.clone();
+        mount.instance = InstanceId::new(mount.instance.lock() + 1, 1);
+        mount.newest = generations[usize::from(differs.contains("current"))];
+        differs.contains("path").then(|| mount.path = "elsewhere".into());
+        differs.contains("address").then(|| mount.disk.address = "elsewhere:1".into());
+        differs.contains("host").then(|| mount.disk.host = "elsewhere".into());
+        let link = ConnectionId(5);
+        stage.master.connected(link, Principal::Node);
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Mount(mount)));
+        let is_refused = stage.unobeyed.contains(&(0.into(), NodeOrder::Refused(MountRefusal::OlderCopy)));
+        let is_fenced = stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Fence { .. }));
+        assert_eq!((is_fenced, is_refused), (is_let_in, !is_let_in), "{differs}");
+        if !is_let_in {
+            stage.nodes.insert(0.into(), original);
+            stage.connect(0.into());
+            assert_eq!(stage.hits(0..2), 2);
+        }
+    }
+}
+
+#[test]
 fn a_disk_that_never_reports_is_named_as_a_problem() {
     let mut stage = Stage::with_nodes(1);
     stage.node(0).reports = false;

@@ -158,6 +158,7 @@ impl Stage {
             disk,
             cluster: None,
             seen: None,
+            newest: Default::default(),
             path: "disk".into(),
             problems: Vec::new(),
             version: String::new(),

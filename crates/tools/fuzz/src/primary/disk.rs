@@ -32,6 +32,7 @@ impl Disk {
             disk,
             cluster: None,
             seen: None,
+            newest: Default::default(),
             path: "/disk".into(),
             problems: Vec::new(),
             version: String::new(),

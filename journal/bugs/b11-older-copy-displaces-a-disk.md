@@ -1,0 +1,18 @@
+# B11: an older copy of a disk displaced it
+
+**Found by** independent tests under stress and with a recorder of requests (model-run). The project's own records knew of a milder form.
+
+**How it showed.** A copy was started while the original paused for 2 s. All 200 objects saved since the copy missed, and still did with the intact original back.
+
+**Cause.** A silent holder gave way to any file with its id, and the records that the newcomer's report lacked were dropped.
+
+**Fix.** A mount names the highest generation that its disk has ever held. The primary refuses it, before anything is logged, if a live record lies above that.
+The exception is a copy in the original's own place, since restoring a backup there is promised to work.
+
+**Test.** `an_older_copy_is_refused_unless_it_stands_in_the_originals_place`, and `an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forgotten`.
+`a_clone_takes_over_from_a_frozen_original_which_then_stays_out` asserted the loss. It now uses a copy that is up to date, and asserts that nothing is lost.
+
+**Cost.** A backup can no longer be started at another path or on another machine and keep its objects. The primary reads all of a disk's records when it has moved.
+
+**Left.** A restore in place still drops what was saved since, so putting the original back afterwards does not return it. Keeping those records hidden would also have
+to keep their space, for as long as the original might return. A copy taken while a put was under way passes for current if nothing later has been saved.
