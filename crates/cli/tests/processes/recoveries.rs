@@ -74,7 +74,8 @@ fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Re
     let [primary, standby, lone] = rig.roles()?;
     let address = rig.masters[lone].address.to_string();
     let recover = || kvkeep(["recover", "--accept-loss", "--masters", &address, "--timeout", "8s"]);
-    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    // In this order, nobody is elected in between.
+    [standby, primary].into_iter().for_each(|master| rig.masters[master].kill());
     rig.nodes[1..].iter_mut().for_each(|node| node.kill());
     recover().fails(1, "only 1 of the nodes' 3 disks");
 

@@ -1,5 +1,7 @@
 //! Which answers the entries that a master holds but has not applied could change.
 
+use std::collections::BTreeSet;
+
 use kvkeep_protocol::{NamespaceId, TenantId};
 use rustc_hash::FxHashSet;
 
@@ -7,7 +9,8 @@ use crate::{CallOutcome, Catalog, Command, Name, Slot};
 
 #[derive(Default)]
 pub struct Unapplied {
-    names: FxHashSet<Name>,
+    /// Not hashed, since clients choose the keys.
+    names: BTreeSet<Name>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
     /// The namespaces that go into quarantine. A promotion does that to all.

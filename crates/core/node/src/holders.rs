@@ -6,10 +6,9 @@
 use std::{mem, time::Duration};
 
 use kvkeep_protocol::{
-    Address, ObjectId, TenantId, Time,
+    Address, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
     data::{HolderNews, MAX_PEERS},
 };
-use rustc_hash::FxHashMap;
 
 /// Objects in each of the two generations, which then take about 30 MB together. When local caches hold an eighth of
 /// 60 million objects, each of 400 nodes has 19,000 of them.
@@ -20,10 +19,9 @@ const GENERATION: usize = 1 << 16;
 /// A whole second made loads at an eighth of capacity a sixth slower.
 const BUSY_FOR: Duration = Duration::from_millis(200);
 
-type Table = FxHashMap<(TenantId, ObjectId), Vec<Address>>;
+type Table = KeyedMap<(TenantId, ObjectId), Vec<Address>>;
 
 /// An object is forgotten once a whole generation of others has been heard of since.
-#[derive(Default)]
 pub struct Holders {
     recent: Table,
     older: Table,
@@ -31,6 +29,10 @@ pub struct Holders {
 }
 
 impl Holders {
+    pub fn new(secret: u64) -> Self {
+        Self { recent: KeyedHash::map(secret), older: KeyedHash::map(secret), busy_until: Time::default() }
+    }
+
     /// Whether a read should go to peers. That needs no rate of the link, which is unknown until the link has been full.
     pub fn is_busy(&mut self, now: Time, read_bytes: u64, unread_for_other_clients: u64) -> bool {
         if unread_for_other_clients >= read_bytes {
@@ -58,7 +60,8 @@ impl Holders {
             return;
         }
         if self.recent.len() >= GENERATION {
-            self.older = mem::take(&mut self.recent);
+            mem::swap(&mut self.older, &mut self.recent);
+            self.recent.clear();
         }
         self.recent.insert(name, holders);
     }
@@ -75,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_tenant_hears_of_its_own_latest_holders_but_for_those_that_are_gone() {
-        let (mut holders, tenant) = (Holders::default(), TenantId::of("acme"));
+        let (mut holders, tenant) = (Holders::new(1), TenantId::of("acme"));
         for name in ["a:1", "b:1", "c:1", "d:1", "e:1", "c:1"] {
             holders.hear(tenant, news(7, &[name], &[]));
         }
@@ -86,14 +89,14 @@ mod tests {
 
     #[test]
     fn a_node_is_busy_for_a_while_after_clients_had_to_share_it() {
-        let mut holders = Holders::default();
+        let mut holders = Holders::new(1);
         let mut is_busy = |millis, for_others| holders.is_busy(Time(Duration::from_millis(millis)), 100, for_others);
         assert_eq!([is_busy(0, 99), is_busy(10, 100), is_busy(200, 0), is_busy(210, 0)], [false, true, true, false]);
     }
 
     #[test]
     fn memory_is_bounded_and_keeps_what_is_heard_of_again() {
-        let (mut holders, tenant) = (Holders::default(), TenantId::of("acme"));
+        let (mut holders, tenant) = (Holders::new(1), TenantId::of("acme"));
         for object in 1..3 * GENERATION as u128 {
             holders.hear(tenant, news(object, &["a:1"], &[]));
             holders.hear(tenant, news(0, &["a:1"], &[]));

@@ -56,7 +56,7 @@ impl Driver {
         loop {
             let has_more = self.events.take(next_tick, &mut events);
             let began = Instant::now();
-            let (now, wall) = (Time(began - self.started), std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let (now, wall) = (Time(began - self.started), kvkeep_host::wall_clock());
             self.master.set_time_suspended(now, time_suspended());
             self.master.set_wall_clock(now, wall);
             let count = events.len();

@@ -132,13 +132,7 @@ async fn serve(
     let progress = Progress::new(config.consensus.timings);
     let peers = Peers::new(endpoint.clone(), peer.clone(), progress.clone());
     let tick = config.consensus.timings.tick();
-    let mut master = Master::new(
-        config,
-        opened.restored,
-        rand::random(),
-        Time::default(),
-        std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
-    );
+    let mut master = Master::new(config, opened.restored, rand::random(), Time::default(), kvkeep_host::wall_clock());
     let started = Instant::now();
     uptime::boot().into_iter().for_each(|boot| master.set_boot(boot));
     let lookups = LookupService::new(master.lookups(), peers.clone(), started);

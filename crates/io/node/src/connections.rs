@@ -1,6 +1,7 @@
 //! Accepts connections, and gathers them into sessions. Each is a task, and holds no thread or buffer while it is idle.
 
 use std::{
+    collections::HashMap,
     io,
     sync::{
         Arc, Mutex,
@@ -12,7 +13,6 @@ use std::{
 use kvkeep_host::{ParentOnly, open_file_limit};
 use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
-use rustc_hash::FxHashMap;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -39,7 +39,7 @@ pub(crate) struct Connections {
     pub turns: Arc<Turns>,
     limit: usize,
     count: AtomicUsize,
-    sessions: Mutex<FxHashMap<SessionName, Arc<Session>>>,
+    sessions: Mutex<HashMap<SessionName, Arc<Session>>>,
 }
 
 impl Connections {

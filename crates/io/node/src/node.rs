@@ -133,7 +133,7 @@ fn start_flushing(volume: &Arc<Volume>) -> io::Result<()> {
 
 fn link_up(volume: &Volume, links: &LinkSender) {
     drop(volume.links.set(links.clone()));
-    volume.step(|node, now| node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default()));
+    volume.step(|node, now| node.set_wall_clock(now, kvkeep_host::wall_clock()));
 }
 
 fn on_link_event(shared: &Arc<Shared>, heard: &Mutex<Heard>, links: &LinkSender, event: LinkEvent) {
@@ -184,7 +184,7 @@ fn keep_beating(connections: &Arc<Connections>) {
         }
         let waits = shared.volumes.iter().map(|volume| {
             volume.step(|node, now| {
-                node.set_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+                node.set_wall_clock(now, kvkeep_host::wall_clock());
                 node.tick(now) - now
             })
         });

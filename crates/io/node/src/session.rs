@@ -3,6 +3,7 @@
 use std::{
     cmp::Ordering,
     collections::BTreeMap,
+    collections::HashMap,
     io, mem,
     ops::Range,
     sync::{
@@ -18,7 +19,6 @@ use kvkeep_protocol::{
     data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
     limits::BULK_BYTES,
 };
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -56,7 +56,7 @@ pub(crate) struct Session {
 }
 
 struct State {
-    transfers: FxHashMap<TransferId, Transfer>,
+    transfers: HashMap<TransferId, Transfer>,
     /// For each drive, the reads that have started and have chunks that no lane has claimed, by when they are due.
     sending: BTreeMap<usize, BTreeMap<(Time, TransferId), Unclaimed>>,
     unsent: Vec<FromNode>,
@@ -115,7 +115,7 @@ enum Stage {
 impl Session {
     pub fn new(shared: Arc<Shared>, turns: Arc<Turns>, name: SessionName, peer: Principal) -> Self {
         let state = State {
-            transfers: FxHashMap::default(),
+            transfers: HashMap::default(),
             sending: BTreeMap::new(),
             unsent: Vec::new(),
             lanes: BTreeMap::new(),

@@ -14,7 +14,8 @@ use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
 use crate::{
-    Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, volume::Volume, volumes::Volumes,
+    Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, system::random_id,
+    volume::Volume, volumes::Volumes,
 };
 
 pub(crate) struct Shared {
@@ -37,7 +38,7 @@ impl Shared {
             endpoint: config.endpoint.clone(),
             volumes,
             peer_cache: config.local_cache.clone().map(PeerCache::start).transpose()?,
-            holders: Mutex::default(),
+            holders: Holders::new(random_id::<u128>()? as u64).into(),
             buffers: Buffers::new(),
             cache: RamCache::new(config.cache_bytes),
             read_seconds: histogram!("kvkeep_node_read_seconds"),

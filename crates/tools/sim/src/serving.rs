@@ -76,7 +76,7 @@ impl World {
                 served,
                 drive,
                 is_ticking: false,
-                holders: Holders::default(),
+                holders: Holders::new(0),
             }
         })
     }

@@ -12,12 +12,9 @@ mod reachability;
 mod room;
 mod search;
 
-use std::collections::HashMap;
-
-use foldhash::fast::FixedState;
 use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, Time, objects::Reserved};
+use kvkeep_protocol::{ConnectionId, KeyedHash, KeyedMap, NamespaceId, TenantId, Time, objects::Reserved};
 use kvkeep_space::Next;
 
 use self::{
@@ -43,7 +40,7 @@ pub(super) struct Placement {
     pub loads: Loads,
     pools: Pools,
     /// By key and by which of its copies.
-    claims: HashMap<(Name, usize), Claim, FixedState>,
+    claims: KeyedMap<(Name, usize), Claim>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,7 +106,7 @@ impl Placement {
             reachability: Reachability::default(),
             loads: Loads::default(),
             pools: Pools::default(),
-            claims: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            claims: KeyedHash::map(hash_seed),
         }
     }
 

@@ -4,15 +4,14 @@
 //! or the range: no abort, disconnect or deadline does.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeSet, VecDeque, hash_map::Entry},
     mem,
 };
 
-use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
-    ConnectionId, Few, KeyDigest, ObjectId, TenantId, Time,
+    ConnectionId, Few, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
     mount::CopyId,
     objects::{Committed, Written},
     prefetch_whole, probe,
@@ -113,7 +112,7 @@ struct Commit {
 /// Whoever takes a reservation out must cancel or settle it.
 pub(super) struct Reservations {
     pub saving: SavingLog,
-    by_name: HashMap<Name, Box<Reservation>, FixedState>,
+    by_name: KeyedMap<Name, Box<Reservation>>,
     /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Reservation>>,
@@ -129,7 +128,7 @@ impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             saving: SavingLog::new(hash_seed),
-            by_name: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            by_name: KeyedHash::map(hash_seed),
             spare: Vec::new(),
             commits: VecDeque::new(),
             barriers: Barriers::default(),

@@ -11,12 +11,11 @@ mod ranker;
 mod read_log;
 mod turn;
 
-use std::{collections::HashMap, mem};
+use std::mem;
 
-use foldhash::fast::FixedState;
 use kvkeep_catalog::{Catalog, Cause, Change, Command, Move, Name, PolicyHint, Ranks, RunAll, Slot, TenantNumber};
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
-use kvkeep_protocol::{KeyDigest, TenantId, Time};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
 use self::notes::{NewCopy, Note, Notes};
 pub use self::turn::{PolicyTurn, PolicyTurnDone};
@@ -48,7 +47,7 @@ pub(crate) struct Ranking {
     /// The log position that this was built at, which tells its turns from those of a ranking that it replaced.
     origin: u64,
     /// Blocks that committed before their parent, by the parent's key.
-    early: HashMap<KeyDigest, KeyDigest, FixedState>,
+    early: KeyedMap<KeyDigest, KeyDigest>,
     /// The last block saved, which is usually the next one's parent.
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
@@ -68,7 +67,7 @@ impl Ranking {
             spare_notes: Notes::default(),
             orders: Vec::new(),
             origin: catalog.mark().position,
-            early: HashMap::with_hasher(FixedState::with_seed(seed)),
+            early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
         }

@@ -3,12 +3,11 @@
 //! A save's blocks wait for room and commit in any order, so the stored parts of its chain seem to end where they do
 //! not. This is only advice to eviction: a missing or stale entry costs hits, and never keeps a put waiting for good.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
-use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
 use kvkeep_eviction::End;
-use kvkeep_protocol::{KeyDigest, Time};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, Time};
 
 use crate::{context::Context, primary::reservations::Reservation};
 
@@ -22,7 +21,7 @@ pub(in crate::primary) struct Growing {
     ///
     /// Only of stored blocks, and of those that a request follows on from. An abort leaves its entry here, since the
     /// client usually starts that block over.
-    successors: HashMap<KeyDigest, (KeyDigest, Time), FixedState>,
+    successors: KeyedMap<KeyDigest, (KeyDigest, Time)>,
     /// The last block stored, which is usually the next one's parent.
     newest: Option<KeyDigest>,
     next_review: Time,
@@ -30,7 +29,7 @@ pub(in crate::primary) struct Growing {
 
 impl Growing {
     pub(super) fn new(hash_seed: u64) -> Self {
-        let successors = HashMap::with_hasher(FixedState::with_seed(hash_seed));
+        let successors = KeyedHash::map(hash_seed);
         Self { successors, newest: None, next_review: Time::default() }
     }
 

@@ -1,27 +1,23 @@
 //! Blocks that were lately offered and not stored, each until its save's deadline.
 
-use std::collections::HashMap;
-
-use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
 use kvkeep_eviction::Rank;
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{KeyedHash, KeyedMap, Time};
 
 use super::MAX_RESERVATIONS;
 use crate::{context::Context, primary::reservations::Reservation};
 
 pub(in crate::primary) struct Declined {
     /// Declined by the primary. Nobody could reach a block that follows one.
-    cut: HashMap<Name, Time, FixedState>,
+    cut: KeyedMap<Name, Time>,
     /// Granted and then given up, as when a node has no time for the write. Unless the client starts over, the policy
     /// counts them as declined too, so that a conversation which returns stands better.
-    abandoned: HashMap<Name, (Rank, Time), FixedState>,
+    abandoned: KeyedMap<Name, (Rank, Time)>,
 }
 
 impl Declined {
     pub fn new(hash_seed: u64) -> Self {
-        let hasher = FixedState::with_seed(hash_seed);
-        Self { cut: HashMap::with_hasher(hasher.clone()), abandoned: HashMap::with_hasher(hasher) }
+        Self { cut: KeyedHash::map(hash_seed), abandoned: KeyedHash::map(hash_seed) }
     }
 
     pub(super) fn has(&self, name: Name) -> bool {
