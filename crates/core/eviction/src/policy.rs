@@ -219,8 +219,26 @@ impl Policy {
 
     /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
     pub fn pin(&mut self, slot: Slot) {
+        self.pin_from(slot, self.tick);
+    }
+
+    /// Pins a copy for as long as another is, unless it is already.
+    pub fn pass_pin(&mut self, from: Slot, to: Slot) {
+        let pinned = |slot| self.table.stored(slot).filter(|&entry| self.is_pinned(entry));
+        if let (Some(entry), None) = (pinned(from), pinned(to)) {
+            self.pin_from(to, entry.used);
+        }
+    }
+
+    pub fn unpin(&mut self, slot: Slot) {
         if let Some(entry) = self.table.stored(slot) {
-            self.table.update(slot, History { pinned: true, ..entry.history() }, self.tick);
+            self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
+        }
+    }
+
+    fn pin_from(&mut self, slot: Slot, used: u32) {
+        if let Some(entry) = self.table.stored(slot) {
+            self.table.update(slot, History { pinned: true, ..entry.history() }, used);
             if entry.state() == State::Expendable {
                 self.table.set_state(slot, State::Live);
             }

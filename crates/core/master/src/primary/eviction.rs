@@ -141,7 +141,7 @@ impl Evictions {
         for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
             let victims = rest.split_off(..*count).expect("each order has its victims");
             let (mut victims, scope) = (victims.iter().flatten().peekable(), order.scopes[0]);
-            let is_due = |this: &Self, slot| match order.goal {
+            let is_due = |this: &Self, cx: &Context, slot| match order.goal {
                 Goal::Room(wanted) => {
                     let short = before.plus(wanted).less(this.freeing(scope));
                     let is_covered =
@@ -150,9 +150,9 @@ impl Evictions {
                 }
                 Goal::RecordLimit => this.records_over_limit(cx) > 0,
             };
-            while let Some(&slot) = victims.next_if(|&&slot| is_due(self, slot)) {
+            while let Some(&slot) = victims.next_if(|&&slot| is_due(self, cx, slot)) {
                 let before = self.freeing(scope);
-                self.evict(cx.catalog, slot);
+                self.evict(cx, slot);
                 let freed = self.freeing(scope).less(before).bytes;
                 self.debts.entry(scope).and_modify(|debt| *debt = debt.saturating_sub(freed));
             }
@@ -190,7 +190,7 @@ impl Evictions {
         }
         drop(victims);
         match missing {
-            Amount::NONE => chosen.into_iter().for_each(|slot| self.evict(cx.catalog, slot)),
+            Amount::NONE => chosen.into_iter().for_each(|slot| self.evict(cx, slot)),
             _ => chosen.into_iter().for_each(|slot| cx.ranking.restore(slot)),
         }
         missing == Amount::NONE
@@ -218,20 +218,27 @@ impl Evictions {
 
     /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which
     /// would only be copied back.
-    fn evict(&mut self, catalog: &Catalog, slot: Slot) {
-        let record = catalog.record(slot);
+    fn evict(&mut self, cx: &mut Context, slot: Slot) {
+        let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
+        if self.victims.contains(&slot) {
+            return;
+        }
         let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
-        if self.add_victim(catalog, slot) && record.copies_asked() > 1 && !is_lent {
-            let copies = || catalog.copies_in(record.tenant, record.key);
-            if copies().filter(|copy| !self.victims.contains(copy)).count() < record.copies_asked() {
-                copies().for_each(|copy| _ = self.add_victim(catalog, copy));
-            }
+        let copies = || catalog.copies_in(record.tenant, record.key);
+        let is_needed = || copies().filter(|copy| !self.victims.contains(copy)).count() <= record.copies_asked();
+        if record.terms().pinned && catalog.has_extra_copies(record) && is_needed() {
+            // It may be about to inherit the pin of a surplus copy that is being dropped.
+            cx.ranking.restore(slot);
+        } else if record.copies_asked() > 1 && !is_lent && is_needed() {
+            copies().for_each(|copy| self.add_victim(catalog, copy));
+        } else {
+            self.add_victim(catalog, slot);
         }
     }
 
-    /// Says whether it was none before.
-    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) -> bool {
-        self.mark_victim(catalog, slot).map(|victim| self.unproposed.push(victim)).is_some()
+    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) {
+        let victim = self.mark_victim(catalog, slot);
+        self.unproposed.extend(victim);
     }
 
     /// Counts the copy as being freed, and names it, unless it is a victim already.

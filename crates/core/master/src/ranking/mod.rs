@@ -13,7 +13,9 @@ mod turn;
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Move, Name, PolicyHint, Ranks, RunAll, Slot, TenantNumber};
+use kvkeep_catalog::{
+    Catalog, Cause, Change, Command, Move, Name, PolicyHint, Ranks, Record, RunAll, Slot, TenantNumber,
+};
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
@@ -124,7 +126,7 @@ impl Ranking {
         if origin != self.origin || !self.is_away() {
             return None;
         }
-        advice.catch_up(&self.notes);
+        advice.catch_up(&self.notes).into_iter().for_each(|slot| self.restore(slot));
         self.news.append(&mut ranker.read_log.unlogged);
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
@@ -142,17 +144,20 @@ impl Ranking {
             Change::Inserted { slot, hint: Some(hint) } => self.saved(catalog, slot, hint),
             Change::Inserted { slot, hint: None } => {
                 let record = catalog.record(slot);
-                let original = catalog.copies_in(record.tenant, record.key).find(|&other| other != slot);
+                let others = || catalog.copies_in(record.tenant, record.key).filter(|&other| other != slot);
                 let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
-                self.note(Note::Copied { copy, original, may_be_pinned: pins::covers(catalog, slot, record) });
+                self.note(Note::Copied { copy, original: others().next() });
+                for other in others().filter(|_| record.terms().pinned) {
+                    self.pass_pin(catalog, other, record);
+                    if !pins::covers(catalog, other, catalog.record(other)) {
+                        self.note(Note::Unpinned(other));
+                    }
+                }
             }
             Change::Pinned(slot) if pins::covers(catalog, slot, catalog.record(slot)) => self.note(Note::Pinned(slot)),
             Change::Removed(ref removal) => {
                 if removal.heir.is_some() && removal.record.terms().pinned {
-                    let heirs = catalog.copies_in(removal.record.tenant, removal.record.key);
-                    for to in heirs.filter(|&heir| pins::covers(catalog, heir, catalog.record(heir))) {
-                        self.note(Note::PinPassed { from: removal.slot, to });
-                    }
+                    self.pass_pin(catalog, removal.slot, &removal.record);
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
@@ -164,6 +169,14 @@ impl Ranking {
                 });
             }
             _ => {}
+        }
+    }
+
+    /// If this copy is pinned, so are all of its object's that a pin covers.
+    fn pass_pin(&mut self, catalog: &Catalog, from: Slot, record: &Record) {
+        let copies = catalog.copies_in(record.tenant, record.key);
+        for to in copies.filter(|&to| to != from && pins::covers(catalog, to, catalog.record(to))) {
+            self.note(Note::PinPassed { from, to });
         }
     }
 

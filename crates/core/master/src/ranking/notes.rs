@@ -32,7 +32,6 @@ pub(super) enum Note {
     Copied {
         copy: NewCopy,
         original: Option<Slot>,
-        may_be_pinned: bool,
     },
     /// A block was saved after its child.
     Adopted {
@@ -47,7 +46,8 @@ pub(super) enum Note {
         was_evicted: bool,
     },
     Pinned(Slot),
-    /// A copy is about to go, and another takes its pin if it has one.
+    Unpinned(Slot),
+    /// A copy is pinned if another is.
     PinPassed {
         from: Slot,
         to: Slot,

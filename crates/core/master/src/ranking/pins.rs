@@ -4,10 +4,11 @@
 
 use kvkeep_catalog::{Catalog, Record, Slot};
 
-/// A pin covers as many copies as were asked for, the oldest first. A spare would count against the pins' bound, and
-/// have other pins lifted.
+/// A pin covers as many copies as were asked for: the oldest first, but a hidden one after its stand-in. One more would
+/// count against the pins' bound, and have other pins lifted.
 pub(super) fn covers(catalog: &Catalog, slot: Slot, record: &Record) -> bool {
-    let is_older = |&other: &Slot| (catalog.record(other).generation, other) < (record.generation, slot);
-    let older = || catalog.copies_in(record.tenant, record.key).filter(is_older).count();
-    record.terms().pinned && older() < record.terms().copies.max(1).into()
+    let is_hidden = |copy| catalog.namespace(catalog.namespace_of(copy)).mounted.is_dormant();
+    let order = |copy| (is_hidden(copy), catalog.record(copy).generation, copy);
+    let ahead = || catalog.copies_in(record.tenant, record.key).filter(|&other| order(other) < order(slot)).count();
+    record.terms().pinned && ahead() < record.copies_asked()
 }

@@ -114,9 +114,8 @@ impl Ranker {
                     self.just_saved.insert(copy.slot);
                 }
             }
-            Note::Copied { copy, original, may_be_pinned } => {
-                let rank = original.map(|original| self.policy.rank(original));
-                let rank = rank.map(|rank| rank.with_pin(rank.is_pinned() && may_be_pinned));
+            Note::Copied { copy, original } => {
+                let rank = original.map(|original| self.policy.rank(original).with_pin(false));
                 let queue = self.queues.of(copy.home, copy.tenant);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
             }
@@ -139,8 +138,8 @@ impl Ranker {
                 self.move_ends(slot, None);
             }
             Note::Pinned(slot) => self.policy.pin(slot),
-            Note::PinPassed { from, to } if self.policy.rank(from).is_pinned() => self.policy.pin(to),
-            Note::PinPassed { .. } => {}
+            Note::Unpinned(slot) => self.policy.unpin(slot),
+            Note::PinPassed { from, to } => self.policy.pass_pin(from, to),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
@@ -238,7 +237,6 @@ mod tests {
     fn tenants_that_have_come_and_gone_use_up_no_queues() {
         let (mut ranker, mut notes, slot) = (Ranker::new(0), Notes::default(), Slot(0));
         let copied = |disk, tenant| Note::Copied {
-            may_be_pinned: false,
             copy: NewCopy { slot, home: NamespaceNumber(disk), tenant: TenantNumber(tenant), footprint: 4096 },
             original: None,
         };

@@ -35,16 +35,22 @@ impl PolicyTurn {
 
 impl Advice {
     /// Follows each victim through the removals and moves that the policy had not heard of. A slot is reused, so
-    /// without this another record would be evicted in a victim's place.
-    pub(super) fn catch_up(&mut self, since: &Notes) {
+    /// without this another record would be evicted in a victim's place. Takes out, and gives, those that may have been
+    /// pinned since.
+    pub(super) fn catch_up(&mut self, since: &Notes) -> Vec<Slot> {
         if self.victims.is_empty() || since.all.is_empty() {
-            return;
+            return Vec::new();
         }
+        let mut pinned = Vec::new();
         let mut places: FxHashMap<Slot, usize> = self.victims.iter().flatten().copied().zip(0..).collect();
         for note in &since.all {
             let (from, to) = match *note {
                 Note::Removed { slot, .. } => (slot, None),
                 Note::Moved(moved) => (moved.from, Some(moved.to)),
+                Note::Pinned(slot) | Note::PinPassed { to: slot, .. } => {
+                    pinned.extend(places.get(&slot).copied());
+                    continue;
+                }
                 _ => continue,
             };
             if let Some(place) = places.remove(&from) {
@@ -52,5 +58,6 @@ impl Advice {
                 places.extend(to.map(|to| (to, place)));
             }
         }
+        pinned.into_iter().filter_map(|place| self.victims[place].take()).collect()
     }
 }

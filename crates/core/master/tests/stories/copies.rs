@@ -372,3 +372,108 @@ fn the_copies_of_a_disk_that_cannot_open_are_made_again_and_its_drain_is_reporte
     pass(&mut stage);
     assert!(stage.namespace(0).objects == 1 && problems(&stage).contains(&"copies_stuck".into()));
 }
+
+/// Four full disks, on which keys 0 to 19 are in use, and disk 0 has just stopped. Every key has two copies.
+fn busy_with_one_stopped() -> Stage {
+    let mut stage = Stage::with_nodes(4);
+    put_twice(&mut stage, 1000..1300);
+    put_twice(&mut stage, 0..20);
+    stop(&mut stage, 0);
+    for key in 2000..2100 {
+        assert_eq!(stage.hits(0..20), 20);
+        put_twice(&mut stage, key..key + 1);
+    }
+    stage
+}
+
+#[test]
+fn puts_do_not_wait_for_room_that_their_evictions_free_on_a_stopped_node() {
+    let mut stage = busy_with_one_stopped();
+    assert!(stage.namespace(0).objects < BLOCKS / 2 && stage.hits(2000..2100) > 40);
+}
+
+#[test]
+fn a_repair_that_puts_have_paid_for_waits_for_no_disk_that_is_away() {
+    let mut stage = Stage::with_nodes(4);
+    put_twice(&mut stage, 1000..1300);
+    put_twice(&mut stage, 0..20);
+    stage.add_node(4.into());
+    [0, 4].into_iter().for_each(|disk| stop(&mut stage, disk));
+    stage.pass_ms(20_000);
+    assert!(with_copies(&mut stage, 0..20, 2) < 20);
+    for key in 2000..2100 {
+        assert_eq!(stage.hits(0..20), 20);
+        put_twice(&mut stage, key..key + 1);
+        stage.pass_ms(200);
+    }
+    assert_eq!(with_copies(&mut stage, 0..20, 2), 20);
+}
+
+#[test]
+fn a_drain_does_not_wait_for_room_that_evictions_free_on_a_stopped_node() {
+    let mut stage = busy_with_one_stopped();
+    stage.pass_ms(20_000);
+    drain(&mut stage, 1);
+    stage.pass_ms(20_000);
+    assert_eq!(stage.namespace(1).objects, 0);
+}
+
+/// Keys 0 to 29 are pinned with two copies, in nearly all that pins may hold of a quota. Disk 0 is away, and they are repaired.
+fn pinned_with_one_away(configure: fn(&mut Config)) -> Stage {
+    let mut stage = Stage::new(0, configure);
+    (0..3u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+    set_quota(&mut stage, 300);
+    for key in 0..30 {
+        let pinned = Reserve { copies: 2, pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    stop(&mut stage, 0);
+    stage.pass_ms(20_000);
+    assert_eq!(with_copies(&mut stage, 0..30, 2), 30);
+    stage
+}
+
+#[test]
+fn puts_at_a_quota_leave_the_repairs_of_pinned_objects() {
+    let mut stage = pinned_with_one_away(|_| {});
+    (1000..3000).for_each(|key| _ = stage.put(key));
+    assert_eq!(with_copies(&mut stage, 0..30, 2), 30);
+    start(&mut stage, 0);
+    (3000..5000).for_each(|key| _ = stage.put(key));
+    assert_eq!(with_copies(&mut stage, 0..30, 2), 30);
+}
+
+#[test]
+fn pinned_objects_outlast_victims_that_were_chosen_as_a_node_returned() {
+    for is_trim_in_log in [false, true] {
+        let mut stage = pinned_with_one_away(|config| config.least_policy_turn = 0);
+        // Only the copies that hold no pin are older than these.
+        (1000..1230).for_each(|key| _ = stage.put(key));
+        stage.slow_policy = Some(Vec::new());
+        set_quota(&mut stage, 270);
+        stage.pass_ms(200);
+        stage.node(0).reports = !is_trim_in_log;
+        start(&mut stage, 0);
+        if is_trim_in_log {
+            stage.node(0).reports = true;
+            let node = stage.node(0);
+            let (link, mount) = (node.link, node.mount.replaces.unwrap());
+            let copies = Generations(node.copies.iter().map(|copy| copy.generation).collect());
+            let report = NodeMessage::Report { mount, from: 0, copies, next: None };
+            stage.master.receive(Time(stage.now), link, ToMaster::Node(0.into(), report));
+            while stage.namespace(0).state != NamespaceState::Open {
+                assert!(stage.turn());
+            }
+            stage.hold_log = true;
+            stage.settle();
+        }
+        stage.end_policy_turn();
+        stage.hold_log = false;
+        for _ in 0..20 {
+            stage.pass_ms(100);
+            stage.end_policy_turn();
+        }
+        assert_eq!(with_copies(&mut stage, 0..30, 2), 30, "{is_trim_in_log}");
+        assert!(stage.master.status().tenants[0].used <= 270 * 4096);
+    }
+}

@@ -87,6 +87,19 @@ fn a_large_put_within_a_quota_clears_no_other_tenants_objects_from_a_disk_with_r
 }
 
 #[test]
+fn a_large_put_evicts_on_a_full_host_whatever_room_its_other_copys_host_has() {
+    let mut stage = one_disk(2000, 1 << 16, |_| {});
+    stage.add_disk(1.into(), 1 << 30, 1 << 16);
+    give_busy_a_quota(&mut stage, 100_000);
+    for (key, client) in (0..1500).flat_map(|key| [(key, CLIENT), (key, BUSY)]) {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(client, &twice);
+    }
+    let large = Reserve { copies: 2, ..stage.wanted(9000, 300 * SMALL) };
+    stage.save(BUSY, &large);
+}
+
+#[test]
 fn a_put_among_small_holes_evicts_at_most_twice_its_size() {
     const PAIRS: u128 = 1000;
     let mut stage = one_disk(PAIRS as u64 * 65, 1 << 16, |_| {});

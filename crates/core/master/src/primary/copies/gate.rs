@@ -2,7 +2,8 @@
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare takes nothing
 //! else. A drain, and the repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a
-//! copy that may yet return, or that was evicted. It takes a byte for each byte that puts commit while it waits.
+//! copy that may yet return, or that was evicted. It takes a byte for each byte that puts commit while it waits, and so
+//! does a repair that waits for the room of a disk that is away.
 
 use std::collections::BTreeSet;
 
@@ -127,15 +128,18 @@ impl Gate {
         if !is_within_limits && !is_bereft {
             return Err(NotAdmitted::Stuck("its tenant's quota or the record limit leaves no room".into()));
         }
-        if !is_move && !is_bereft && !self.paid.contains(&name) {
-            if self.starved.len() < MAX_UNCHECKED {
+        let why_wait = if self.paid.contains(&name) {
+            None
+        } else if !is_move && !is_bereft {
+            Some("the disks are full, so it waits for puts, or for the missing disk to return or be forgotten")
+        } else {
+            (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need))
+                .then_some("the disks that have room are away, unreachable or over their write budget")
+        };
+        if let Some(why) = why_wait {
+            if !is_move && self.starved.len() < MAX_UNCHECKED {
                 self.starved.insert(name);
             }
-            let why = "the disks are full, so it waits for puts, or for the missing disk to return or be forgotten";
-            return Err(NotAdmitted::Stuck(why.into()));
-        }
-        if is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need) {
-            let why = "the disks that have room are away, unreachable or over their write budget";
             return Err(NotAdmitted::Stuck(why.into()));
         }
         if is_counted {

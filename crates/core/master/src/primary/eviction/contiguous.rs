@@ -87,7 +87,7 @@ impl Evictions {
             .collect();
         candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(chosen) = candidates.get(..needed as usize) else { return Cleared::No };
-        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.evict(cx.catalog, slot));
+        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.evict(cx, slot));
         Cleared::Yes
     }
 }

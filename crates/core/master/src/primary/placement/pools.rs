@@ -58,9 +58,17 @@ pub(super) struct Disk {
     pub budget: Option<WriteBudget>,
     /// By puts that wait for room here.
     pub claimed: u64,
+    /// Its free bytes when it could last be written. An object is evicted with all of its copies, so a disk that is away
+    /// gains room that nothing should wait for.
+    free_before_away: Option<u64>,
 }
 
 impl Disk {
+    /// How much of these free bytes is worth waiting for, while it can't be written.
+    pub fn awaited_room(&self, free: u64) -> u64 {
+        free.min(self.free_before_away.unwrap_or(free))
+    }
+
     pub fn is_within_budget(&self, now: Time, need: &Need) -> bool {
         self.budget.as_ref().is_none_or(|budget| budget.admits(now, need.standing))
     }
@@ -240,6 +248,10 @@ impl Pools {
             let free_slots = (slots + freeing.extents).saturating_sub(logged.usage.extents);
             let free = (unused + freeing.bytes).saturating_sub(self[number].claimed);
             let free = free.min((capacity as f64 * free_slots as f64 / slots.max(1) as f64) as u64);
+            if serving.is_some() {
+                self[number].free_before_away = Some(free + self[number].claimed);
+            }
+            let free = self[number].awaited_room(free);
             let busy = loads.of(number).busy();
 
             let survey = surveys.entry(mounted.owner).or_default();
@@ -285,6 +297,7 @@ impl Pools {
             let disk = &mut self[number];
             disk.node = node;
             disk.owner = mounted.owner;
+            disk.free_before_away.take_if(|_| disk.budgeted.is_none_or(|(id, _)| id != mounted.id));
             if disk.budgeted.replace((mounted.id, mounted.disk.write_budget)) != disk.budgeted {
                 let capacity = mounted.disk.geometry.data.length;
                 let per_day = |bytes| WriteBudget::new(cx.now, capacity, bytes as f64 / capacity as f64);

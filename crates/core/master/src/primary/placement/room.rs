@@ -103,8 +103,8 @@ pub(super) fn make_room(
                 if claim.has_windows || only_of.is_some() {
                     return Err(Reserved::Declined);
                 }
-                // While the pool has room, a quota keeps its tenant and the others from taking each other's.
-                let (catalog, has_room) = (cx.catalog, !search.pools.beside(home).is_full);
+                // While the disks have room, a quota keeps its tenant and the others from taking each other's.
+                let (catalog, has_room) = (cx.catalog, search.has_room_in_reach(home));
                 let own = catalog.tenant_number(search.need.name.tenant);
                 let has_quota = |tenant| catalog.tenant(tenant).quota.is_some();
                 let spares = |record: &Record| {

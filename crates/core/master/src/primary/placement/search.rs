@@ -122,9 +122,15 @@ impl<'a> Search<'a> {
             let is_held_up = (namespace.silent || namespace.health != Health::Good)
                 && !is_broken(namespace.health)
                 && !logged.mounted.is_dormant();
-            (is_held_up && logged.mounted.owner == owner || matches!(namespace.visibility(), Visibility::Soon))
+            let capacity = logged.mounted.disk.geometry.data.length;
+            let free = capacity.saturating_sub(logged.usage.bytes);
+            // Its headroom alone is not worth the wait for a node that may be dead.
+            let is_awaited = is_held_up
+                && logged.mounted.owner == owner
+                && !is_full(capacity, self.pools[number].awaited_room(free));
+            (is_awaited || !is_held_up && matches!(namespace.visibility(), Visibility::Soon))
                 && self.allows(&logged.mounted)
-                && logged.usage.bytes + self.need.bytes <= logged.mounted.disk.geometry.data.length
+                && self.need.bytes <= free
         };
         !self.need.is_own(first)
             && !self.pools.beside(first).is_full
@@ -137,7 +143,7 @@ impl<'a> Search<'a> {
         self.namespaces.iter().any(|(number, namespace)| {
             let logged = self.catalog.namespace(number);
             let geometry = logged.mounted.disk.geometry;
-            let free = geometry.data.length.saturating_sub(logged.usage.bytes);
+            let free = self.pools[number].awaited_room(geometry.data.length.saturating_sub(logged.usage.bytes));
             self.allows(&logged.mounted)
                 && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
                 && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
@@ -155,6 +161,16 @@ impl<'a> Search<'a> {
         let if_reachable = Search { reachability: None, ..*self };
         pool.in_turn()
             .any(|disk| if_reachable.has_room(disk) && !reachability.is_written_off(self.now, self.catalog, disk))
+    }
+
+    /// Whether the disks of this one's pool that could take the copy are together not full.
+    pub fn has_room_in_reach(&self, disk: NamespaceNumber) -> bool {
+        let (pool, mut capacity, mut free) = (self.pools.beside(disk), 0, 0);
+        for (number, serving) in pool.in_turn().filter_map(|number| Some((number, self.open(number)?))) {
+            capacity += self.mounted(number).disk.geometry.data.length;
+            free += serving.free_bytes();
+        }
+        !pool.is_full && !is_full(capacity, free)
     }
 
     /// The disks that may evict for the copy, beginning with `first`.
