@@ -29,7 +29,7 @@ use crate::{
 };
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// After this a stop returns anyway. A thread that is stuck in the disk keeps the file locked until it comes back.
+/// After this a stop returns anyway. A thread that is stuck in the disk keeps that one file locked until it comes back.
 const STOP_WAIT: Duration = Duration::from_secs(6);
 
 /// Dropping it stops the threads. In a forked child it does nothing.

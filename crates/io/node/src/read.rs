@@ -14,8 +14,8 @@ use kvkeep_protocol::{
 use tokio::sync::SetOnce;
 
 use crate::{
-    buffer::Buffer,
-    ram_cache::{Held, Memory, Pending},
+    buffer::{Buffer, Buffers},
+    ram_cache::{Held, Memory, Pending, RamCache},
     shared::Shared,
     source::{Chunk, Source},
     volume::Volume,
@@ -24,9 +24,10 @@ use crate::{
 /// The reads after which a chunk is kept in RAM.
 const READS_TO_KEEP: u8 = 2;
 
-/// A read that the node has admitted.
+/// A read that the node has admitted. It holds no other disk, or one that hung would keep them all locked after a stop.
 pub struct Reading {
-    shared: Arc<Shared>,
+    buffers: Arc<Buffers>,
+    cache: Arc<RamCache>,
     volume: Arc<Volume>,
     read: Read,
     reader: Reader,
@@ -52,7 +53,7 @@ impl Reading {
     pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
         let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read(peer, read))?;
-        Ok(Arc::new(Self { shared: shared.clone(), volume, read: *read, reader }))
+        Ok(Arc::new(Self { buffers: shared.buffers.clone(), cache: shared.cache.clone(), volume, read: *read, reader }))
     }
 
     pub fn chunks(&self) -> u32 {
@@ -69,7 +70,7 @@ impl Reading {
 
     fn look_up(&self, span: Range<u32>) -> Vec<(u32, Origin)> {
         let Read { namespace, generation, identity } = self.read;
-        let cache = &self.shared.cache;
+        let cache = &self.cache;
         let mut chunks = cache.chunks.lock().unwrap();
         let mut origin_of = |index| {
             let key = ChunkKey { namespace, generation, object: identity.object, index };
@@ -119,7 +120,7 @@ impl Reading {
     fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
         let volume = &self.volume;
         let first = indexes.start;
-        let mut buffer = self.shared.buffers.take(indexes.len() as u32, self.footprint())?;
+        let mut buffer = self.buffers.take(indexes.len() as u32, self.footprint())?;
         let pin = volume.pin(self.reader.access())?;
         let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);
@@ -135,7 +136,7 @@ impl Reading {
     fn copy_for_cache(&self, span: &Result<Span, Refusal>, index: u32) -> Result<Held, Refusal> {
         let span = span.as_ref().map_err(|refusal| *refusal)?;
         let Verified { bytes, checksum } = self.verify(span, index)?;
-        Ok(Held { memory: self.shared.cache.copy(&span.buffer[bytes])?, checksum })
+        Ok(Held { memory: self.cache.copy(&span.buffer[bytes])?, checksum })
     }
 
     async fn chunk_of_io(

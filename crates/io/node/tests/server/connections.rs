@@ -2,7 +2,7 @@
 
 use std::{fs, io::Read, net::TcpStream};
 
-use kvkeep_protocol::data::{ChunkHeader, ToNode, TransferId};
+use kvkeep_protocol::data::{self, ChunkHeader, ToNode, TransferId, Write};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::tempdir;
 
@@ -76,4 +76,18 @@ fn stopping_ends_transfers_and_unlocks_the_disk() {
     assert!(idle.hear().is_err());
     assert!(midway.hear().is_err());
     assert_eq!(kvkeep_node_server::audit(&dir.path().join("disk")).unwrap().objects, 0);
+}
+
+#[test]
+fn a_read_that_outlasts_a_stop_keeps_only_its_own_disk_locked() {
+    let dir = tempdir().unwrap();
+    let (disk, other) = (dir.path().join("disk"), dir.path().join("other"));
+    let mut rig = Rig::open_beside(&disk, Some(&other));
+    let Write { identity, grant } = rig.put(0, 100);
+    let read = data::Read { namespace: grant.namespace, identity, generation: grant.generation };
+    // As a thread does that hangs in the drive.
+    let _held = rig.node.local_disks().read(tenant(), &read).unwrap();
+    drop(rig);
+    assert!(kvkeep_node_server::audit(&other).is_ok());
+    assert!(kvkeep_node_server::audit(&disk).unwrap_err().to_string().contains("locked"));
 }

@@ -84,10 +84,18 @@ pub struct Rig {
 
 impl Rig {
     pub fn open(path: &Path) -> Self {
+        Self::open_beside(path, None)
+    }
+
+    /// The node's other disk is never mounted.
+    pub fn open_beside(path: &Path, other: Option<&Path>) -> Self {
         let primary = endpoint(Role::Master("127.0.0.1:1".into()));
         let listener = primary.bind("127.0.0.1:0").unwrap();
         let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
-        let node = Node::start(config(path, vec![address.clone()])).unwrap();
+        let mut config = config(path, vec![address.clone()]);
+        config.disks.extend(other.map(|path| DiskConfig { path: path.into(), size: Some(1 << 20) }));
+        let node = Node::start(config).unwrap();
+        let own = node.namespaces()[0];
         let ((to_test, messages), (give_sender, sender)) = (mpsc::channel(), mpsc::channel());
         thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -96,8 +104,10 @@ impl Rig {
                 socket.set_nonblocking(true).unwrap();
                 let mut link = primary.accept_link(socket.try_into().unwrap()).await.unwrap();
                 give_sender.send(link.sender.clone()).unwrap();
-                while let Ok(ToMaster::Node(_, message)) = link.reader.next().await {
-                    let _ = to_test.send(message);
+                while let Ok(ToMaster::Node(namespace, message)) = link.reader.next().await {
+                    if namespace == own {
+                        _ = to_test.send(message);
+                    }
                 }
             });
         });
