@@ -59,7 +59,7 @@ fn a_master_gives_nothing_away_for_anothers_digest_and_object_id() {
     let theirs =
         Written { key, object, namespace: location.copies[0].namespace, generation: location.copies[0].generation };
     assert_eq!(rival.ask(Request::Commit(vec![theirs])), Reply::Committed(vec![Committed::Gone]));
-    assert_eq!(rival.ask(Request::Remove { key, object: Some(object) }), Reply::Removed(Removed::Done));
+    assert_eq!(rival.ask(Request::Remove { key, object: Some(object) }), Reply::Removed(Removed::Miss));
     assert!(holds(&acme, "secret"));
 
     // Even a twin with the very same names, stored and then removed, is a separate object.

@@ -233,6 +233,8 @@ pub enum Cause {
     CommitLost,
     #[error("too few nodes are up to witness that the key's earlier value is gone")]
     NoWitness,
+    #[error("the key was given another value during the read")]
+    Replaced,
     #[error("the buffer changed while it was being saved")]
     Changed,
     #[error("the call was cancelled")]

@@ -47,6 +47,8 @@ pub(crate) struct Load {
     prefix: bool,
     /// Its objects come from its own lookup. Only then may a local cache give them, since those keep what has been removed.
     is_fresh: bool,
+    /// It asks for one object, and not for whatever its key holds.
+    is_of_object: bool,
     slots: Vec<Slot>,
     /// How many leading slots count toward the hit rate if they miss.
     asked: usize,
@@ -84,6 +86,7 @@ impl Load {
             goal,
             prefix,
             is_fresh: true,
+            is_of_object: false,
             slots,
             asked: open,
             open,
@@ -102,6 +105,7 @@ impl Load {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
         load.slots[0].location = Some(location);
         load.unasked_from = 1;
+        load.is_of_object = true;
         // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
         load.is_fresh = cx.has_local_cache || probe::broken(Guard::PeersNeedLookup);
         if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
@@ -170,7 +174,8 @@ impl Load {
         match &slot.location {
             Some(location) if (location.object, location.size) != (object, size) => {
                 probe::reached("client: the key changed during a read");
-                self.settle(cx, index, Status::Miss.into());
+                // The key may never have been empty, and the buffer may hold some of its earlier value.
+                self.settle(cx, index, if self.is_of_object { Status::Miss.into() } else { Cause::Replaced.into() });
                 return Ok(());
             }
             Some(_) => slot.relist(copies),

@@ -19,7 +19,8 @@ pub(crate) struct Remove {
     keys: Vec<KeyDigest>,
     /// One for each key that has been asked about.
     answers: Vec<Option<Answer>>,
-    in_flight: BTreeMap<RequestId, usize>,
+    /// Each with whether it names an object.
+    in_flight: BTreeMap<RequestId, (usize, bool)>,
 }
 
 impl Remove {
@@ -29,7 +30,7 @@ impl Remove {
 
     fn ask(&mut self, cx: &mut Context, index: usize, object: Option<ObjectId>) {
         let request = Request::Remove { key: self.keys[index], object };
-        self.in_flight.insert(cx.masters.ask(cx.now, self.call, request, &mut cx.effects), index);
+        self.in_flight.insert(cx.masters.ask(cx.now, self.call, request, &mut cx.effects), (index, object.is_some()));
     }
 }
 
@@ -42,11 +43,15 @@ impl Task for Remove {
         if self.in_flight.is_empty() { Step::Done(self.give_up(cx, None)) } else { Step::Wait(None) }
     }
 
-    fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, _: bool) -> Result<(), CallError> {
-        let (Some(index), Reply::Removed(removed)) = (self.in_flight.remove(&id), reply) else {
+    fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError> {
+        let (Some((index, names_object)), Reply::Removed(removed)) = (self.in_flight.remove(&id), reply) else {
             return Err(unexpected_reply());
         };
         match removed {
+            // Either its own first sending removed the object, or someone else did.
+            Removed::Holds(_) | Removed::Miss if resent && names_object => {
+                self.answers[index] = Some(Cause::CommitLost.into());
+            }
             Removed::Holds(object) => self.ask(cx, index, Some(object)),
             Removed::Done => self.answers[index] = Some(Status::Removed.into()),
             Removed::Miss => self.answers[index] = Some(Status::Miss.into()),

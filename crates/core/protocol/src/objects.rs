@@ -239,11 +239,11 @@ pub enum Committed {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Removed {
-    /// The named object is no longer under the key.
+    /// This request removed the named object.
     Done,
-    /// No object was named, and the key holds this one.
+    /// It removed nothing, and the key holds this one.
     Holds(ObjectId),
-    /// No object was named, and the key holds none.
+    /// It removed nothing, and the key holds none.
     Miss,
     /// `Done` or `Miss`, but too few witnesses are up. The remove is unavailable.
     Unwitnessed,

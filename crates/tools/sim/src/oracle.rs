@@ -87,6 +87,8 @@ struct Tenure {
     until: Option<Moment>,
     /// Where in the log it ended, unless that was by a loss of history.
     ended_at: Option<fork::Point>,
+    /// The next value took its place in one step.
+    was_replaced: bool,
 }
 
 #[derive(Default)]
@@ -315,7 +317,7 @@ impl Oracle {
         let tenures = self.tenures.entry(name).or_default();
         let held = tenures.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object);
         if held != Some(object) {
-            tenures.push(Tenure { object, from, until: None, ended_at: None });
+            tenures.push(Tenure { object, from, until: None, ended_at: None, was_replaced: false });
             let again = self.values[&object].stored.replace(true);
             self.require(held.is_none() && !again, Promise::RightBytes, || {
                 format!("{object} came back, or joined {held:?}, under {name:?}")
@@ -338,6 +340,7 @@ impl Oracle {
         let was_dead = live.is_none();
         if let Some(tenure) = live.filter(|_| last) {
             tenure.until = Some(now);
+            tenure.was_replaced = replaced;
             tenure.ended_at = Some((self.catalog.epoch(), self.catalog.mark().position));
         }
         let justified = match gone.cause {
@@ -386,6 +389,11 @@ impl Oracle {
     pub fn check_miss(&mut self, name: Name, began: Moment) {
         let missed = self.throughout(name, began).filter(|&object| self.is_undamaged(object));
         self.require(missed.is_none(), Promise::NoLoss, || format!("{name:?} missed while it held {missed:?}"));
+        let is_unbroken =
+            |tenure: &Tenure| (tenure.until.is_none() || tenure.was_replaced) && self.is_undamaged(tenure.object);
+        let was_full = self.since(name, began).last().is_some_and(|first| first.from < began)
+            && self.since(name, began).all(is_unbroken);
+        self.require(!was_full, Promise::NoLoss, || format!("{name:?} missed, though it was never empty"));
     }
 
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {

@@ -19,6 +19,19 @@ fn a_buffer_is_never_given_a_second_value_of_its_key() {
     stage.end(0, Err(Failure::Refused(Refusal::Absent)));
     stage.wait_ms(1);
     stage.answer(Reply::Found(vec![hit(2, MIB, &[2])]));
+    assert_eq!(stage.statuses(call), [Unavailable], "the key may never have been empty");
+}
+
+#[test]
+fn a_held_location_of_a_replaced_object_is_a_miss() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Locate { key: keys(1)[0] });
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+    let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
+    let call = stage.start(Call::Read { location, capacity: MIB });
+    stage.end(0, Err(Failure::Refused(Refusal::Absent)));
+    stage.wait_ms(1);
+    stage.answer(Reply::Found(vec![hit(2, MIB, &[2])]));
     assert_eq!(stage.statuses(call), [Miss]);
 }
 

@@ -290,6 +290,19 @@ fn a_resent_remove_names_the_same_object() {
 }
 
 #[test]
+fn a_resent_remove_that_finds_its_object_gone_cannot_tell_who_removed_it() {
+    for found in [Removed::Miss, Removed::Holds(6.into())] {
+        let mut stage = Stage::new();
+        let call = stage.start(Call::Remove { keys: keys(1) });
+        stage.answer(Reply::Removed(Removed::Holds(5.into())));
+        stage.next();
+        stage.announce(1, 1, Some(2));
+        stage.answer(Reply::Removed(found));
+        assert_eq!(stage.statuses(call), [Status::Unavailable]);
+    }
+}
+
+#[test]
 fn a_refused_credential_fails_calls_until_a_master_accepts_it() {
     let mut stage = Stage::new();
     let refusal = CallError::Credential("expired".into());

@@ -24,6 +24,7 @@ mod placement;
 mod purges;
 mod reads;
 mod relief;
+mod removals;
 mod reservations;
 mod roll_call;
 mod seating;
@@ -34,11 +35,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_catalog::Catalog;
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ConnectionId, TenantId, Time, admin::AdminReply};
+use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
 
 use self::{
     admin::Admin,
-    barriers::Barriers,
     copies::Copies,
     drives::Drives,
     eviction::Evictions,
@@ -51,6 +51,7 @@ use self::{
     purges::Purges,
     reads::Reads,
     relief::Relief,
+    removals::Removals,
     reservations::Reservations,
     roll_call::RollCall,
     sweeps::Sweeps,
@@ -58,7 +59,7 @@ use self::{
 };
 use crate::{
     briefing::{Briefer, Briefing},
-    context::{Caller, Context},
+    context::Context,
     lookups::{Hits, Source},
     secrets::derive_word,
 };
@@ -88,7 +89,7 @@ pub(crate) struct Primary {
     /// Reserves that found no room while the policy was away, each with whether it is confirmed. They are tried again
     /// when it is back, and told to ask again if that takes until the next round.
     awaiting_policy: Vec<(Reserving, bool)>,
-    removals: Barriers<(TenantId, Caller)>,
+    removals: Removals,
     witnesses: Witnesses,
     roll_call: RollCall,
     /// The version of `namespaces` that copies last heard of.
@@ -120,7 +121,7 @@ impl Primary {
             purges: Purges::default(),
             admin: Admin::default(),
             briefer: Briefer::default(),
-            removals: Barriers::default(),
+            removals: Removals::default(),
             awaiting_policy: Vec::new(),
             witnesses: Witnesses::default(),
             roll_call: RollCall::new(catalog),

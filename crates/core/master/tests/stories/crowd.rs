@@ -147,7 +147,11 @@ impl Crowd {
                     }
                 }
                 (Some(Reply::Found(found)), Asked::Lookup(keys)) => hits.extend(keys.into_iter().zip(found)),
-                (Some(Reply::Removed(Removed::Done)), Asked::Remove(identity)) => removed.push(identity),
+                (Some(Reply::Removed(answer)), Asked::Remove(identity)) => {
+                    // An eviction or another remove may have come first.
+                    assert!(![Removed::Unwitnessed, Removed::Holds(identity.object)].contains(&answer), "{answer:?}");
+                    removed.push(identity);
+                }
                 (Some(reply), _) => panic!("{reply:?}"),
             }
         }

@@ -66,6 +66,19 @@ fn half_of_the_witnesses_answer_for_a_removal_and_fewer_do_not() {
 }
 
 #[test]
+fn of_the_removes_of_one_object_only_the_first_is_done() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    let request = Request::Remove { key: 0.into(), object: Some(holder(&stage, 0)) };
+    let together = [(); 2].map(|()| stage.post(CLIENT, request.clone()));
+    stage.settle();
+    assert_eq!(together.map(|id| stage.reply(id)), [Removed::Done, Removed::Miss].map(|it| Some(Reply::Removed(it))));
+    assert_eq!(stage.try_ask(CLIENT, request.clone()), Some(Reply::Removed(Removed::Miss)));
+    stage.put(0);
+    assert_eq!(stage.try_ask(CLIENT, request), Some(Reply::Removed(Removed::Holds(holder(&stage, 0)))));
+}
+
+#[test]
 fn no_host_and_no_node_holds_more_seats_than_another() {
     for is_by_host in [true, false] {
         let mut stage = Stage::with_nodes(6);

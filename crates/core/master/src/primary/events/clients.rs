@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{
     Address, KeyDigest, NamespaceId, ObjectId, TenantId,
     mount::Health,
@@ -69,8 +69,7 @@ impl Primary {
             Request::Remove { key, object: Some(object) } => {
                 // A commit that came first must not be told that its object is gone.
                 self.reservations.end_commits(cx);
-                cx.out.propose(&Command::Remove { name: Name { tenant, key }, object });
-                self.removals.push(cx, (tenant, caller));
+                self.removals.propose(cx, caller, Name { tenant, key }, object);
             }
         }
     }

@@ -2,13 +2,10 @@
 
 use kvkeep_catalog::{Change, Move, NamespaceNumber, Removal, Verdict};
 use kvkeep_consensus::ReadTicket;
-use kvkeep_protocol::{
-    objects::{Removed, Reply},
-    probe::{self, Guard},
-};
+use kvkeep_protocol::probe::{self, Guard};
 
 use crate::context::Context;
-use crate::primary::{Primary, reads::Read, witnesses::Answer};
+use crate::primary::{Primary, reads::Read, removals};
 
 impl Primary {
     pub fn observe(&mut self, cx: &mut Context, change: &Change) {
@@ -91,9 +88,7 @@ impl Primary {
         self.sweeps.passed(token);
         self.witnesses.passed(token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));
-        if let Some((tenant, caller)) = self.removals.passed(token) {
-            self.witnesses.hold(cx, tenant, caller, Answer::Removed(Removed::Done));
-        }
+        self.removals.passed(cx, &mut self.witnesses, token);
         if self.admin.passed(cx, token) {
             self.copies.audit_soon();
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
@@ -115,10 +110,7 @@ impl Primary {
         match read {
             Read::Reserve(asked) => self.reserve(cx, asked, true),
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
-            Read::Holder(caller, name) => match cx.catalog.live_holder(name) {
-                Some(record) => cx.out.reply(caller, Reply::Removed(Removed::Holds(record.object))),
-                None => self.witnesses.hold(cx, name.tenant, caller, Answer::Removed(Removed::Miss)),
-            },
+            Read::Holder(caller, name) => removals::tell_holder(cx, &mut self.witnesses, caller, name),
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),
             Read::Dump(caller) => cx.out.dumps_due.push_back(caller),
         }
