@@ -11,7 +11,8 @@ Nothing made the two sets meet. A put's value was readable before its witnesses 
 **Fix.** The log names a panel of up to seven disks. Half witness a removal. A majority must be heard in a roll call, and must witness
 a change of panel. The catalog lists the keys whose last value has gone unwitnessed, and withholds their next value. So every master
 knows, and one rule covers replacement, eviction, expiry, `forget` and lost copies, across a failover too.
-[Recovery](../../docs/recovery.md#lost-history) has the rules. The same change lets removes pass a hung drive, since they need only half.
+[Recovery](../../docs/recovery.md#lost-history) has the rules. Removes now pass a hung drive, since they need only half. A purge also waited for such a drive to erase
+itself, and now leaves it to `status`, as it does a dead one (`a_purge_does_not_wait_for_a_drive_that_takes_no_writes`).
 
 ## What was weighed
 
@@ -40,7 +41,8 @@ A log of version 3 names no witnesses. So the first roll call after the upgrade 
   With a free choice of the next panel among three disks it held in 29 million more. It leaves out lenders, `recover` and `forget`, which the
   simulator has. The rules were reasoned first, and the model was run after the code.
 - The simulator no longer excuses silence, and a read of a later value now counts as being told. It catches two new broken guards.
-  Its operator forgets the destroyed witnesses that `status` names.
+  Its faults ended a roll call on silence in only about one run in a hundred, so every witness now stays away more often. It never
+  noticed a next value served early, which the model and the stories cover. Its operator forgets the destroyed witnesses that `status` names.
 - `silence_never_ends_a_roll_call`, `a_replacement_and_a_purge_wait_for_a_witness_and_a_plain_put_does_not`,
   `a_put_of_an_evicted_key_waits_until_that_is_witnessed_across_a_restart_too`, and with real processes
   `a_witness_that_stays_away_keeps_restored_objects_hidden_until_it_is_forgotten`.

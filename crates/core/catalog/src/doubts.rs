@@ -102,7 +102,7 @@ impl Doubts {
 
     /// The key has lost its last copy. A log that names no witness, as none before version 4 does, awaits none.
     pub(crate) fn emptied(&mut self, name: Name, position: u64) {
-        if !self.seats.is_empty() && !probe::broken(Guard::NextValueWaits) {
+        if !self.seats.is_empty() {
             self.unwitnessed.emptied(name, position);
         }
     }

@@ -59,8 +59,6 @@ pub enum Guard {
     MajorityHeard,
     /// Broken: witnesses are replaced without a majority of them knowing.
     OldWitnessesAgree,
-    /// Broken: a key's next value is served before the end of its last one is witnessed.
-    NextValueWaits,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
     /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.

@@ -9,7 +9,10 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::world::{HostId, World, host_at};
+use crate::{
+    recovery::AFTERMATH,
+    world::{HostId, World, host_at},
+};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How long an operator waits for an election before forcing one.
@@ -38,7 +41,7 @@ impl World {
                 world.masters.entry(host).or_default().folder = MemoryFolder::with_files(files);
             }
             world.masters.values_mut().for_each(|master| master.backup = None);
-            world.bounce_some_nodes();
+            world.bounce_some_nodes(away);
             away.into_iter().for_each(|host| world.start(host));
 
             // One master may be lost for good, so that the rest need an operator's order.
@@ -59,13 +62,15 @@ impl World {
     }
 
     /// They lose the marks that they had not synced, and some stay away for longer than a lease.
-    fn bounce_some_nodes(&mut self) {
-        let share = if self.rng.random() { 1.0 } else { 0.3 };
+    /// Now and then all do, but for the node that `missed` the lost history.
+    fn bounce_some_nodes(&mut self, missed: Option<HostId>) {
+        let all_stay_away = missed.is_some() && self.rng.random_ratio(1, 3);
+        let share = if all_stay_away || self.rng.random() { 1.0 } else { 0.3 };
         for host in self.node_hosts() {
             if self.rng.random_bool(share) {
                 self.kill(host, true);
                 let longest = if self.rng.random_ratio(1, 3) { 2500 } else { 500 };
-                let away = self.up_to(Duration::from_millis(longest));
+                let away = if all_stay_away { AFTERMATH } else { self.up_to(Duration::from_millis(longest)) };
                 self.later(away, move |world| world.start(host));
             }
         }

@@ -114,7 +114,6 @@ guards! {
     acknowledging_a_removal_without_a_witness_is_caught: Witnesses, under TurnBack, breaks RightBytes;
     writing_without_the_grants_mark_is_caught: MarkWithWrite, under PowerCut, breaks OneHistory;
     serving_before_the_roll_call_is_caught: RollCall, under TurnBack, breaks RightBytes;
-    ending_a_roll_call_on_silence_is_caught: MajorityHeard, under TurnBack, breaks RightBytes;
     replacing_witnesses_behind_their_backs_is_caught: OldWitnessesAgree, under Kill, breaks OneHistory;
     keeping_lost_history_out_of_the_log_is_caught: LostHistoryLogged, under TurnBack, breaks RightBytes;
     taking_over_from_a_live_instance_is_caught: HolderAnswers, under ClonedDisk, breaks NoLoss;
@@ -133,6 +132,27 @@ fn either_check_alone_keeps_foreign_bytes_out() {
         };
         assert!(reports.iter().any(|report| report.reached.contains_key(other_check)), "{other_check}");
     }
+}
+
+#[test]
+fn ending_a_roll_call_on_silence_is_caught() {
+    // One node must hold restored objects for long enough, and the other be their only witness.
+    let plan = |seed| Plan {
+        masters: 1,
+        nodes: 2,
+        disks_per_node: 1,
+        lender: false,
+        disk_bytes: 2 << 20,
+        faults_for: Duration::from_secs(6),
+        ..aimed(seed, &[Fault::TurnBack])
+    };
+    let is_caught = |&seed: &u64| {
+        let violation = run(plan(seed), &[Guard::MajorityHeard]).violation;
+        violation.is_some_and(|violation| violation.detail.contains("returned under"))
+    };
+    let seed = (0..400).into_par_iter().find_first(is_caught).expect("no seed noticed");
+    println!("caught by seed {seed}");
+    assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
 }
 
 #[test]

@@ -6,8 +6,13 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber};
-use kvkeep_namespace::{Namespaces, Visibility};
-use kvkeep_protocol::{ExtentGeneration, Time, admin::Problem, limits::LEASE, mount::NodeOrder};
+use kvkeep_namespace::{Namespace, Namespaces, Visibility};
+use kvkeep_protocol::{
+    ExtentGeneration, Time,
+    admin::Problem,
+    limits::LEASE,
+    mount::{Health, NodeOrder},
+};
 
 use super::sweeps::Sweeps;
 use crate::context::Context;
@@ -63,15 +68,18 @@ impl Purges {
         }
     }
 
-    /// Whether the purge with this bound is complete, but for disks that are out of service.
+    /// Whether the purge with this bound is complete, but for disks that are out of service or take no writes.
     pub fn is_done(&self, catalog: &Catalog, namespaces: &Namespaces, below: ExtentGeneration) -> bool {
         let mut behind = unerased(catalog).filter(|(_, it)| it.erased_below < below && catalog.last_purge(it) >= below);
-        behind.all(|(number, _)| self.swept >= below && matches!(namespaces[number].visibility(), Visibility::Hidden))
+        let cannot_erase =
+            |disk: &Namespace| matches!(disk.visibility(), Visibility::Hidden) || disk.health == Health::ReadOnly;
+        behind.all(|(number, _)| self.swept >= below && cannot_erase(&namespaces[number]))
     }
 
     pub fn problems(&self, now: Time, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         for (number, Mounted { id, disk, .. }) in unerased(catalog) {
-            if namespaces[number].silent || now - self.begun.1.max(namespaces[number].since) > LEASE {
+            let Namespace { silent, health, since, .. } = namespaces[number];
+            if silent || health == Health::ReadOnly || now - self.begun.1.max(since) > LEASE {
                 let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
                 problems.push(Problem::new("purge_unfinished", id, message));
             }

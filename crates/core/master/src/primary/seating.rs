@@ -137,7 +137,9 @@ impl<'a> Seating<'a> {
         let is_dormant = |disk: &NamespaceId| {
             self.catalog.namespace_number(*disk).is_some_and(|it| self.catalog.namespace(it).mounted.is_dormant())
         };
-        for (&owner, seats) in &self.catalog.doubts().seats {
+        // A disk that has seen lost history is dormant because it was refused.
+        let doubts = self.catalog.doubts();
+        for (&owner, seats) in doubts.seats.iter().filter(|(owner, _)| !doubts.lost.contains_key(owner)) {
             let Some(panel) = seats.panels().find(|panel| !panel.has_majority(|disk| !is_dormant(&disk))) else {
                 continue;
             };

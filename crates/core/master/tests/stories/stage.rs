@@ -356,8 +356,12 @@ impl Stage {
         for _ in 0..100 {
             self.pass_ms(if self.replies.contains_key(&id) { 0 } else { 10 });
         }
-        let Some(FromMaster::Admin(_, reply)) = self.replies.remove(&id) else { panic!("no answer") };
-        reply
+        self.admin_reply(id).expect("no answer")
+    }
+
+    pub fn admin_reply(&mut self, id: RequestId) -> Option<AdminReply> {
+        let FromMaster::Admin(_, reply) = self.replies.remove(&id)? else { panic!() };
+        Some(reply)
     }
 
     pub fn wanted(&mut self, key: u128, size: u64) -> Reserve {

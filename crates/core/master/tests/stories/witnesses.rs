@@ -79,6 +79,21 @@ fn of_the_removes_of_one_object_only_the_first_is_done() {
 }
 
 #[test]
+fn a_purge_does_not_wait_for_a_drive_that_takes_no_writes() {
+    let mut stage = Stage::with_nodes(3);
+    (0..9).for_each(|key| _ = stage.put(key));
+    let hung = stage.nodes.remove(&0.into()).unwrap();
+    let purge = RequestId(stage.fresh());
+    stage.send(OPERATOR, ToMaster::Admin(purge, AdminRequest::Purge(tenant())));
+    for _ in 0..10 {
+        stage.send(hung.link, ToMaster::Node(0.into(), NodeMessage::Heartbeat(Health::ReadOnly, hung.load)));
+        stage.pass_ms(200);
+    }
+    assert_eq!((stage.admin_reply(purge), stage.hits(0..9)), (Some(AdminReply::Done), 0));
+    assert!(problem(&stage, "purge_unfinished").contains(&NamespaceId::from(0).to_string()));
+}
+
+#[test]
 fn no_host_and_no_node_holds_more_seats_than_another() {
     for is_by_host in [true, false] {
         let mut stage = Stage::with_nodes(6);
