@@ -43,6 +43,7 @@ A log of version 3 names no witnesses. So the first roll call after the upgrade 
 - The simulator no longer excuses silence, and a read of a later value now counts as being told. It catches two new broken guards.
   Its faults ended a roll call on silence in only about one run in a hundred, so every witness now stays away more often. It never
   noticed a next value served early, which the model and the stories cover. Its operator forgets the destroyed witnesses that `status` names.
+- 30,000 seeds with `--turn-back` (10,000 to 39,999) broke no promise. In them 23 hits were of removed values, each after a witness had gone back in time too.
 - `silence_never_ends_a_roll_call`, `a_replacement_and_a_purge_wait_for_a_witness_and_a_plain_put_does_not`,
   `a_put_of_an_evicted_key_waits_until_that_is_witnessed_across_a_restart_too`, and with real processes
   `a_witness_that_stays_away_keeps_restored_objects_hidden_until_it_is_forgotten`.
