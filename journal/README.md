@@ -6,6 +6,8 @@ commit that met it. Each other file takes one decision, with the options, what w
 Figures here are as of the commits that they name. [docs/figures.md](../docs/figures.md) has the current ones, and
 `git show 9595fdd:docs/figures.md` those of 0.1.0.
 
+[bugs/](bugs) has a file for each bug since 0.3.0: who found it, its cause, its fix, its test and what is left.
+
 | Part | File | Question |
 |---|---|---|
 | Safety | [Fencing](fencing.md) | What stops a stale primary, writer or lease? |
