@@ -14,4 +14,4 @@ A folder that something else had made never had its own name synced.
 
 **Cost.** One `fstat` for each sync of the log, and up to 64 MiB read from the drive at a start.
 
-**Guessed wrongly.** The lost pages were expected to read as zeros. ext4 fails the read until the next mount, so the first version refused to start. An unreadable tail now counts as torn.
+**Guessed wrongly.** The lost pages were expected to read as zeros. ext4 fails the read until the next mount, so the first version refused to start. Taking an unreadable tail for a torn one caused [B74](b74-unreadable-tail.md).

@@ -10,4 +10,4 @@
 
 **Test.** `masters_that_moved_to_new_addresses_recover`.
 
-**Cost.** None.
+**Cost.** None. Such a recovery empties the cache: a folder does not say whose it is, so three at new addresses could be copies of one.

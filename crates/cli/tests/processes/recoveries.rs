@@ -77,7 +77,7 @@ fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Re
     // In this order, nobody is elected in between.
     [standby, primary].into_iter().for_each(|master| rig.masters[master].kill());
     rig.nodes[1..].iter_mut().for_each(|node| node.kill());
-    recover().fails(1, "only 1 of the nodes' 3 disks");
+    recover().fails(1, "only 1 of the 3 disks");
 
     rig.nodes[1].start()?;
     recover().succeeds();
@@ -119,7 +119,7 @@ fn two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet()
 #[test]
 fn masters_that_moved_to_new_addresses_recover() -> Result<()> {
     let mut old = Rig::with(as_shipped(3, 1))?;
-    old.put("old", 10, &[KB])?;
+    let objects = old.put("old", 10, &[KB])?;
     old.stop_all();
     let mut moved = Cluster::plan(as_shipped(3, 1))?;
     for (from, to) in old.processes().zip(moved.processes()) {
@@ -131,6 +131,39 @@ fn masters_that_moved_to_new_addresses_recover() -> Result<()> {
     let new = Objects::new("new", 10, &[KB]);
     new.put(&client)?;
     assert_eq!(new.hits(&client)?, new);
+    assert!(objects.hits(&client)?.is_empty(), "nothing shows that these are the voters' own folders");
     assert_eq!(moved.status()?.masters.iter().filter(|master| master.voter).count(), 3);
     Ok(())
+}
+
+#[test]
+fn with_no_node_a_lone_master_goes_by_the_lenders() -> Result<()> {
+    let mut cluster = Cluster::plan(as_shipped(3, 0))?;
+    let board = Switchboard::install(&mut cluster)?;
+    let mut rig = Rig::start(cluster)?;
+    let (_lender, _) = rig.lender("lent", 10)?;
+    let [primary, standby, lone] = rig.roles()?;
+    let address = rig.masters[lone].address.clone();
+    let mut admin = Admin::connect(&rig.security(), std::slice::from_ref(&address))?;
+    let mut rule_out = || admin.request_at(&address, AdminRequest::RuleOutRival, PATIENCE);
+    board.cut_off_from_masters(Some(address.clone()));
+    eventually("a refusal", || Ok(matches!(rule_out()?, AdminReply::Busy(_))))?;
+    [standby, primary].into_iter().for_each(|master| rig.masters[master].kill());
+    eventually("the lender's word", || Ok(rule_out()? == AdminReply::Done))?;
+    rig.kill_all();
+    Ok(())
+}
+
+#[test]
+fn the_status_names_a_dead_master_beside_a_frozen_one() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let [primary, frozen, _] = rig.roles()?;
+    rig.masters[frozen].freeze();
+    rig.masters[primary].kill();
+    eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
+    let status = Admin::connect(&rig.security(), &rig.addresses())?.status(BRIEFLY)?;
+    assert!(status.waiting_for.contains(&rig.masters[primary].address));
+    rig.masters[frozen].wake();
+    rig.revive()?;
+    rig.finish()
 }

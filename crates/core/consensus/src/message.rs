@@ -37,9 +37,10 @@ pub(crate) struct Standing {
     pub stuck: bool,
     /// The count of forced recoveries in its log.
     pub forced: u32,
-    /// It was still leading a majority when it heard of an election that had been forced without them. This is the
-    /// count of forced recoveries on that side.
-    pub led_beside: Option<u32>,
+    pub leads_a_majority: bool,
+    /// It was still part of a majority with a leader when it heard of an election that had been forced without them. This
+    /// is the count of forced recoveries on that side.
+    pub ran_beside: Option<u32>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

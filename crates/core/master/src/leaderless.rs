@@ -9,7 +9,7 @@ use kvkeep_protocol::{ConnectionId, NamespaceId, Time};
 /// A node says so with each heartbeat.
 const BELIEVED_FOR: Duration = Duration::from_secs(2);
 
-/// The nodes' disks that have said that they know no primary, with where and when.
+/// The disks that have said that they know no primary, with where and when.
 #[derive(Default)]
 pub(crate) struct Leaderless(BTreeMap<NamespaceId, (ConnectionId, Time)>);
 
@@ -28,16 +28,14 @@ impl Leaderless {
         if led > 0 {
             return Err(format!("{led} nodes within reach may still have a primary"));
         }
-        let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-        let (heard, unheard): (Vec<_>, Vec<_>) = disks
-            .filter(|disk| disk.owner.is_none() && !disk.is_dormant())
-            .partition(|disk| self.0.contains_key(&disk.id));
-        if !unheard.is_empty() && heard.len() <= unheard.len() {
-            return Err(format!(
-                "only {} of the nodes' {} disks are within reach",
-                heard.len(),
-                heard.len() + unheard.len()
-            ));
+        let live = || catalog.namespaces().map(|(_, namespace)| &namespace.mounted).filter(|disk| !disk.is_dormant());
+        // Workers come and go, so their disks count only where there are no others.
+        let has_nodes = live().any(|disk| disk.owner.is_none());
+        let disks = Vec::from_iter(live().filter(|disk| disk.owner.is_none() == has_nodes));
+        let heard = disks.iter().filter(|disk| self.0.contains_key(&disk.id)).count();
+        let is_enough = if disks.is_empty() { !self.0.is_empty() } else { 2 * heard > disks.len() };
+        if !is_enough {
+            return Err(format!("only {heard} of the {} disks are within reach and know no primary", disks.len()));
         }
         Ok(())
     }

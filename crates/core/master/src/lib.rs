@@ -252,7 +252,7 @@ impl Master {
         self.news = true;
         self.consensus.tick(now);
         self.as_primary(now, |primary, cx| primary.tick(cx));
-        self.raise_alarm_for_a_rival();
+        self.watch_for_a_rival();
         self.purge_after_leap(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();

@@ -127,7 +127,7 @@ impl Master {
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
                     let secret = derive(&self.seed, &format!("nonce {nonce}"));
                     self.take_over_clock(now, catalog);
-                    self.succession.promoted(self.time.unix_s);
+                    self.succession.promoted(self.time.latest_unix_s);
                     self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;
                 }

@@ -6,7 +6,7 @@ use std::mem;
 use kvkeep_catalog::Command;
 use kvkeep_consensus::{Bytes, Refused};
 use kvkeep_protocol::{
-    Epoch, NamespaceId, Principal, TenantId, Time,
+    ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
 };
 use rand::Rng;
@@ -32,6 +32,14 @@ pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_c
 impl Master {
     fn lost_epoch(&mut self, now: Time) -> Option<Epoch> {
         self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten()
+    }
+
+    pub(crate) fn heard_leaderless(&mut self, now: Time, link: ConnectionId, from: &Principal, disk: NamespaceId) {
+        let catalog = self.lookups.read();
+        let lender = catalog.namespace_number(disk).and_then(|number| catalog.namespace(number).mounted.owner);
+        if *from == lender.map_or(Principal::Node, Principal::Tenant) {
+            self.leaderless.heard(now, link, disk);
+        }
     }
 
     /// With a majority of the masters within reach, the rest can elect no one.
@@ -76,9 +84,12 @@ impl Master {
     }
 
     /// Each of two clusters may have saved or removed any key, so nothing more is served until an operator goes on.
-    pub(crate) fn raise_alarm_for_a_rival(&mut self) {
-        let is_news = matches!(self.role, Role::Primary(_)) && self.consensus.has_met_a_rival();
-        if is_news && !self.catalog().doubts().lost.contains_key(&None) {
+    pub(crate) fn watch_for_a_rival(&mut self) {
+        let Role::Primary(primary) = &self.role else { return };
+        if primary.has_an_open_disk() {
+            self.consensus.began_to_serve();
+        }
+        if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {
             self.out.propose(&Command::HistoryLost { owner: None, witness: RIVAL });
         }
     }

@@ -73,10 +73,9 @@ impl Master {
             (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
             }
-            (ToMaster::Node(disk, NodeMessage::Leaderless), Principal::Node) => {
-                self.leaderless.heard(now, connection, disk)
+            (ToMaster::Node(disk, NodeMessage::Leaderless), _) => {
+                self.heard_leaderless(now, connection, principal, disk)
             }
-            (ToMaster::Node(_, NodeMessage::Leaderless), _) => {}
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));

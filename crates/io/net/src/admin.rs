@@ -17,6 +17,10 @@ use crate::{Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, 
 /// Pages of a dump that may wait in memory.
 const QUEUED_EVENTS: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// A new process may need this long to settle on a cluster beside a frozen master,
+const SETTLING: Duration = Duration::from_secs(2);
+/// and this long to get to a primary through a standby. A shorter timeout would report healthy masters as absent.
+const TUNNELLING: Duration = Duration::from_secs(4);
 /// How long each master has to give its status, once the wait for a primary is over.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -62,6 +66,7 @@ pub struct Admin {
     dispute: Option<String>,
     rejection: Option<(Address, Rejection)>,
     last_request: u64,
+    started: Instant,
 }
 
 impl Admin {
@@ -71,7 +76,17 @@ impl Admin {
         let endpoint = Endpoint::new(security, Role::Operator)?;
         let links = MasterLinks::start(endpoint.clone(), masters, move |_, event| drop(sender.send(event)))?;
         let (finder, cluster, dispute, rejection) = Default::default();
-        Ok(Self { events, links, finder, endpoint, cluster, dispute, rejection, last_request: 0 })
+        Ok(Self {
+            events,
+            links,
+            finder,
+            endpoint,
+            cluster,
+            dispute,
+            rejection,
+            last_request: 0,
+            started: Instant::now(),
+        })
     }
 
     /// The cluster of the master at this address, if it answers and that is not the one that has been asked so far.
@@ -96,14 +111,19 @@ impl Admin {
                 _ => self.pause(deadline),
             }
         }
+        while self.finder.masters().next().is_none() && self.next(self.started + SETTLING).is_some() {}
         let connections: Vec<_> = self.finder.masters().map(|(connection, _)| connection).collect();
         let views = connections.into_iter().filter_map(|connection| {
             match self.exchange(connection, &AdminRequest::Status, STATUS_TIMEOUT, &mut |_| {}) {
-                Ok(AdminReply::Status(status)) => Some(ClusterStatus { primary: None, ..*status }),
+                Ok(AdminReply::Status(status)) => Some(*status),
                 _ => None,
             }
         });
-        views.max_by_key(|view| view.position).ok_or_else(|| self.why_unreachable())
+        let view = views.max_by_key(|view| view.position).ok_or_else(|| self.why_unreachable())?;
+        if view.primary.is_some() && Instant::now() < self.started + TUNNELLING {
+            return self.status(STATUS_TIMEOUT);
+        }
+        Ok(ClusterStatus { primary: None, ..view })
     }
 
     /// Asks the primary, and gives its last reply: `Done` or `Status`.

@@ -140,6 +140,10 @@ impl File for Discarding {
         Ok(())
     }
 
+    fn truncate(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(0)
     }

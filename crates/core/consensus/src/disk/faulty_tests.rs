@@ -10,7 +10,10 @@ use super::{
     tests::{Files, LAST, batch, check, entry, filled, meta},
     *,
 };
-use crate::entry::{Entry, Payload};
+use crate::{
+    entry::{Entry, Payload},
+    membership::Membership,
+};
 
 #[derive(Clone, Default)]
 struct Drive {
@@ -81,6 +84,10 @@ impl File for DriveFile {
         self.file.sync()
     }
 
+    fn truncate(&mut self, size: u64) -> io::Result<()> {
+        self.file.truncate(size)
+    }
+
     fn forget_cached(&self) -> io::Result<()> {
         self.drive.is_cache_dropped.store(true, SeqCst);
         Ok(())
@@ -136,16 +143,38 @@ fn a_master_that_knows_no_other_waits_for_an_unreadable_log() {
     assert_eq!(check(&drive.start().unwrap()), 2);
 }
 
-#[test]
-fn the_unreadable_tail_of_a_failed_write_counts_as_torn() {
+/// The last of its entries lies beyond the first block, which is the only one that can be read.
+fn with_unreadable_tail(first: Entry) -> Drive {
     let drive = Drive::default();
     let mut log = drive.start().unwrap().log;
-    log.write(&[batch(0, vec![entry(1), entry(2)], 0)]).unwrap();
-    let large = Entry { payload: Payload::Proposal(vec![1; 10_000].into()), ..entry(3) };
-    log.write(&[batch(2, vec![large], 0)]).unwrap();
-    let unreadable = Some((newest(&drive.files.files(), "log-"), 4096..u64::MAX));
-    let opened = Drive { unreadable, ..drive }.start().unwrap();
+    log.write(&[batch(0, vec![first, entry(2)], 0)]).unwrap();
+    log.write(&[batch(2, vec![large_entry(3)], 0)]).unwrap();
+    Drive { unreadable: Some((newest(&drive.files.files(), "log-"), 4096..u64::MAX)), ..drive }
+}
+
+fn large_entry(index: u64) -> Entry {
+    Entry { payload: Payload::Proposal(vec![1; 10_000].into()), ..entry(index) }
+}
+
+#[test]
+fn an_unreadable_tail_counts_as_torn_only_if_other_masters_have_it() {
+    let opened = with_unreadable_tail(entry(1)).start().unwrap();
     assert_eq!((check(&opened), opened.restored.hard.disk), (2, DiskState::Intact));
+
+    let alone = Membership { voters: ["a:1".into()].into(), ..Membership::default() };
+    let drive = with_unreadable_tail(Entry { payload: Payload::Membership(alone.into()), ..entry(1) });
+    assert!(matches!(drive.start(), Err(DiskError::Unreadable(_))));
+    assert_eq!(Drive { unreadable: None, ..drive }.start().unwrap().restored.log.last().index, 3);
+}
+
+#[test]
+fn a_failed_write_leaves_no_tail() {
+    let drive = Drive { size: Some(5000), ..Drive::default() };
+    let mut log = drive.start().unwrap().log;
+    log.write(&[batch(0, vec![entry(1), entry(2)], 0)]).unwrap();
+    let before = drive.files.files();
+    assert!(log.write(&[batch(2, vec![large_entry(3)], 0)]).is_err());
+    assert_eq!(drive.files.files(), before);
 }
 
 #[test]

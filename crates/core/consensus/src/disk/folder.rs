@@ -23,6 +23,7 @@ pub trait Folder: Send + Sync {
 pub trait File: Send + Sync {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
+    fn truncate(&mut self, size: u64) -> io::Result<()>;
     /// Makes later reads come from the disk. After a failed sync, a cache may hold bytes that the disk never got.
     fn forget_cached(&self) -> io::Result<()> {
         Ok(())

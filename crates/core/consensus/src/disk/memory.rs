@@ -139,6 +139,14 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn truncate(&mut self, size: u64) -> io::Result<()> {
+        let _folder = self.folder.change()?;
+        let mut contents = lock(&self.contents);
+        contents.bytes.truncate(size as usize);
+        contents.synced = contents.synced.min(size as usize);
+        Ok(())
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(lock(&self.contents).bytes.len() as u64)
     }

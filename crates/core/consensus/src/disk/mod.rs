@@ -52,7 +52,7 @@ pub enum DiskError {
     UnknownVersion { file: String, version: u32 },
     #[error(
         "part of its history cannot be read ({0}), and the rest names no other master to catch up from: \
-         mend the drive, or empty the folder"
+         mend or remount the drive, or empty the folder"
     )]
     Unreadable(io::Error),
     #[error(transparent)]
@@ -126,12 +126,12 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     if let Some((meta, _)) = &snapshot {
         log.rebase(meta);
     }
-    if used && (has_gap || replayed.ends_unreadable) {
-        // With no other master to catch up from, the only hope is that the fault passes.
-        let has_others = log.membership().is_some_and(|(_, membership)| membership.members().len() > 1);
-        if let Some(error) = replayed.unreadable.filter(|_| !has_others) {
-            return Err(DiskError::Unreadable(error));
-        }
+    // With no other master to catch up from, the only hope is that the fault passes.
+    let has_others = log.membership().is_some_and(|(_, membership)| membership.members().len() > 1);
+    if let Some(error) = replayed.unreadable.filter(|_| !has_others && (has_gap || replayed.ends_unreadable)) {
+        return Err(DiskError::Unreadable(error));
+    }
+    if used && (has_gap || replayed.lacks_last_segment) {
         probe::reached("consensus: history lost to damage");
         tracing::error!(
             "this master's files are damaged and part of its log is lost; it must catch up from the others"

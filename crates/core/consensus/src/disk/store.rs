@@ -61,9 +61,10 @@ pub(super) struct Replayed {
     pub runs: Vec<Run>,
     /// Why some bytes could not be read.
     pub unreadable: Option<io::Error>,
-    /// Not even the first frame of the last segment could be read, and that was once durable. An unreadable tail after
-    /// it is what a failed write leaves behind, and counts as torn.
+    /// No record follows some of those bytes, so they may have held the newest.
     pub ends_unreadable: bool,
+    /// Not even the first frame of the last segment could be read, and that was once durable.
+    pub lacks_last_segment: bool,
 }
 
 impl Replayed {
@@ -83,16 +84,17 @@ impl Replayed {
 
 struct Segment {
     records: Vec<(Record, FrameAddress)>,
-    unreadable: Option<io::Error>,
+    /// Where the last block that could not be read ends, and why.
+    unreadable: Option<(u64, io::Error)>,
 }
 
 /// Blocks that can't be read are left as zeros, which no checksum passes.
-fn read_around_faults(file: &dyn File, bytes: &mut [u8]) -> Option<io::Error> {
+fn read_around_faults(file: &dyn File, bytes: &mut [u8]) -> Option<(u64, io::Error)> {
     file.read_at(0, bytes).err()?;
     let read = |(offset, block): (u64, &mut [u8])| {
         let error = file.read_at(offset, block).err()?;
         block.fill(0);
-        Some(error)
+        Some((offset + block.len() as u64, error))
     };
     (0..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks_mut(BLOCK_BYTES as usize)).filter_map(read).last()
 }
@@ -125,8 +127,10 @@ impl LogStore {
             let read = map_all(run_all, numbers, |number| read_segment(&*folder, *number, Some(number) == last));
             for (&number, segment) in numbers.iter().zip(read) {
                 let Segment { records, unreadable } = segment?;
-                replayed.ends_unreadable = records.is_empty() && unreadable.is_some();
-                replayed.unreadable = unreadable.or(replayed.unreadable);
+                let last_offset = records.last().map(|(_, place)| place.offset);
+                replayed.ends_unreadable = unreadable.as_ref().is_some_and(|&(end, _)| last_offset < Some(end));
+                replayed.lacks_last_segment = replayed.ends_unreadable && records.is_empty();
+                replayed.unreadable = unreadable.map(|(_, error)| error).or(replayed.unreadable);
                 segments.push((number, records.first().map_or(LogIndex::MAX, |(record, _)| record.after.index)));
                 records.into_iter().for_each(|(record, place)| replayed.add(record, place));
             }
@@ -156,11 +160,12 @@ impl LogStore {
             Some((file, size)) if *size < SEGMENT_BYTES && !discards => {
                 let place = FrameAddress { segment: number, offset: *size };
                 segment::put_frame(&mut self.buffer, place, &records);
-                file.append(&self.buffer)?;
+                let written = file
+                    .append(&self.buffer)
+                    .and_then(|()| if probe::broken(Guard::LogSync) { Ok(()) } else { file.sync() });
+                // A failed write may leave blocks that can't be read, which the next start would take for lost history.
+                written.inspect_err(|_| _ = file.truncate(*size))?;
                 *size += self.buffer.len() as u64;
-                if !probe::broken(Guard::LogSync) {
-                    file.sync()?;
-                }
                 place
             }
             _ => self.begin_segment(number + 1, &records)?,

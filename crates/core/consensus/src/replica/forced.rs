@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_protocol::{Address, probe};
 
 use super::{Consensus, election::FORCED_TERM_LEAP};
-use crate::{Refused, membership::Membership};
+use crate::{Refused, membership::Membership, message::Standing};
 
 /// A leader was still leading if a majority had proved this recently that they heard it. Its own timers leave out its
 /// stalls, so by them a leader that was frozen for an hour would pass.
@@ -30,21 +30,43 @@ impl Consensus {
         self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied)
     }
 
-    /// Call with each message's term and its sender's count, before it can depose this master.
-    pub(super) fn notice_a_rival(&mut self, term: u64, forced: u32) {
-        let follows = |who: &Address| *who == self.config.me || self.has_heard_us_within(who, STILL_LEADING);
-        if self.lead.is_some()
-            && term >= self.raft.term + FORCED_TERM_LEAP
-            && self.members.has_quorum(|who| follows(who) && self.is_live(who))
-        {
-            probe::reached("consensus: two histories met");
-            tracing::error!("a recovery was forced while this master was leading, so two clusters have been running");
-            self.me.led_beside = Some(forced.max(self.me.forced.saturating_add(1)));
-        }
+    /// Call once this leader can confirm something to a client. Masters that return together may elect one of themselves
+    /// just before they hear of a forced leader, and that is no second cluster.
+    pub fn began_to_serve(&mut self) {
+        self.lead.iter_mut().for_each(|lead| lead.has_served = true);
     }
 
-    /// Whether a master says that it went on leading beside this history's latest forced recovery.
+    pub(super) fn leads_a_majority(&self) -> bool {
+        let follows = |who: &Address| *who == self.config.me || self.has_heard_us_within(who, STILL_LEADING);
+        self.lead.as_ref().is_some_and(|lead| lead.has_served)
+            && self.members.has_quorum(|who| follows(who) && self.is_live(who))
+    }
+
+    fn follows_a_majoritys_leader(&self) -> bool {
+        let leader = self.election.leader.as_ref().and_then(|(leader, _)| self.peers.get_key_value(leader));
+        // Its leader may be the very master that has since been forced.
+        leader.is_some_and(|(who, peer)| {
+            peer.standing.forced == self.me.forced
+                && peer.standing.leads_a_majority
+                && self.has_heard_us_within(who, STILL_LEADING)
+        })
+    }
+
+    /// Call with each message's term and sender, before it can depose this master's leader.
+    pub(super) fn notice_a_rival(&mut self, term: u64, sender: Standing) {
+        // Either side may have leapt a little further at random.
+        let was_forced = term >= self.raft.term + FORCED_TERM_LEAP / 2;
+        if was_forced && (self.leads_a_majority() || self.follows_a_majoritys_leader()) {
+            probe::reached("consensus: two histories met");
+            tracing::error!("a recovery was forced while this master had a primary, so two clusters have been running");
+            self.me.ran_beside = Some(sender.forced.max(self.me.forced.saturating_add(1)));
+        }
+        // The sender says so only until it has given way.
+        self.rivalled = self.rivalled.max(sender.ran_beside);
+    }
+
+    /// Whether a master has said that it went on beside this history's latest forced recovery.
     pub fn has_met_a_rival(&self) -> bool {
-        self.peers.iter().any(|(who, peer)| self.is_reachable(who) && peer.standing.led_beside == Some(self.me.forced))
+        self.rivalled == Some(self.me.forced)
     }
 }

@@ -29,6 +29,7 @@ pub(super) struct Leading {
     pub hand_over: Option<HandOver>,
     /// Whether `Elected` has been output.
     pub announced: bool,
+    pub has_served: bool,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.
@@ -208,6 +209,7 @@ impl Consensus {
     pub(super) fn end_leading(&mut self) {
         let Some(lead) = self.lead.take() else { return };
         tracing::info!(term = self.raft.term, "no longer the leader");
+        self.me.leads_a_majority = false;
         if lead.announced {
             self.outputs.push_back(Output::Deposed);
         }

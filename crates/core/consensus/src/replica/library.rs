@@ -147,7 +147,7 @@ impl Consensus {
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
         self.me.forced = self.forced_recoveries();
-        self.me.led_beside = self.me.led_beside.filter(|&theirs| theirs > self.me.forced);
+        self.me.ran_beside = self.me.ran_beside.filter(|&theirs| theirs > self.me.forced);
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));
         }

@@ -71,6 +71,8 @@ pub struct Consensus {
     next_hello: Duration,
     /// The last master of another cluster to speak, and when.
     foreigner: Option<(Address, Duration)>,
+    /// The latest forced recovery beside which some master says that it went on.
+    rivalled: Option<u32>,
     applied: LogIndex,
     apply_budget: u64,
     /// No more of the log is read back until then: for ever while a read is under way.
@@ -132,7 +134,8 @@ impl Consensus {
             loading: false,
             stuck: false,
             forced: 0,
-            led_beside: None,
+            leads_a_majority: false,
+            ran_beside: None,
         };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
@@ -147,6 +150,7 @@ impl Consensus {
             own_clock: OwnClock::default(),
             next_hello: Duration::ZERO,
             foreigner: None,
+            rivalled: None,
             applied: 0,
             apply_budget: APPLY_BYTES,
             reading_back: None,
@@ -175,6 +179,7 @@ impl Consensus {
         self.advance(now);
         self.me.stuck =
             self.durable.waiting_since().is_some_and(|since| self.clock - since > self.config.timings.stuck);
+        self.me.leads_a_majority = self.leads_a_majority();
         if self.clock >= self.next_hello {
             self.next_hello = self.clock + self.config.timings.election / 4;
             self.greet();
@@ -281,7 +286,7 @@ impl Consensus {
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.notice_a_rival(message.term, message.sender.forced);
+        self.notice_a_rival(message.term, message.sender);
         if restarted {
             self.leader_gone(from);
         }

@@ -448,30 +448,57 @@ fn a_removed_master_that_still_runs_is_no_survivor() {
     assert_eq!(voters(&mut world), expected);
 }
 
+/// Gives the primary, its standby, and the third master, which has been cut off.
+fn with_one_cut_off(seed: u64) -> (World, [usize; 3]) {
+    let mut world = World::new(3, seed);
+    world.wait_until_healthy();
+    world.load = 0.0;
+    let (primary, lone) = (world.primary().unwrap(), world.standby());
+    world.run(500);
+    world.isolate(lone);
+    world.run(3000);
+    (world, [primary, 3 - primary - lone, lone])
+}
+
 #[test]
 fn a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not() {
-    for is_frozen in [false, true] {
-        let mut world = World::healthy(3);
-        world.load = 0.0;
-        let (primary, lone) = (world.primary().unwrap(), world.standby());
-        world.run(500);
-        world.isolate(lone);
-        world.run(3000);
+    for (is_frozen, has_served) in [(false, true), (true, true), (false, false)] {
+        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
+        if has_served {
+            world.consensus(primary).began_to_serve();
+        }
         world.masters[primary].frozen = is_frozen;
         if is_frozen {
-            world.kill(3 - primary - lone);
+            world.kill(standby);
         }
         world.consensus(lone).force_recovery().unwrap();
         world.run(5000);
         world.cut.clear();
         world.masters[primary].frozen = false;
-        let mut has_met = false;
-        for _ in 0..2000 {
-            world.run(1);
-            has_met |= world.consensus(lone).has_met_a_rival();
-        }
-        assert_eq!(has_met, !is_frozen);
-        assert!(!world.consensus(lone).has_met_a_rival(), "it has given way");
+        world.run(2000);
+        assert_eq!(world.consensus(lone).has_met_a_rival(), has_served && !is_frozen);
+        world.consensus(lone).accept_loss().unwrap();
+        assert!(!world.consensus(lone).has_met_a_rival());
+    }
+}
+
+#[test]
+fn a_standby_tells_of_its_leader_however_far_their_terms_have_leapt() {
+    for seed in 0..12 {
+        let (mut world, [primary, standby, lone]) = with_one_cut_off(seed);
+        world.wait_until("demotion", |world| voters(world).len() == 2);
+        world.run(500);
+        world.kill(standby);
+        world.start(standby);
+        world.run(3000);
+        let leader = world.primary().unwrap();
+        world.consensus(leader).began_to_serve();
+        world.consensus(lone).force_recovery().unwrap();
+        world.run(5000);
+        let follower = primary + standby - leader;
+        world.cut.retain(|&(from, to)| from != follower && to != follower);
+        world.run(2000);
+        assert!(world.consensus(lone).has_met_a_rival(), "seed {seed}");
     }
 }
 

@@ -33,6 +33,10 @@ impl Primary {
         self.handover = Handover::default();
     }
 
+    pub fn has_an_open_disk(&self) -> bool {
+        self.namespaces.iter().any(|(_, namespace)| namespace.serving().is_some())
+    }
+
     /// If history is known to be lost, the latest epoch that any disk is known to have seen.
     pub fn lost_epoch(&self, catalog: &Catalog) -> Option<Epoch> {
         let logged = (!catalog.doubts().lost.is_empty()).then(|| catalog.epoch());
