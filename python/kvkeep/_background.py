@@ -49,8 +49,11 @@ class BackgroundSaver:
         self._max_bytes, self._max_saves = max_bytes, max_saves
         self._options = (timeout, copies, ttl, pin)
         self._saves: dict[int, _Save] = {}
+        #: The saves that `_start` has yet to submit. It holds the lock, so whoever else sees one here has got in by a
+        #: signal's handler on its thread, and must not wait for it.
+        self._starting: set[int] = set()
         self._bytes = 0
-        self._closed = False
+        self._closed = self._has_ended = False
         self._process = os.getpid()
         # Entered directly: a signal's exception in a condition's own `__enter__` would leave it locked.
         self._lock = threading.RLock()
@@ -87,10 +90,15 @@ class BackgroundSaver:
                 if self._bytes + save.size > self._max_bytes or len(self._saves) >= self._max_saves:
                     self.shed += 1
                     return False
+                self._starting.add(id)
                 self._saves[id] = save
                 self._bytes += save.size
                 self._changed.notify_all()
                 self._queue._submit(request, id)
+                self._starting.discard(id)
+                # A handler has closed the saver meanwhile, and no one is left to report this save.
+                if self._has_ended and id in self._saves:
+                    raise ClosedError("the saver is closed")
             return True
         except BaseException:
             # It may be a signal's, after the save began.
@@ -104,16 +112,22 @@ class BackgroundSaver:
 
     def _strike(self, id: int) -> None:
         with self._lock:
+            self._starting.discard(id)
             if id in self._saves:
                 self._bytes -= self._saves[id].size
                 del self._saves[id]
                 self._changed.notify_all()
 
+    def _is_idle(self) -> bool:
+        return self._saves.keys() <= self._starting
+
     def _collect(self) -> None:
         while True:
             with self._lock:
                 self._changed.wait_for(lambda: self._saves or self._closed)
-                if not self._saves:
+                if self._closed and self._is_idle():
+                    self._has_ended = True
+                    self._changed.notify_all()
                     return
             for completion in self._queue.poll(None):
                 self._finish(completion)
@@ -134,7 +148,7 @@ class BackgroundSaver:
         """Waits until no save is under way. False if some still are after `timeout` seconds."""
         self._check_process()
         with self._lock:
-            return self._changed.wait_for(lambda: not self._saves, timeout)
+            return self._changed.wait_for(self._is_idle, timeout)
 
     def close(self, timeout: float | None = None) -> None:
         """Lets the saves under way finish, and cancels those that outlast `timeout`. The `Client` stays open."""
@@ -145,6 +159,9 @@ class BackgroundSaver:
             self._changed.notify_all()
         self.flush(timeout)
         self._queue.close()
+        with self._lock:
+            # A handler's thread may hold the lock already. Waiting gives it up, as `join` would not.
+            self._changed.wait_for(lambda: self._has_ended or threading.current_thread() is self._thread)
         self._thread.join()
 
     def __enter__(self) -> Self:

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import select
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -12,23 +14,25 @@ import pytest
 from rig import PATIENCE, dead_address, marked
 
 import kvkeep
-from kvkeep import AsyncClient, BackgroundSaver, Client, Status
+from kvkeep import AsyncClient, BackgroundSaver, Client, ClosedError, Status
 
 PACKAGE = str(Path(kvkeep.__file__).parent)
 
 
 class Interruption:
-    """Raises at one of the points in the package where Python runs a signal's handler."""
+    """Raises, or runs `handler`, at one of the points in the package where Python runs a signal's handler."""
 
     def __init__(self, point):
-        self.left, self.has_come = point, False
+        self.left, self.has_come, self.handler = point, False, None
 
     def watch(self, frame, event, _):
         if event in ("call", "c_return") and frame.f_code.co_filename.startswith(PACKAGE):
             self.left -= 1
-            if self.left < 0:
+            if self.left == -1:
                 self.has_come = True
-                raise KeyboardInterrupt
+                if not self.handler:
+                    raise KeyboardInterrupt
+                self.handler()
 
     def __enter__(self):
         sys.setprofile(self.watch)
@@ -87,6 +91,26 @@ def test_a_saver_goes_on(cache):
         assert saver.flush(PATIENCE / 4) and saver.pending_bytes == 0
         assert reports == [[Status.SAVED]]
     saver.close()
+
+
+@pytest.mark.parametrize("method", ["flush", "close"])
+def test_a_handler_may_wait_for_a_saver(cache, method):
+    def work(saver, interruption, key, accepted, reports):
+        interruption.handler = getattr(saver, method)
+        accepted.append(saver.put_many([f"{key} before"], [b"body"], on_done=reports.append))
+        with contextlib.suppress(ClosedError), interruption:
+            accepted.append(saver.put_many([key], [b"body"], on_done=reports.append))
+            saver.flush()
+        saver.close()
+
+    for number, interruption in enumerate(every_interruption()):
+        saver, accepted, reports = BackgroundSaver(cache), [], []
+        target = functools.partial(work, saver, interruption, f"{method}{number}", accepted, reports)
+        (thread := threading.Thread(target=target, daemon=True)).start()
+        thread.join(PATIENCE)
+        assert not thread.is_alive()
+        assert accepted == [True] * len(reports) and [Status.SAVED] in reports and saver.pending_bytes == 0
+        assert method == "close" or reports == [[Status.SAVED]] * 2
 
 
 def test_a_saver_outlives_a_callback_that_exits(cache):
