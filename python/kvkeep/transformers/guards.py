@@ -1,8 +1,12 @@
 """Watches the calls that are given a `TrackedCache`. All others pass straight through.
 
 A call is plain if its state depends on nothing but its tokens. Any input that isn't known to be harmless makes it not
-so. Only what plain calls compute can be saved, and only a plain call may build on a loaded prefix. `generate` has the
-whole prompt, so there a prefix that doesn't fit is dropped. `forward` may not, and then refuses.
+so. Only what plain calls compute can be saved, and only a plain call may build on a loaded prefix.
+
+Any code may run inside `generate`, so all is decided at a forward pass, by the model and the inputs that it really has.
+`generate` is shown an empty cache, and feeds the whole prompt. Each pass then takes what fits it from the loaded
+prefix. A check costs more than decoding a token, so the passes after the prompt go unchecked, and their state is
+never saved.
 """
 
 from __future__ import annotations
@@ -13,23 +17,19 @@ from collections.abc import Callable, Mapping
 from typing import Any, TypeVar, cast
 
 import torch
-from transformers import GenerationConfig
 
-from ..adapter.code import package_of
 from ..adapter.identity import Unsupported
+from . import threads
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .tracked import TrackedCache, common_length
-from .wrappers import Guarded, guard_class, guard_instance
+from .wrappers import guard_class, guard_instance
 
 #: These choose what a call returns.
 _HARMLESS = {"use_cache", "return_dict", "logits_to_keep", "labels"}
 #: So do these, but they ask for something from each token of the prompt.
 _PER_TOKEN_OUTPUTS = ("output_attentions", "output_hidden_states", "output_router_logits")
 _POSITIONS = ("position_ids", "cache_position")
-#: The arguments by which `generate` runs a caller's code between its steps.
-_CALLBACKS = ("logits_processor", "stopping_criteria", "streamer", "prefix_allowed_tokens_fn", "custom_generate")
-#: What `generate` keeps for itself, besides its named parameters and the fields of `GenerationConfig`.
-_GENERATE_ONLY = {"tokenizer", "assistant_tokenizer", "trust_remote_code", *vars(GenerationConfig())}
+_PER_TOKEN_INPUTS = ("input_ids", "mm_token_type_ids", *_POSITIONS)
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -37,6 +37,9 @@ F = TypeVar("F", bound=Callable[..., Any])
 def _outside_compiler(function: F) -> F:
     """A compiled `forward` has its guard inside, and the compiler must not trace the guard's look at the model."""
     return cast(F, torch.compiler.disable(function))
+
+
+_look_for_others = _outside_compiler(threads.look_for_others)
 
 
 def install_guards(entries: list[Any]) -> None:
@@ -49,6 +52,7 @@ def install_guards(entries: list[Any]) -> None:
 
 def restore_guards(entries: list[Any]) -> None:
     """A patch on a class takes the guard's place."""
+    threads.guard_switches(entries[0])
     for module in entries:
         guard_class(type(module), "forward", _forward)
         guard_class(type(module), "generate", _generate)
@@ -56,98 +60,60 @@ def restore_guards(entries: list[Any]) -> None:
 
 def _generate(module: Any, generate: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     past = _tracked(args, kwargs)
-    if past is None or past.in_generate:
+    if past is None:
         return generate(*args, **kwargs)
     given = _by_name(generate, args, kwargs)
-    settings = _generation_settings(module, given)
-    if settings.get("use_cache") is False:
+    if not _uses_cache(module, given.get("generation_config"), kwargs):
         # `generate` would feed the whole text at each step, on top of what the cache holds.
         past.reset()
         return generate(*args, **{name: value for name, value in kwargs.items() if value is not past})
     restore_guards(past.model_state.entries)
-    past.verify()
-    fits = _check_model(past, module)
-    if past.prompt is not None:
-        own = _GENERATE_ONLY.union(inspect.signature(generate).parameters)
-        inputs = {name: value for name, value in given.items() if name not in own}
-        inputs.setdefault("input_ids", given.get("inputs"))
-        per_token = any(map(settings.get, _PER_TOKEN_OUTPUTS))
-        _fit_to_generate(past, inputs, fits and not per_token and not _masks_padding(inputs, settings))
-        if not fits:
-            # The cache is empty now, and starts again with the model as it is.
-            fits = _check_model(past, module)
-    used_prefix, known = past.prompt is not None, len(past.known_tokens())
-    past.in_generate, past.is_undisturbed = True, fits and not _calls_back(module, given)
+    ids, mask = given.get("input_ids", given.get("inputs")), given.get("attention_mask")
+    count, length = (value.shape[-1] if isinstance(value, torch.Tensor) else 0 for value in (ids, mask))
+    has_only_new_tokens = count and length == past.get_seq_length() + count
+    if past.prompt is not None and not has_only_new_tokens:
+        past.set_aside()
+    outer_end, past.prompt_end = past.prompt_end, max(count, length, past.get_seq_length() + 1)
     try:
-        output = generate(*args, **kwargs)
+        return generate(*args, **kwargs)
     finally:
-        past.verify()
-        past.in_generate = past.is_undisturbed = False
-        past.seal()
-        unchanged = _confirm_model(past, known)
-    if used_prefix and not unchanged:
-        raise PrefixMismatch("a model that changed since `load`")
-    return output
+        past.prompt_end, past.reserve = outer_end, None
 
 
-def _generation_settings(module: Any, given: Mapping[str, Any]) -> dict[str, Any]:
-    """The call's arguments come before its configuration, and that before the model's."""
-    configs = filter(None, (module.generation_config, given.get("generation_config")))
-    return {name: value for config in configs for name, value in vars(config).items() if value is not None} | {**given}
-
-
-def _masks_padding(inputs: Mapping[str, Any], settings: Mapping[str, Any]) -> bool:
-    """Given no mask, `generate` makes one that hides the pad token, unless that also ends a text."""
-    ids, pad, end = inputs["input_ids"], settings.get("pad_token_id"), settings.get("eos_token_id", [])
-    if ids is None or pad is None or "attention_mask" in inputs:
-        return False
-    pads = torch.as_tensor(pad, device=ids.device)
-    return bool(torch.isin(ids, pads).any() and not torch.isin(torch.as_tensor(end, device=ids.device), pads).any())
-
-
-def _calls_back(module: Any, given: Mapping[str, Any]) -> bool:
-    """Whether code that could write to the cache or the model runs between the steps of `generate`."""
-    values = [given[name] for name in _CALLBACKS if name in given]
-    callbacks = [item for value in values for item in (value if isinstance(value, list) else [value])]
-    is_patched = not isinstance(vars(module).get("forward"), (Guarded, type(None)))
-    is_hooked = bool(module._forward_hooks or module._forward_pre_hooks)
-    return is_patched or is_hooked or any(package_of(type(callback)) != "transformers" for callback in callbacks)
-
-
-def _fit_to_generate(past: TrackedCache, inputs: dict[str, Any], usable: bool) -> None:
-    """Keeps only as much of the loaded prefix as this call would compute itself."""
-    ids, mask, loaded = inputs["input_ids"], inputs.get("attention_mask"), past.get_seq_length()
-    if ids is not None and mask is not None and mask.shape[-1] == loaded + ids.shape[-1]:
-        # Only the new tokens were passed, so the call can't do without the prefix.
-        if not usable:
-            raise PrefixMismatch("a changed or hooked model, or outputs for each token")
-    elif not usable or _obstacle(inputs, start=0):
-        past.reset()
-    else:
-        prompt = _shared_tokens(ids)
-        past.keep(min(common_length(prompt, past.known_tokens()), ids.shape[-1] - 1))
-        past.prompt = past.prompt and prompt
+def _uses_cache(module: Any, config: Any, kwargs: Mapping[str, Any]) -> bool:
+    """The call's argument comes first, even if it is None, then its configuration, and then the model's."""
+    choices = (getattr(source, "use_cache", None) for source in (config, module.generation_config))
+    return bool(kwargs.get("use_cache", next((choice for choice in choices if choice is not None), True)))
 
 
 def _forward(module: Any, forward: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     past = _tracked(args, kwargs)
     if past is None:
+        # A call without a cache of ours must stay one graph.
+        if not torch.compiler.is_compiling():
+            _look_for_others(module)
         return forward(*args, **kwargs)
     if past.in_forward:
         _check_inner_call(past, forward, args, kwargs)
         return forward(*args, **kwargs)
-    args, kwargs, finish = _begin_forward(past, module, forward, args, kwargs)
-    past.in_forward = True
     try:
+        args, kwargs, finish = _begin_forward(past, module, forward, args, kwargs)
         output = forward(*args, **kwargs)
     except BaseException:
-        # Some layers have been updated and others not.
-        past.forget()
+        if past.in_forward:
+            # Some layers have been updated and others not.
+            past.forget()
         raise
     finally:
-        past.in_forward = False
+        _end_forward(past)
     finish()
     return output
+
+
+@_outside_compiler
+def _end_forward(past: TrackedCache) -> None:
+    past.in_forward = False
+    threads.unwatch(past)
 
 
 @_outside_compiler
@@ -155,25 +121,31 @@ def _begin_forward(
     past: TrackedCache, module: Any, forward: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> tuple[tuple[Any, ...], dict[str, Any], Callable[[], None]]:
     """The arguments for the call, and what to do once it has succeeded."""
-    inputs = _by_name(forward, args, kwargs)
-    if past.is_undisturbed:
-        fits = _is_ours(past, module)
-    else:
-        matters = len(past.verify()) == past.get_seq_length() or past.prompt is not None
-        fits = matters and _check_model(past, module)
+    threads.look_for_others(module)
+    inputs, held = _by_name(forward, args, kwargs), past.get_seq_length()
+    is_all_known = len(past.known_tokens()) == held and len(past.verify()) == held
+    is_decoding = past.prompt_end is not None and held >= past.prompt_end
+    is_checked = past.prompt is not None or (is_all_known and not is_decoding)
+    if is_checked:
+        threads.watch(past)
+    fits = is_checked and _check_model(past, module)
     if past.prompt is not None:
-        args, kwargs = (), _fit_to_forward(past, inputs, fits, _wants_each_token(module, inputs))
-        inputs = kwargs
-    start, known, used_prefix = past.get_seq_length(), len(past.known_tokens()), past.prompt is not None
+        _fit_to_forward(past, inputs, fits)
+        args, kwargs = (), inputs
+    if past.reserve is not None:
+        _draw_on_reserve(past, past.reserve, module, inputs, fits)
+        args, kwargs = (), inputs
+    start, used_prefix = past.get_seq_length(), past.prompt is not None
     obstacle = _obstacle(inputs, start)
     if obstacle:
         past.model_state.warn(obstacle)
-    tokens = _shared_tokens(inputs["input_ids"]) if fits and not obstacle and known == start else []
-    began = time.monotonic()
+    is_plain = not obstacle and past.plain_length == start
+    tokens = _shared_tokens(inputs["input_ids"]) if fits and is_plain else []
+    past.in_forward, began = True, time.monotonic()
 
     def finish() -> None:
         past.prompt = None
-        grown = not tokens or all(
+        grown = is_plain and all(
             layer.get_seq_length() == start + inputs["input_ids"].shape[-1] for layer in past.layers
         )
         # Timing means waiting for the device. All prompts that could hit are timed, or short ones are never declined.
@@ -181,8 +153,11 @@ def _begin_forward(
             if module.device.type == "cuda":
                 torch.cuda.synchronize(module.device)
             past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
-        past.seal(tokens if grown and past.trial else ())
-        if not past.is_undisturbed and (used_prefix or tokens) and not _confirm_model(past, known) and used_prefix:
+        is_confirmed = bool(used_prefix or tokens) and _confirm_model(past)
+        past.seal(tokens if grown and is_confirmed else ())
+        if grown and not is_checked:
+            past.plain_length = past.get_seq_length()
+        if used_prefix and not is_confirmed:
             raise PrefixMismatch("a model that changed since `load`")
 
     return args, kwargs, _outside_compiler(finish)
@@ -193,29 +168,60 @@ def _wants_each_token(module: Any, inputs: Mapping[str, Any]) -> bool:
     return any(inputs.get(name, getattr(config, name, False)) for name in _PER_TOKEN_OUTPUTS for config in configs)
 
 
-def _fit_to_forward(past: TrackedCache, inputs: dict[str, Any], fits: bool, per_token: bool) -> dict[str, Any]:
-    """The inputs of the first call after a hit. It must go on where the prefix ends, or start the prompt again."""
-    ids, prompt, loaded = inputs.get("input_ids"), past.prompt or (), past.get_seq_length()
+def _fit_to_forward(past: TrackedCache, inputs: Mapping[str, Any], fits: bool) -> None:
+    """The first call after a hit must go on where the prefix ends, or start the prompt again."""
+    ids = inputs.get("input_ids")
     if ids is None:
         raise PrefixMismatch("no `input_ids`")
-    start = _start(inputs, list(prompt), loaded)
+    start = _start(inputs, list(past.prompt or ()), past.get_seq_length())
     if start is None:
         raise PrefixMismatch("other tokens or positions than those that it was loaded for")
-    obstacle = _obstacle(inputs, start) if fits else "a changed or hooked model"
     if start == 0:
-        # Assisted decoding feeds the prompt again, and wants only the last logits.
-        wanted = inputs.get("logits_to_keep")
-        if obstacle or per_token or type(wanted) is not int:
-            wanted = 0
-        if not 0 < wanted <= ids.shape[-1] - loaded or inputs.get("labels") is not None:
-            past.reset()
-            return inputs
-        inputs |= {name: inputs[name][..., loaded:] for name in ("input_ids", *_POSITIONS) if name in inputs}
-    elif obstacle:
+        past.set_aside()
+    elif obstacle := _obstacle(inputs, start) if fits else "a changed or hooked model":
         raise PrefixMismatch(obstacle)
-    if len(past.layers[0].keys) == 1 and len(ids) > 1:
+    elif len(past.layers[0].keys) == 1 and len(ids) > 1:
         past.batch_repeat_interleave(len(ids))
-    return inputs
+
+
+def _draw_on_reserve(
+    past: TrackedCache, reserve: TrackedCache, module: Any, inputs: dict[str, Any], fits: bool
+) -> None:
+    """Moves as much of the loaded prefix into `past` as this pass would compute itself, and cuts it from `inputs`."""
+    start, past.reserve = past.get_seq_length(), None
+    if not start and _goes_on_from(inputs, reserve.get_seq_length()):
+        raise PrefixMismatch("only the tokens after it, through a wrapper of `generate`")
+    if not fits or _obstacle(inputs, start) or _wants_each_token(module, inputs) or "labels" in inputs:
+        return
+    if past.trial is None or reserve.trial is None or past.trial.keyspace != reserve.trial.keyspace:
+        return
+    ids = inputs["input_ids"]
+    end = start + ids.shape[-1]
+    agreed = common_length(past.known_tokens() + _shared_tokens(ids), reserve.known_tokens())
+    length = min(agreed, _first_logit(past, module, inputs, end))
+    if length > start:
+        past.take(reserve, length, rows=len(ids))
+        past.prompt = reserve.prompt
+        inputs |= {name: inputs[name][..., length - end :] for name in _PER_TOKEN_INPUTS if name in inputs}
+    if agreed == end < (past.prompt_end or 0):
+        # The prompt comes in chunks.
+        past.reserve = reserve
+
+
+def _goes_on_from(inputs: Mapping[str, Any], position: int) -> bool:
+    ids, mask, positions = (inputs.get(name) for name in ("input_ids", "attention_mask", "position_ids"))
+    if positions is not None:
+        return _counts_from(positions, position)
+    return ids is not None and isinstance(mask, torch.Tensor) and mask.shape[-1] == position + ids.shape[-1]
+
+
+def _first_logit(past: TrackedCache, module: Any, inputs: Mapping[str, Any], end: int) -> int:
+    """The first position whose logits are wanted, of a pass that ends at `end`."""
+    if "logits_to_keep" not in (*inputs, *inspect.signature(module.forward).parameters):
+        # `generate` takes its first token from the prompt's last.
+        return min(end, past.prompt_end or 0) - 1
+    wanted = inputs.get("logits_to_keep")
+    return end - wanted if type(wanted) is int and wanted > 0 else 0
 
 
 def _start(inputs: Mapping[str, Any], prompt: list[int], loaded: int) -> int | None:
@@ -266,7 +272,7 @@ def _check_model(past: TrackedCache, module: Any) -> bool:
     """Whether `module`, as it is now, computed what `past` holds. An empty cache fits any model that can be known."""
     state, is_ours = past.model_state, _is_ours(past, module)
     if past.get_seq_length():
-        return is_ours and past.trial is not None and state.keyspace() == past.trial.keyspace
+        return is_ours and past.trial is not None and state.look() == past.trial.keyspace
     try:
         past.trial = state.trial() if is_ours else None
     except Unsupported as error:
@@ -275,12 +281,11 @@ def _check_model(past: TrackedCache, module: Any) -> bool:
     return past.trial is not None
 
 
-def _confirm_model(past: TrackedCache, known: int) -> bool:
-    """After a call, when it delays no token, reads the weights. If they changed, what the call added is not known."""
-    if past.trial is None or past.model_state.keyspace(thorough=True) == past.trial.keyspace:
-        return True
-    past.forget(known)
-    return False
+def _confirm_model(past: TrackedCache) -> bool:
+    """After a pass, reads the weights. Whether the model is still that of `past`, and no thread saw it otherwise."""
+    if past.trial is None or past.seen_by_others - {past.trial.keyspace}:
+        return False
+    return past.model_state.look(thorough=True) == past.trial.keyspace
 
 
 def _is_ours(past: TrackedCache, module: Any) -> bool:

@@ -14,7 +14,7 @@ from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from .trial import Trial, matmul_precision, try_model
-from .wrappers import Guarded
+from .wrappers import Guarded, unguarded
 
 #: Enough for a model that switches between many adapters.
 _KEPT_TRIALS = 64
@@ -22,11 +22,14 @@ _KEPT_TRIALS = 64
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
     HUB_CONFIG,
-    # Where the model came from and where it lies, and what chooses its next token. The guards watch `generate`.
+    # Where the model came from and lies, and what chooses its next token. The guards see each pass of `generate`.
     fields_of("Module", "name_or_path hf_device_map generation_config generate warnings_issued _is_hf_initialized"),
-    "OptimizedModule._torchdynamo_wrapper_id",
+    # The compiler's records of its own work.
+    "OptimizedModule._torchdynamo_wrapper_id ConvertFrameBox.error_on_graph_break",
     # PEFT swaps this during `generate`. The guards see the inputs that it prepares.
     "Module.*prepare_inputs_for_generation",
+    # Qwen's vision models keep their last call's shift of positions here. The guards see the positions themselves.
+    "PreTrainedModel.rope_deltas",
     fields_of("PeftConfigMixin", "base_model_name_or_path revision inference_mode auto_mapping peft_version"),
     # transformers adds these when a call first asks for hidden states.
     "Module._output_capturing_hooks_installed transformers.utils.output_capturing.*()",
@@ -76,6 +79,13 @@ class ModelState:
                 self._keyspace = self._base.narrow(weights=self._weights, settings=facts.digest("model"))
                 self._settings = self._weights, facts.values
             return self._keyspace
+
+    def look(self, *, thorough: bool = False) -> Keyspace | None:
+        """`keyspace`, for where a model that can't be hashed is no error."""
+        try:
+            return self.keyspace(thorough=thorough)
+        except Unsupported:
+            return None
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""
@@ -136,6 +146,10 @@ class ModelFacts(Facts):
         # The guards see what hooks on the outermost model, and on its wrappers, do to its inputs.
         elif self._entry not in module.modules():
             super()._add_hook(path, place, module, hook)
+
+    def _add_object(self, path: str, value: Any) -> None:
+        # A compiled model holds its class's `forward`, which has a guard only if it was compiled after the first one.
+        super()._add_object(path, unguarded(value))
 
     def _add_state(self, path: str, value: Any) -> None:
         if not isinstance(value, torch.ScriptObject):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import threading
 import time
 from collections.abc import Sequence
@@ -19,10 +20,10 @@ from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Hit, Store, hits_of
 from .guards import install_guards, restore_guards
-from .interface import BLOCK_TOKENS
+from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
 from .tracked import TrackedCache, common_length
-from .trial import Trial, require_supported
+from .trial import Trial, feed, require_supported
 
 
 class PrefixCache:
@@ -78,15 +79,20 @@ class PrefixCache:
         return past
 
     def save(self, token_ids: torch.Tensor | Sequence[int], past: DynamicCache, *, salt: str = "") -> int:
-        """Saves the whole blocks of `token_ids` that `past` is known to hold. Returns the tokens now cached."""
+        """Saves the whole blocks of `token_ids` that plain calls have put in `past`. Returns the tokens now cached."""
         _check_salt(salt)
         if not isinstance(past, TrackedCache) or past.model_state is not self._state:
             raise ValueError("`past` must come from this PrefixCache's `load`, which keeps track of what fills it")
         known = past.verify()
         if (trial := past.trial) is None:
             return 0
-        keys = self._chain(trial, known[: common_length(known, _tokens(token_ids))], salt)
-        cached = len(self._store.match(keys))
+        tokens = _tokens(token_ids)
+        agreed = common_length(known, tokens)
+        keys = self._chain(trial, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
+        cached, end = len(self._store.match(keys)), len(keys) * BLOCK_TOKENS
+        if cached < len(keys) and agreed < end:
+            past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
+            keys = keys[: common_length(past.verify(), tokens) // BLOCK_TOKENS]
         # The known tokens are those that every beam shares.
         tensors = [tensor[:1] for tensor in past.tensors()]
         if cached < len(keys) and list(map(_form, tensors)) == list(map(_form, trial.states)):
@@ -95,6 +101,24 @@ class PrefixCache:
             deadline = time.monotonic() + self._store.timeout
             cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline)
         return cached * BLOCK_TOKENS
+
+    def _recompute(
+        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str
+    ) -> TrackedCache:
+        """Runs the tokens that `generate` decoded unchecked through one checked pass. Returns `past` if that fails."""
+        with past.autocast(), contextlib.suppress(PrefixMismatch, torch.OutOfMemoryError):
+            if self._state.look() != trial.keyspace:
+                return past
+            sources = [past.known_part()]
+            if cached > sources[0].get_seq_length():
+                # Or each turn of a long talk on one cache would compute all the turns before it.
+                sources.append(self.load(tokens, salt=salt))
+            source = max(sources, key=TrackedCache.get_seq_length)
+            ids = torch.tensor([tokens[source.get_seq_length() :]], device="cpu")
+            feed(self._state.entries[0], ids, source)
+            if source.trial is trial and source.known_tokens() == tokens:
+                return source
+        return past
 
     def close(self) -> None:
         for mover in self._movers.values():

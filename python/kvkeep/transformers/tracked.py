@@ -5,12 +5,14 @@ from __future__ import annotations
 import copy
 import weakref
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
 from transformers import DynamicCache, DynamicLayer
 
 from ..adapter.costs import Costs
+from ..adapter.identity import Keyspace
 from ..adapter.tensors import checksum_tensors
 from .interface import PrefixMismatch
 from .model_state import ModelState, write_count
@@ -21,11 +23,10 @@ def _keeping_track(name: str) -> Callable[..., None]:
     """One of `Cache`'s methods that drop positions or rearrange rows, and change no value."""
 
     def method(self: TrackedCache, *args: Any, **kwargs: Any) -> None:
-        self.verify()
+        tokens = self.verify()
         getattr(DynamicCache, name)(self, *args, **kwargs)
-        del self._tokens[self.get_seq_length() :]
+        self._start_over(tokens[: self.get_seq_length()], min(self.plain_length, self.get_seq_length()))
         self.prompt = self.prompt if self._tokens else None
-        self.seal()
 
     return method
 
@@ -42,28 +43,52 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         self.trial: Trial | None = None
         #: What the prefix was loaded for, until a call has been found to fit it.
         self.prompt: Sequence[int] | None = None
-        #: Set by the guards while the model runs.
-        self.in_generate = self.in_forward = False
-        #: Whether `generate` runs, and none of the caller's code does between its steps.
-        self.is_undisturbed = False
+        #: The loaded prefix, while it is set aside for a call that is fed the whole prompt.
+        self.reserve: TrackedCache | None = None
+        #: How many positions plain calls have filled. Those after `known_tokens` were not checked.
+        self.plain_length = 0
+        #: While `generate` runs, the position at which it begins to decode.
+        self.prompt_end: int | None = None
+        self.in_forward = False
+        #: Of the last checked pass: its thread's autocast, and the model as other threads found it meanwhile.
+        self.autocast: Callable[[], AbstractContextManager[object]] = nullcontext
+        self.seen_by_others: set[Keyspace | None] = set()
         self._tokens: list[int] = []
+        self._checksum = ""
         self.layers: list[Any]
         self.seal()
 
     def fill(self, state: torch.Tensor, prompt: Sequence[int], trial: Trial) -> None:
         """Takes (layers, keys and values, heads, tokens, head size) for the first tokens of `prompt`."""
         parts = [part[None].to(dtype) for part, dtype in zip(state.flatten(0, 1), trial.dtypes, strict=True)]
-        for layer, keys, values in zip(self.layers, parts[::2], parts[1::2], strict=True):
-            # `update` would copy the whole prefix once more.
-            layer.lazy_initialization(keys, values)
-            layer.keys, layer.values = keys, values
-        self.trial, self.prompt, self._tokens = trial, prompt, list(prompt[: state.shape[-2]])
-        self.seal()
+        self._hold(parts)
+        self.trial, self.prompt = trial, prompt
+        self._start_over(prompt[: state.shape[-2]])
+
+    def take(self, source: TrackedCache, length: int, rows: int = 1) -> None:
+        """Holds views of the first `length` known positions of `source`, which has been verified, and nothing else."""
+        tokens, parts = source._tokens[:length], [t[:1, :, :length].expand(rows, -1, -1, -1) for t in source.tensors()]
+        self._hold(parts)
+        self.trial = source.trial
+        self._start_over(tokens)
+
+    def known_part(self) -> TrackedCache:
+        part = TrackedCache(self.model_state, self.costs)
+        if length := len(self.verify()):
+            part.take(self, length)
+        return part
+
+    def set_aside(self) -> None:
+        """Moves the loaded prefix to `reserve`."""
+        reserve = self.known_part()
+        reserve.prompt = self.prompt
+        self.reset()
+        self.reserve = reserve if reserve.known_tokens() else None
 
     def verify(self) -> list[int]:
-        """`known_tokens`, after reading every value. torch counts no write through `.data`, or in inference mode."""
-        if self.known_tokens() and self._checksum is not None and self._checksum != self._sum():
-            self._tokens = []
+        """`known_tokens`, after reading their state. torch counts no write through `.data`, or in inference mode."""
+        if self.known_tokens() and self._checksum != self._sum():
+            self.forget()
         return self._tokens
 
     def known_tokens(self) -> list[int]:
@@ -73,30 +98,35 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
             reference() is not tensor or count != write_count(tensor)
             for tensor, (reference, count) in zip(tensors, self._seals, strict=True)
         ):
-            self._tokens = []
+            self.forget()
         return self._tokens
 
-    def forget(self, length: int = 0) -> None:
-        """Nothing is known past `length` positions."""
-        del self._tokens[length:]
+    def forget(self) -> None:
+        self._tokens, self.plain_length = [], 0
 
     def seal(self, new_tokens: Sequence[int] = ()) -> None:
-        """Vouches for the tensors as they are now."""
-        self._tokens += new_tokens
+        """Vouches for the tensors as they are now. The sum covers only known positions, so it outlasts their growth."""
         self._seals = [(weakref.ref(tensor), write_count(tensor)) for tensor in self.tensors()]
-        self._checksum = self._sum() if self._tokens and not self.is_undisturbed else None
+        if new_tokens:
+            self._tokens += new_tokens
+            self._checksum, self.plain_length = self._sum(), len(self._tokens)
+
+    def _start_over(self, tokens: Sequence[int], plain_length: int = 0) -> None:
+        self.forget()
+        self.seal(tokens)
+        self.plain_length = max(self.plain_length, plain_length)
+
+    def _hold(self, parts: Sequence[torch.Tensor]) -> None:
+        for layer, keys, values in zip(self.layers, parts[::2], parts[1::2], strict=True):
+            # `update` would copy the whole prefix once more.
+            layer.lazy_initialization(keys, values)
+            layer.keys, layer.values = keys, values
 
     def reset(self) -> None:
         """Some releases of transformers would fill the positions with zeros, and keep them."""
         self.layers = [DynamicLayer() for _ in self.layers]
-        self.prompt, self._tokens = None, []
-        self.seal()
-
-    def keep(self, length: int) -> None:
-        if not length:
-            self.reset()
-        elif length < self.get_seq_length():
-            self.crop(length - self.get_seq_length())
+        self.prompt = self.reserve = None
+        self._start_over(())
 
     def update(self, *args: Any, **kwargs: Any) -> Any:
         if not self.in_forward:
@@ -113,7 +143,8 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
     def __deepcopy__(self, memo: dict[int, Any]) -> TrackedCache:
         twin = TrackedCache(self.model_state, self.costs)
         twin.layers, twin.trial, twin.prompt = copy.deepcopy(self.layers, memo), self.trial, self.prompt
-        twin.seal(self.verify())
+        twin._start_over(self.verify(), self.plain_length)
+        twin.autocast = self.autocast
         return twin
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -121,7 +152,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         return DynamicCache, (), {**vars(DynamicCache(config=self.model_state.model.config)), "layers": self.layers}
 
     def _sum(self) -> str:
-        return checksum_tensors(("", tensor) for tensor in self.tensors())
+        return checksum_tensors(("", tensor[..., : len(self._tokens), :]) for tensor in self.tensors())
 
     def tensors(self) -> list[torch.Tensor]:
         return [tensor for layer in self.layers for tensor in (layer.keys, layer.values) if tensor is not None]

@@ -75,12 +75,17 @@ def matmul_precision(device: str) -> str:
     return str((torch.backends.cuda if device == "cuda" else torch.backends.mkldnn).matmul.fp32_precision)
 
 
-def _run(model: Any, ids: torch.Tensor) -> list[torch.Tensor]:
-    past = DynamicCache(config=model.config)
+def feed(model: Any, ids: torch.Tensor, past: DynamicCache) -> None:
+    """Adds the state of `ids` to `past`."""
     entry = next(module for module in model.modules() if isinstance(module, PreTrainedModel))
     fewer = {"logits_to_keep": 1} if "logits_to_keep" in inspect.signature(type(entry).forward).parameters else {}
     with torch.no_grad():
         model(input_ids=ids.to(model.device), past_key_values=past, use_cache=True, **fewer)
+
+
+def _run(model: Any, ids: torch.Tensor) -> list[torch.Tensor]:
+    past = DynamicCache(config=model.config)
+    feed(model, ids, past)
     states = [state for layer in past.layers for state in (layer.keys, layer.values)]
     if not states or any(s is None or (s.device, s.shape) != (states[0].device, states[0].shape) for s in states):
         raise Unsupported("every layer must cache keys and values of one shape, on one device")

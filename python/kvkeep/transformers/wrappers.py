@@ -35,12 +35,18 @@ def guard_instance(module: Any, name: str, guard: Guard) -> None:
         setattr(module, name, Guarded(guard, module, method))
 
 
+def unguarded(method: Any) -> Any:
+    """The function within one of `guard_class`'s guards. Anything else is its own."""
+    is_guard = isinstance(method, types.FunctionType) and method.__globals__ is globals()
+    return getattr(method, "__wrapped__", method) if is_guard else method
+
+
 def guard_class(kind: type, name: str, guard: Guard) -> None:
     """In the class that defines the method, so that a later patch there takes effect."""
     owner = next((base for base in kind.__mro__ if name in vars(base)), torch.nn.Module)
     method: Any = vars(owner).get(name)
-    is_guarded = isinstance(method, types.FunctionType) and method.__globals__ is globals()
-    if owner is torch.nn.Module or is_guarded or not isinstance(method, (types.FunctionType, functools.partialmethod)):
+    is_function = isinstance(method, (types.FunctionType, functools.partialmethod))
+    if owner is torch.nn.Module or not is_function or unguarded(method) is not method:
         return
     function = getattr(owner, name)
 
