@@ -2,6 +2,9 @@
 //!
 //! A put starts over, under a new object id, only while it is certain that the last try was never stored. Once a
 //! commit may have taken effect, starting over could bring back a value that someone has since removed.
+//!
+//! A block of a chain is of no use without those before it. So its commit waits for theirs, unless they wait for room,
+//! which it may be holding.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -46,10 +49,16 @@ pub(crate) struct Save {
     /// Blocks whose copies are all durable, and whose commit has not been sent.
     written: Vec<usize>,
     commit_at: Option<Time>,
+    /// Blocks of a chain that have been granted room, and that later blocks' commits wait for.
+    unwritten: BTreeSet<usize>,
+    /// The furthest block whose commit has been sent.
+    furthest_committed: Option<usize>,
     commits: BTreeMap<RequestId, Vec<usize>>,
     avoid: Vec<NamespaceId>,
     backoff: Backoff,
-    /// The first block of a chain that was given up for lack of time.
+    /// The first block of a chain that was declined.
+    declined_from: Option<usize>,
+    /// The first that was given up for lack of time.
     shed_from: Option<usize>,
 }
 
@@ -106,9 +115,12 @@ impl Save {
             reserve: None,
             written: Vec::new(),
             commit_at: None,
+            unwritten: BTreeSet::new(),
+            furthest_committed: None,
             commits: BTreeMap::new(),
             avoid: Vec::new(),
             backoff: Backoff::default(),
+            declined_from: None,
             shed_from: None,
         }
     }
@@ -121,6 +133,7 @@ impl Save {
 
     fn settle(&mut self, index: usize, answer: impl Into<Answer>) {
         self.release(index);
+        self.unwritten.remove(&index);
         self.blocks[index].answer = Some(answer.into());
         self.open -= 1;
     }
@@ -138,24 +151,41 @@ impl Save {
         cx.masters.abort(&[self.blocks[index].name()], &mut cx.effects);
     }
 
-    /// Gives up a block that two nodes had no time for. The blocks behind it in a chain would be out of reach, so those
-    /// that are not yet written go too.
+    /// Gives up a block that two nodes had no time for.
     fn shed(&mut self, cx: &mut Context, index: usize) {
         probe::reached("client: a put was shed");
         self.abort(cx, index);
         if self.blocks[index].wanted.link.is_none() {
             return self.settle(index, Cause::Node(Refusal::Overloaded));
         }
-        self.settle(index, Status::Declined);
         self.shed_from = self.shed_from.into_iter().chain([index]).min();
-        for later in index + 1..self.blocks.len() {
-            if !self.blocks[later].writes.is_empty() {
-                self.abort(cx, later);
-            } else if !self.waiting.remove(&later) {
-                continue;
-            }
-            self.settle(later, Status::Declined);
+        self.decline(cx, index);
+        self.waiting.split_off(&index).into_iter().for_each(|later| self.settle(later, Status::Declined));
+    }
+
+    /// The blocks behind it in a chain would be out of reach, so they go too.
+    fn decline(&mut self, cx: &mut Context, index: usize) {
+        self.settle(index, Status::Declined);
+        if self.blocks[index].wanted.link.is_none() || self.is_behind_declined(index) {
+            return;
         }
+        self.declined_from = Some(index);
+        let written = BTreeSet::from_iter(self.written.extract_if(.., |&mut later| later > index));
+        for later in index + 1..self.blocks.len() {
+            if !self.blocks[later].writes.is_empty() || written.contains(&later) {
+                self.abort(cx, later);
+                self.settle(later, Status::Declined);
+            }
+        }
+    }
+
+    fn is_behind_declined(&self, index: usize) -> bool {
+        self.declined_from.is_some_and(|declined| declined < index)
+    }
+
+    /// Whether later blocks of its chain may have been stored, which it alone can bring within reach.
+    fn fills_gap(&self, index: usize) -> bool {
+        self.blocks[index].wanted.link.is_some() && self.furthest_committed > Some(index)
     }
 
     fn start_over(&mut self, cx: &mut Context, index: usize, obstacle: Cause, avoid: Option<NamespaceId>) {
@@ -168,18 +198,24 @@ impl Save {
 
     fn ask_for_room(&mut self, cx: &mut Context) {
         // Refilling a half-empty window keeps the batches long.
-        if self.reserved_bytes > WINDOW_BYTES / 2 || self.reserved.len() > MAX_BATCH / 2 {
-            return;
-        }
+        let refills = self.reserved_bytes <= WINDOW_BYTES / 2 && self.reserved.len() <= MAX_BATCH / 2;
+        // A block that starts over keeps its place in the window, which the blocks behind it can't leave.
+        let mut restarted = Vec::from_iter(self.unwritten.intersection(&self.waiting).copied());
         let mut indexes = Vec::new();
-        while self.reserved_bytes < WINDOW_BYTES && self.reserved.len() < MAX_BATCH {
-            let Some(index) = self.waiting.pop_first() else { break };
+        loop {
+            let has_room = refills && self.reserved_bytes < WINDOW_BYTES && self.reserved.len() < MAX_BATCH;
+            let Some(index) = restarted.pop().or(self.waiting.first().copied().filter(|_| has_room)) else { break };
+            self.waiting.remove(&index);
             let identity = &mut self.blocks[index].wanted.identity;
             identity.object = cx.new_object();
             self.reserved_bytes += identity.size;
             self.reserved.insert(index);
             indexes.push(index);
         }
+        if indexes.is_empty() {
+            return;
+        }
+        indexes.sort_unstable();
         let whole_seconds = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000_000).max(1);
         let earlier_tries = indexes.iter().filter_map(|index| self.blocks[*index].granted);
         let reserve = Reserve {
@@ -207,15 +243,18 @@ impl Save {
         let mut is_cornered = false;
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
-                Reserved::Granted(_) | Reserved::Later if self.shed_from.is_some_and(|shed| shed < index) => {
+                Reserved::Granted(_) | Reserved::Later if self.is_behind_declined(index) => {
                     self.abort(cx, index);
                     self.settle(index, Status::Declined);
                 }
                 Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
-                Reserved::Declined => self.settle(index, Status::Declined),
-                Reserved::Later => self.retry(cx.now, index, Cause::NotReady),
+                Reserved::Declined => self.decline(cx, index),
+                Reserved::Later => {
+                    self.unwritten.remove(&index);
+                    self.retry(cx.now, index, Cause::NotReady);
+                }
                 Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks) if !self.avoid.is_empty() => {
                     is_cornered = true;
                     self.retry(cx.now, index, self.blocks[index].obstacle.unwrap_or(Cause::NotReady));
@@ -236,6 +275,7 @@ impl Save {
 
     fn write(&mut self, cx: &mut Context, index: usize, grants: Vec<Grant>) {
         let block = &mut self.blocks[index];
+        self.unwritten.extend(block.wanted.link.map(|_| index));
         block.granted = grants.first().map(|first| Written::new(block.wanted.identity, first));
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
@@ -281,11 +321,13 @@ impl Task for Save {
         }
         // Near the deadline, waiting for the rest would put what is written at risk.
         let gather = GATHER.min((self.terms.deadline - cx.now) / 8);
-        let commit_at = (!self.written.is_empty() && self.commits.len() < MAX_COMMITS)
-            .then(|| *self.commit_at.get_or_insert(cx.now + gather));
+        let first_unwritten = self.unwritten.first().copied().unwrap_or(usize::MAX);
+        let is_due = self.written.iter().any(|&index| index < first_unwritten) && self.commits.len() < MAX_COMMITS;
+        let commit_at = is_due.then(|| *self.commit_at.get_or_insert(cx.now + gather));
         if commit_at.is_some_and(|at| at <= cx.now || !self.is_writing()) {
             self.commit_at = None;
-            let indexes = std::mem::take(&mut self.written);
+            let indexes = Vec::from_iter(self.written.extract_if(.., |&mut index| index < first_unwritten));
+            self.furthest_committed = self.furthest_committed.max(indexes.iter().max().copied());
             let names = indexes.iter().filter_map(|index| self.blocks[*index].granted).collect();
             self.commits
                 .insert(cx.masters.ask(cx.now, self.terms.id, Request::Commit(names), &mut cx.effects), indexes);
@@ -321,13 +363,18 @@ impl Task for Save {
         let Some(position) = writes.iter().position(|(id, _)| *id == job) else { return };
         let (_, namespace) = writes.swap_remove(position);
         match result {
-            Ok(()) if writes.is_empty() => self.written.push(index),
+            Ok(()) if writes.is_empty() => {
+                self.unwritten.remove(&index);
+                self.written.push(index);
+            }
             Ok(()) => {}
             Err(Failure::Changed) => {
                 self.abort(cx, index);
                 self.settle(index, Cause::Changed);
             }
-            Err(Failure::Refused(Refusal::Overloaded)) if self.blocks[index].was_shed => self.shed(cx, index),
+            Err(Failure::Refused(Refusal::Overloaded)) if self.blocks[index].was_shed && !self.fills_gap(index) => {
+                self.shed(cx, index)
+            }
             Err(failure) => {
                 self.blocks[index].was_shed |= failure == Failure::Refused(Refusal::Overloaded);
                 // A fence says nothing against the disk: the next grant will carry its new generations.
@@ -349,7 +396,8 @@ impl Task for Save {
         self.shed_from = self.shed_from.into_iter().chain(unwritten).min();
         let was_granted = self.blocks.iter().any(|block| block.granted.is_some());
         for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.answer.is_none()) {
-            let is_behind = !block.writes.is_empty() || was_granted && self.waiting.contains(&index);
+            let is_held = self.unwritten.first().is_some_and(|&first| first < index);
+            let is_behind = !block.writes.is_empty() || is_held || was_granted && self.waiting.contains(&index);
             let obstacle = block.obstacle.unwrap_or(if is_behind { Cause::Slow } else { Cause::NoPrimary });
             block.answer = Some(cause.unwrap_or(obstacle).into());
             block.writes.drain(..).for_each(|(job, _)| cx.stop(job));

@@ -3,7 +3,7 @@
 use kvkeep_client_core::{Status::*, *};
 use kvkeep_protocol::{
     data::{Backlog, Refusal},
-    objects::{Reply, Request, Reserved},
+    objects::{Committed, Reply, Request, Reserved},
 };
 
 use crate::stage::*;
@@ -233,6 +233,65 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
     stage.end(1, Err(OVERLOADED));
     assert_eq!(stage.statuses(call), [Exists, Declined, Declined]);
     assert_eq!(stage.sent.iter().filter(|sent| matches!(sent.request, Request::Abort(_))).count(), 2);
+}
+
+#[test]
+fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
+    for by_primary in [false, true] {
+        let mut stage = Stage::new();
+        let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+        stage.answer(Reply::Reserved(vec![granted(1, &[1]); 3]));
+        stage.end(2, Ok(()));
+        stage.end(0, Ok(()));
+        stage.trickle_ms(100);
+        let commit = stage.answer(Reply::Committed(vec![Committed::Saved]));
+        assert!(matches!(commit, Request::Commit(head) if head.len() == 1));
+        stage.end(0, Err(OVERLOADED));
+        assert!(matches!(stage.next().request, Request::Abort(_)));
+        stage.wait_ms(1);
+        stage.answer(Reply::Reserved(vec![if by_primary { Reserved::Declined } else { granted(1, &[2]) }]));
+        if !by_primary {
+            stage.end(0, Err(OVERLOADED));
+        }
+        assert_eq!(stage.statuses(call), [Saved, Declined, Declined]);
+        assert!(!stage.sent.iter().any(|sent| matches!(sent.request, Request::Commit(_))));
+    }
+}
+
+#[test]
+fn a_block_starts_over_though_those_that_wait_for_it_fill_the_window() {
+    let mut stage = Stage::new();
+    let sizes = vec![MIB, 600 * MIB];
+    let call = stage.start(Call::Put { keys: keys(2), sizes, prefix: true, options: <_>::default() });
+    stage.answer(Reply::Reserved(vec![granted(1, &[1]), granted(1, &[2])]));
+    stage.end(1, Ok(()));
+    stage.end(0, Err(OVERLOADED));
+    stage.sent.clear();
+    stage.wait_ms(1);
+    stage.answer(Reply::Reserved(vec![granted(1, &[2])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved; 2]));
+    assert_eq!(stage.statuses(call), [Saved, Saved]);
+}
+
+#[test]
+fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Put { keys: keys(2), sizes: vec![MIB; 2], prefix: true, options: <_>::default() });
+    stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved]));
+    for node in 1..=3 {
+        stage.wait_ms(32);
+        stage.answer(Reply::Reserved(vec![granted(1, &[node])]));
+        stage.end(0, Err(OVERLOADED));
+        stage.sent.clear();
+    }
+    stage.wait_ms(32);
+    stage.answer(Reply::Reserved(vec![granted(1, &[1])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved]));
+    assert_eq!(stage.statuses(call), [Saved, Saved]);
 }
 
 #[test]
