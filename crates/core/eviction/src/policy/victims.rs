@@ -47,11 +47,13 @@ pub(super) struct Shortlist {
     victims_left: usize,
 }
 
-/// Where the links of a chain stop.
+/// Where the links of a chain stop, or did until now.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum End {
     Head(Slot),
     Tail(Slot),
+    /// Any block, which may just have joined two parts.
+    Joint(Slot),
 }
 
 /// The unpinned blocks of some queues, in the order to evict them. Each stays known to the policy until it is removed or
@@ -76,7 +78,12 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
             let last = |at: usize| Some((at, *table.list(*self.queues.get(at)?, List::Expendable).last()?));
             if let Some((at, slot)) = last(self.current).or_else(|| (0..self.queues.len()).find_map(last)) {
                 self.current = at;
-                table.set_state(slot, State::Victim);
+                // A last block may have been stored ahead of the rest of its save.
+                let may_be_early = table.get(slot).history().last && !(self.is_growing)(End::Joint(slot));
+                if may_be_early && self.skip_if_growing(slot, &[]) {
+                    continue;
+                }
+                self.policy.table.set_state(slot, State::Victim);
                 return Some(slot);
             }
             let slot = self.policy.next_candidate(self.queues)?;
@@ -103,12 +110,14 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
 
     fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {
         let table = &mut self.policy.table;
-        let onward = || descendants.iter().map(|descendant| descendant.slot).chain([slot]);
-        let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(MAX_WALK);
+        let limit = MAX_SKIPPED.saturating_sub(self.skipped.len());
+        // The growing end may lie further off than one choice reaches. Half of a walk's looks may be at dead ends.
+        let further = (descendants.len() >= MAX_WALK / 2).then(|| table.descendants(slot, limit));
+        let onward = || further.as_deref().unwrap_or(descendants).iter().map(|it| it.slot).chain([slot]);
+        let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(limit);
         let tails = onward().filter(|&slot| table.get(slot).child().is_none()).map(End::Tail);
-        if self.skipped.len() >= MAX_SKIPPED
-            || !tails.chain(earlier.clone().last().map(End::Head)).any(&self.is_growing)
-        {
+        let joints = onward().chain(earlier.clone().skip(1)).map(End::Joint);
+        if limit == 0 || !tails.chain(earlier.clone().last().map(End::Head)).chain(joints).any(&self.is_growing) {
             return false;
         }
         // A walk from an earlier block would stop at the skipped ones, and never see the growing tail.

@@ -29,7 +29,8 @@ pub(crate) struct Ranker {
     queues: Queues,
     /// The ends of chains that saves are adding to, with their deadlines.
     growing: FxHashMap<End, Time>,
-    /// Saved since the last advice, and first to go. They are passed over once, or their own commits would evict them.
+    /// Saved since the last advice, and first to go or in a chain. They and their chains are passed over once, or their own
+    /// commits would evict them.
     just_saved: FxHashSet<Slot>,
     next_review: Time,
     pub(super) read_log: ReadLog,
@@ -110,7 +111,7 @@ impl Ranker {
                 } else {
                     self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
                 }
-                if self.policy.expected_hits(copy.slot) == Some(0.0) {
+                if hint.parent.is_some() || self.policy.expected_hits(copy.slot) == Some(0.0) {
                     self.just_saved.insert(copy.slot);
                 }
             }
@@ -121,6 +122,7 @@ impl Ranker {
             }
             Note::Adopted { parent, child } => {
                 self.policy.adopt(parent, child);
+                self.just_saved.insert(parent);
                 self.growing.remove(&End::Head(child));
             }
             Note::Removed { slot, ref key, heir, was_evicted } => {
@@ -181,7 +183,11 @@ impl Ranker {
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
             limit_pins(&mut self.policy, now, &queues, order.pins);
-            let is_growing = |end| order.effort == Effort::Usual && self.growing.contains_key(&end);
+            let is_growing = |end| match end {
+                _ if order.effort != Effort::Usual => false,
+                End::Joint(slot) => self.just_saved.contains(&slot),
+                _ => self.growing.contains_key(&end),
+            };
             let mut victims = self.policy.victims(&queues, is_growing);
             let mut missing = match order.goal {
                 Goal::Room(amount) => amount,

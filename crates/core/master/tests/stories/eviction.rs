@@ -1,5 +1,6 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
+use kvkeep_catalog::Name;
 use kvkeep_protocol::{ConnectionId, KeyDigest, Principal, TenantId, data::Grant, objects::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -19,10 +20,14 @@ struct Saving {
 
 impl Saving {
     fn new(stage: &mut Stage, head: u128, length: usize) -> Self {
+        Self::of(stage, &Vec::from_iter((head..).take(length)))
+    }
+
+    fn of(stage: &mut Stage, keys: &[u128]) -> Self {
+        let length = keys.len();
         let block = |depth: usize| {
-            let key = head + depth as u128;
-            let mut block = stage.wanted(key, SMALL);
-            let parent = (depth > 0).then(|| (key - 1).into());
+            let mut block = stage.wanted(keys[depth], SMALL);
+            let parent = (depth > 0).then(|| keys[depth - 1].into());
             block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == length });
             block
         };
@@ -187,14 +192,25 @@ fn offer_chain(stage: &mut Stage, client: ConnectionId, length: u16) -> Reserved
 
 #[test]
 fn a_long_chain_on_many_small_disks_keeps_its_middle() {
-    let (mut stage, length) = (Stage::with_nodes(0), 1000);
-    (0..8u128).for_each(|disk| stage.add_disk(disk.into(), 350 * 4096, 1000));
-    (0..3000).for_each(|key| _ = stage.put(key));
-    let (mut save, mut rng) = (Saving::new(&mut stage, 10_000, length), SmallRng::seed_from_u64(0));
-    while !save.waiting.is_empty() || !save.writing.is_empty() {
-        save.step(&mut stage, &mut rng);
+    for seed in 0..4 {
+        let (mut stage, mut rng, length) = (Stage::with_nodes(30), SmallRng::seed_from_u64(seed), 1024);
+        // Random keys, or the policy would take the chains for evicted blocks that have returned.
+        (0..2200).for_each(|_| _ = stage.put(rng.random()));
+        for chain in 0..3 {
+            let keys = Vec::from_iter((0..length).map(|_| rng.random()));
+            let mut save = Saving::of(&mut stage, &keys);
+            while !save.waiting.is_empty() || !save.writing.is_empty() {
+                save.step(&mut stage, &mut rng);
+                // Prompt writes leave few gaps, so most of the chain is far from any end.
+                for (depth, grants) in std::mem::take(&mut save.writing) {
+                    stage.commit(CLIENT, &save.blocks[depth], &grants);
+                }
+            }
+            let is_stored =
+                |&&key: &&u128| stage.master.catalog().holder(Name { tenant: tenant(), key: key.into() }).is_some();
+            assert_eq!(keys.iter().filter(is_stored).count(), length, "seed {seed}, chain {chain}");
+        }
     }
-    assert_eq!(stage.hits(10_000..10_000 + length as u128), length);
 }
 
 #[test]
@@ -205,9 +221,9 @@ fn a_last_block_is_not_evicted_to_pay_for_its_own_commit() {
     for head in (10_000..14_000).step_by(100) {
         Saving::new(&mut stage, head, 34).blocks.iter().for_each(|block| _ = stage.save(CLIENT, block));
         let lone = digest(head);
-        let last = kvkeep_catalog::Name { tenant: tenant(), key: (head + 33).into() };
+        let last = Name { tenant: tenant(), key: (head + 33).into() };
         assert!(stage.master.catalog().holder(last).is_some(), "{head}");
         stage.put(lone);
-        assert!(stage.master.catalog().holder(kvkeep_catalog::Name { key: lone.into(), ..last }).is_some(), "{head}");
+        assert!(stage.master.catalog().holder(Name { key: lone.into(), ..last }).is_some(), "{head}");
     }
 }
