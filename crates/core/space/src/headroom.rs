@@ -23,6 +23,26 @@ pub fn is_crowded(capacity: u64, under_way: u64, more: u64) -> bool {
     under_way > 0 && (under_way + more).saturating_mul(1000 / FULL_PERMILLE) > capacity
 }
 
+/// What the puts that have long been under way hold of one disk, index or quota.
+#[derive(Clone, Copy, Default)]
+pub struct Stalled {
+    total: u64,
+    largest: u64,
+}
+
+impl Stalled {
+    pub fn add(&mut self, amount: u64) {
+        self.total += amount;
+        self.largest = self.largest.max(amount);
+    }
+
+    /// How much of it keeps no other put waiting: as much as may be under way at once. So a frozen writer stops nobody,
+    /// and puts that stall one after another cost at most twice that.
+    pub fn excused(self, capacity: u64) -> u64 {
+        self.total.min(self.largest.max(capacity / (1000 / FULL_PERMILLE)))
+    }
+}
+
 /// Whether a chain is too large for these capacities together, if there are any. It looks no further than it must,
 /// which for a real disk is the first.
 pub fn outgrows(chain_bytes: u64, capacities: impl IntoIterator<Item = u64>) -> bool {

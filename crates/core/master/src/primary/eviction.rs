@@ -7,6 +7,7 @@
 //! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
 mod contiguous;
+mod crowds;
 mod growing;
 mod limits;
 mod shares;
@@ -22,10 +23,12 @@ use kvkeep_protocol::{
     Few, Time,
     probe::{self, Guard},
 };
+use kvkeep_space::Stalled;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) use self::{
     contiguous::Cleared,
+    crowds::Crowd,
     limits::{CLAIM_LIFETIME, Charge},
 };
 use self::{growing::Growing, shares::OverShare, surplus::Surplus};
@@ -49,6 +52,8 @@ pub(super) struct Evictions {
     pub growing: Growing,
     /// As of the last review.
     pub over_share: OverShare,
+    /// As of the last review.
+    stalled: FxHashMap<Crowd, Stalled>,
     /// Copies that are granted, and not yet records.
     reserved_records: u64,
     accounts: FxHashMap<TenantNumber, limits::Account>,
@@ -73,6 +78,7 @@ impl Evictions {
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
             over_share: OverShare::default(),
+            stalled: FxHashMap::default(),
             reserved_records: 0,
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),

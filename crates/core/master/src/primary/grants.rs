@@ -305,6 +305,7 @@ impl Granting<'_> {
             connection: self.writer,
             charge,
             debts,
+            granted: cx.now,
             deadline,
             call_deadline: self.call_deadline(cx.now),
             next: block.next,

@@ -42,6 +42,7 @@ pub(super) struct Reservation {
     pub charge: Charge,
     /// What its commit lets disks evict.
     pub debts: Few<Debt>,
+    pub granted: Time,
     pub deadline: Time,
     /// Its call's own, which may be later. It lasts until then while its disks are being written.
     pub call_deadline: Time,
@@ -138,6 +139,10 @@ impl Reservations {
 
     pub fn len(&self) -> usize {
         self.by_name.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
+        self.by_name.values().map(Box::as_ref)
     }
 
     pub fn get(&self, name: Name) -> Option<&Reservation> {

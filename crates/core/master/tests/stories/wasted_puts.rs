@@ -143,3 +143,50 @@ fn puts_that_give_up_waiting_for_room_do_not_keep_it_from_others() {
         writing.into_iter().for_each(|(put, grants)| _ = stage.commit(CLIENT, put, &grants));
     }
 }
+
+#[test]
+fn a_frozen_writer_holds_up_other_puts_for_seconds_and_costs_little() {
+    let one_full_disk = |blocks: u64, max_extents| {
+        let mut stage = Stage::new(0, |_| {});
+        stage.add_disk(0.into(), blocks * 4096, max_extents);
+        (0..1000).for_each(|key| _ = stage.put(key));
+        stage
+    };
+    for (blocks, puts) in [(1, 100), (60, 1)] {
+        let [_, _, at_quota, _] = full_in_each_way();
+        for mut stage in [one_full_disk(ROOM, 1 << 16), one_full_disk(1 << 16, ROOM), at_quota] {
+            let mut frozen = Vec::from_iter((2000..2000 + puts).map(|key| stage.wanted(key, blocks * SMALL)));
+            for _ in 0..3 {
+                frozen.retain(|put| {
+                    stage.reserve(CLIENT, &Reserve { hold_ms: 600_000, ..put.clone() }) == Reserved::Later
+                });
+            }
+            assert!(frozen.len() < puts as usize);
+            stage.pass_ms(11_000);
+            (3000..3100).for_each(|key| _ = stage.put(key));
+            let large = stage.wanted(3100, 25 * SMALL);
+            stage.save(CLIENT, &large);
+            for round in 4..7 {
+                let objects =
+                    (round * 1000..round * 1000 + 100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+                let stalling = Request::Reserve(Reserve::new(objects, 600_000));
+                (0..3).for_each(|_| _ = stage.try_ask(CLIENT, stalling.clone()));
+                stage.pass_ms(11_000);
+            }
+            // Twice what may be under way at once, and the one large put.
+            let stored = stage.hits(0..3100) as u64 + 25;
+            assert!(stored + blocks >= ROOM * 90 / 100, "{stored}");
+        }
+    }
+}
+
+#[test]
+fn small_puts_at_a_quota_do_not_wait_behind_large_ones() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    let [first, second] = [9000, 9001].map(|key| stage.wanted(key, 60 * SMALL));
+    assert!((0..3).any(|_| matches!(stage.reserve(CLIENT, &first), Reserved::Granted(_))));
+    for key in 2000..2100 {
+        assert_eq!(stage.reserve(CLIENT, &second), Reserved::Later);
+        stage.put(key);
+    }
+}

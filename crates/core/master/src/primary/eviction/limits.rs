@@ -8,10 +8,9 @@ use kvkeep_protocol::{
     Few, TenantId, Time,
     objects::{NoRoom, Reserved},
 };
-use kvkeep_space::is_crowded;
 use rand::Rng;
 
-use super::{Amount, Effort, Evictions, PINNED_PART};
+use super::{Amount, Crowd, Effort, Evictions, PINNED_PART};
 use crate::{
     context::Context,
     ranking::{Goal, Order, PinLimit, Scope},
@@ -41,9 +40,11 @@ const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
 pub(super) struct Account {
     /// Granted, and not yet records.
     reserved: u64,
-    /// Of puts told to wait since the last flush.
+    /// The part of that which large puts hold.
+    reserved_large: u64,
+    /// Of small puts told to wait since the last flush.
     waiting: u64,
-    /// Room that is kept for one put that is larger than the headroom, so that smaller ones can't starve it.
+    /// Room that is kept for the one large put that is evicting, so that smaller ones can't starve it.
     claim: Option<(Name, u64, Time)>,
 }
 
@@ -54,14 +55,30 @@ pub(in crate::primary) struct Charge {
     tenant: Option<TenantNumber>,
     bytes: u64,
     records: u64,
+    /// Whether it takes more than the quota's headroom.
+    is_large: bool,
 }
 
 impl Charge {
-    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0 };
+    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0, is_large: false };
 
     pub fn of(catalog: &Catalog, tenant: TenantId, footprint: u64, copies: u8) -> Self {
         let tenant = catalog.tenant_number(tenant).filter(|&number| catalog.tenant(number).quota.is_some());
-        Self { tenant, bytes: footprint * u64::from(copies), records: copies.into() }
+        let bytes = footprint * u64::from(copies);
+        let is_large = tenant.is_some_and(|tenant| bytes > quota(catalog, tenant) / QUOTA_HEADROOM);
+        Self { tenant, bytes, records: copies.into(), is_large }
+    }
+
+    fn crowd(self, tenant: TenantNumber) -> Crowd {
+        if self.is_large { Crowd::LargeInQuota(tenant) } else { Crowd::Quota(tenant) }
+    }
+
+    fn large_bytes(self) -> u64 {
+        if self.is_large { self.bytes } else { 0 }
+    }
+
+    pub(super) fn in_quota(self) -> Option<(Crowd, u64)> {
+        self.tenant.map(|tenant| (self.crowd(tenant), self.bytes))
     }
 }
 
@@ -128,20 +145,24 @@ impl Evictions {
         if bytes > quota {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
         }
-        if self.claimed(cx.now, number, name) > 0 || self.fits_quota(cx.catalog, charge, 0) {
+        let claimed = self.claimed(cx.now, number, name);
+        if charge.is_large && claimed > 0 || self.fits_quota(cx.catalog, charge, claimed) {
             return Err(Reserved::Later);
         }
         self.tenants_due.insert(number);
         let freeing = self.freeing(scope).bytes;
-        let account = self.accounts.entry(number).or_default();
-        if bytes > quota / QUOTA_HEADROOM {
-            account.claim = Some((name, bytes, cx.now + CLAIM_LIFETIME));
-        }
-        let under_way = account.reserved + account.waiting;
-        if !cx.ranking.is_at_hand() || is_crowded(quota, under_way, bytes) {
+        let &mut Account { reserved, reserved_large, waiting, .. } = self.accounts.entry(number).or_default();
+        // Large puts and small ones each wait only for their like.
+        let ahead = if charge.is_large { reserved_large } else { reserved - reserved_large + waiting };
+        if !cx.ranking.is_at_hand() || self.is_crowded(charge.crowd(number), quota, ahead, bytes) {
             return Err(Reserved::Later);
         }
-        account.waiting += bytes;
+        let (account, under_way) = (self.accounts.entry(number).or_default(), reserved + waiting + claimed);
+        if charge.is_large {
+            account.claim = Some((name, bytes, cx.now + CLAIM_LIFETIME));
+        } else {
+            account.waiting += bytes;
+        }
         // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
         let excess = (cx.catalog.counted_bytes(number) + under_way + bytes).saturating_sub(quota + freeing);
         let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
@@ -160,6 +181,7 @@ impl Evictions {
         if let Some(tenant) = charge.tenant {
             let account = self.accounts.entry(tenant).or_default();
             account.reserved += charge.bytes;
+            account.reserved_large += charge.large_bytes();
             account.claim.take_if(|&mut (holder, ..)| holder == name);
         }
     }
@@ -167,7 +189,9 @@ impl Evictions {
     pub fn refund(&mut self, charge: Charge) {
         self.reserved_records -= charge.records;
         if let Some(tenant) = charge.tenant {
-            self.accounts.entry(tenant).or_default().reserved -= charge.bytes;
+            let account = self.accounts.entry(tenant).or_default();
+            account.reserved -= charge.bytes;
+            account.reserved_large -= charge.large_bytes();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Evicting for a put that found no room.
 //!
 //! Invariant: the puts that wait on a disk or are under way there have together evicted no more than would leave it full, or
-//! else there is only one. So those that give up cost little, however many there are.
+//! else there is only one. As much again may have stalled. So those that give up cost little, however many there are.
 
 use kvkeep_catalog::{NamespaceNumber, Record};
 use kvkeep_protocol::{
@@ -10,12 +10,11 @@ use kvkeep_protocol::{
     objects::{NoRoom, Reserved},
     probe,
 };
-use kvkeep_space::is_crowded;
 
 use super::{Prefer, search::Search};
 use crate::{
     context::Context,
-    primary::eviction::{Amount, CLAIM_LIFETIME, Cleared, Effort, Evictions},
+    primary::eviction::{Amount, CLAIM_LIFETIME, Cleared, Crowd, Effort, Evictions},
     ranking::Scope,
 };
 
@@ -81,8 +80,8 @@ pub(super) fn make_room(
             };
             let granted_extents =
                 geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents);
-            if is_crowded(geometry.data.length, being_written + claimed, bytes)
-                || is_crowded(geometry.max_extents, granted_extents, extents)
+            if evictions.is_crowded(Crowd::Disk(home), geometry.data.length, being_written + claimed, bytes)
+                || evictions.is_crowded(Crowd::Index(home), geometry.max_extents, granted_extents, extents)
                 || claimed >= (geometry.data.length / CLAIMED_PART).max(FEW_CLAIMS * bytes)
             {
                 // The first to wait is next, so that smaller puts can't starve it.

@@ -1,0 +1,40 @@
+//! How many puts may be under way where room is short. Those that have stalled keep the others waiting only for a while.
+
+use std::time::Duration;
+
+use kvkeep_catalog::{NamespaceNumber, TenantNumber};
+use kvkeep_space::is_crowded;
+
+use super::Evictions;
+use crate::{context::Context, primary::reservations::Reservation};
+
+/// Longer than nearly all calls' deadlines, so that an overload's timeouts never count as stalls.
+const STALL: Duration = Duration::from_secs(10);
+
+/// Puts that wait for each other.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(in crate::primary) enum Crowd {
+    Disk(NamespaceNumber),
+    Index(NamespaceNumber),
+    Quota(TenantNumber),
+    /// Those that are larger than the quota's headroom.
+    LargeInQuota(TenantNumber),
+}
+
+impl Evictions {
+    /// Whether a put that needs `more` must wait for those that hold or await some of this capacity, and evict nothing.
+    pub fn is_crowded(&self, crowd: Crowd, capacity: u64, under_way: u64, more: u64) -> bool {
+        let excused = self.stalled.get(&crowd).map_or(0, |stalled| stalled.excused(capacity));
+        is_crowded(capacity, under_way.saturating_sub(excused), more)
+    }
+
+    pub fn review_stalls<'a>(&mut self, cx: &Context, puts: impl Iterator<Item = &'a Reservation>) {
+        self.stalled.clear();
+        for put in puts.filter(|put| put.granted + STALL <= cx.now) {
+            let on_disk = |home| [(Crowd::Disk(home), put.footprint()), (Crowd::Index(home), 1)];
+            for (crowd, amount) in put.homes(cx.catalog).flat_map(on_disk).chain(put.charge.in_quota()) {
+                self.stalled.entry(crowd).or_default().add(amount);
+            }
+        }
+    }
+}
