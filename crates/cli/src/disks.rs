@@ -112,8 +112,16 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Resul
             _ => {
                 // A node's objects never go to a lent disk.
                 let can_take = |it: &NamespaceStatus| it.owner.is_none() || it.owner == disk.owner;
-                let has_target = status.namespaces.iter().any(|it| !it.departed && !it.draining && can_take(it));
-                ensure!(has_target, "no other disk can take the objects of {id}: add one, or use --cancel");
+                let targets = || status.namespaces.iter().filter(|it| !it.departed && !it.draining && can_take(it));
+                ensure!(
+                    targets().next().is_some(),
+                    "no other disk can take the objects of {id}: add one, or use --cancel"
+                );
+                let may_return = targets().any(|it| it.state != NamespaceState::Open || it.silent);
+                ensure!(
+                    !is_stuck || may_return,
+                    "too few hosts are left for the copies on {id}: add a node on another host, or use --cancel"
+                );
                 left += disk.objects + disk.writing;
             }
         }

@@ -195,6 +195,18 @@ fn a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns() -> Result<()> 
 }
 
 #[test]
+fn a_drain_fails_if_too_few_hosts_are_left_and_none_is_away() -> Result<()> {
+    let rig = Rig::new(2)?;
+    let objects = Objects::new("twice", 6, &SIZES);
+    objects.put(&with_copies(&rig, 2)?)?;
+    let disk = rig.disk_of(0)?.id.to_string();
+    rig.run(&["drain", &disk]).fails(1, "too few hosts");
+    rig.run(&["drain", &disk, "--cancel"]).succeeds();
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
 fn a_drain_with_nowhere_to_go_says_so_and_can_be_cancelled() -> Result<()> {
     let rig = Rig::new(1)?;
     let objects = rig.put("old", 6, &SIZES)?;

@@ -19,7 +19,7 @@ use kvkeep_protocol::{
     admin::Problem,
     limits::MAX_COPIES,
     mount::{CopyId, NodeOrder},
-    objects::CopyAt,
+    objects::{CopyAt, NoRoom},
     probe,
 };
 
@@ -78,6 +78,9 @@ pub(super) struct Copies {
     audit_due: bool,
     last_audit: Time,
     failure: Option<Failure>,
+    /// Draining disks with an object that no other host can take, and when that was last found. Any change of the disks
+    /// clears it.
+    hostless: BTreeMap<NamespaceNumber, Time>,
 }
 
 impl Copies {
@@ -95,6 +98,7 @@ impl Copies {
             audit_due: true,
             last_audit: now,
             failure: None,
+            hostless: BTreeMap::new(),
         }
     }
 
@@ -103,6 +107,7 @@ impl Copies {
     }
 
     pub fn audit_soon(&mut self) {
+        self.hostless.clear();
         self.audit_due = true;
     }
 
@@ -163,6 +168,7 @@ impl Copies {
             ordered.cancel(parts);
         }
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
+        self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
         self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
         self.audit_due |= self.failure.is_some() && now - self.last_audit >= RETRY_GAP;
     }
@@ -209,6 +215,10 @@ impl Copies {
                     self.failed(cx.now, "the disks that could take the object are away or behind".into());
                 }
                 Err(NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway) => self.postponed.push(name),
+                Err(NotAdmitted::TooFewHosts(draining)) => {
+                    self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
+                    self.failed(cx.now, NoRoom::TooFewHosts.to_string());
+                }
                 Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
             }
         }
@@ -222,11 +232,15 @@ impl Copies {
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem());
         for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
-            if cannot_open(&namespaces[number]) {
-                let id = logged.mounted.id;
-                let message = format!("Disk {id} can't be drained: its drive takes no writes, so it can't open.");
-                problems.push(Problem::new("copies_stuck", id, message));
-            }
+            let why = if cannot_open(&namespaces[number]) {
+                "its drive takes no writes, so it can't open"
+            } else if self.hostless.contains_key(&number) {
+                "too few hosts are left for its objects' copies"
+            } else {
+                continue;
+            };
+            let id = logged.mounted.id;
+            problems.push(Problem::new("copies_stuck", id, format!("Disk {id} can't be drained: {why}.")));
         }
     }
 

@@ -217,6 +217,25 @@ fn a_drain_moves_to_a_node_whatever_spares_a_lent_disk_has() {
 }
 
 #[test]
+fn a_drain_with_too_few_hosts_is_reported_for_its_disk_until_one_joins() {
+    let mut stage = Stage::with_nodes(2);
+    put_twice(&mut stage, 0..20);
+    drain(&mut stage, 0);
+    let subject = NamespaceId::from(0).to_string();
+    let is_reported = |stage: &Stage| {
+        stage.master.status().problems.iter().any(|it| it.kind == "copies_stuck" && it.subject == subject)
+    };
+    for _ in 0..30 {
+        stage.pass_ms(1000);
+        assert!(is_reported(&stage));
+    }
+    stage.add_node(2.into());
+    assert!(!is_reported(&stage));
+    stage.pass_ms(2000);
+    assert_eq!((stage.namespace(0).objects, with_copies(&mut stage, 0..20, 2)), (0, 20));
+}
+
+#[test]
 fn a_nodes_unread_copy_stays_though_a_lent_disk_has_a_spare() {
     let mut stage = Stage::with_nodes(1);
     stage.put(0);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::objects::Reserved;
+use kvkeep_protocol::objects::{NoRoom, Reserved};
 
 use super::{MAX_UNCHECKED, found::Found};
 use crate::{
@@ -38,6 +38,8 @@ pub(super) enum NotAdmitted {
     RoomIsComing,
     /// The disks that could take it are restarting or behind.
     DisksAreAway,
+    /// It is on these draining disks, and no other host can take it.
+    TooFewHosts(Vec<NamespaceNumber>),
     Stuck(String),
 }
 
@@ -123,6 +125,10 @@ impl Gate {
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
+            Err(Reserved::Refused(NoRoom::TooFewHosts)) => {
+                let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
+                return Err(NotAdmitted::TooFewHosts(draining.collect()));
+            }
             other => other?,
         };
         if !is_within_limits && !is_bereft {
