@@ -6,19 +6,22 @@
 A chain of half the cache was wholly `SAVED`, and only a sixth of it loaded.
 
 **Cause.** A quota won back all of its headroom at once. A window of a disk took every record that it touched, and was far
-narrower than they were. A chain kept to its stripe, however small those nodes.
+narrower than they were. A chain kept to its stripe, however small those nodes. Eviction looked only 512 blocks ahead for the end
+that a save was adding to, and a save's last commits evicted from the chain that they had finished.
 
 **Fix.** A quota wins back headroom in step with commits. Windows are at least four mean records wide. A chain spreads to more
-nodes once it would take a quarter of its own.
+nodes once it would take a quarter of its own. Eviction follows a chain to its end, up to 16,384 blocks, and passes once over any chain that
+has just gained a block.
 
 **Tests.** `a_small_put_near_a_quota_evicts_no_larger_object_until_its_like_have_paid_for_it`,
 `a_put_among_small_holes_evicts_at_most_twice_its_size`, `a_long_chain_on_many_small_disks_keeps_its_middle`.
 
-**Cost.** Such a chain is exposed to the loss of more nodes.
+**Cost.** Such a chain is exposed to the loss of more nodes. Choosing a victim in a chain of over 512 blocks takes longer.
 
 **Left, or guessed wrongly.** A put that fits in no 64 holes still evicts on a disk that is half empty. Ending that takes moving
 objects within a disk, or declining every large put there.
 
-A wider stripe did not cure long saves, and the test of a long chain passes without it. With real processes, two of three chains of
-1,024 blocks on 30 small disks still lost 10 and 85 blocks, and one of those could load only its first. The likely cause is that only
-the 512 blocks behind a growing end are spared.
+No allocator can avoid it when objects of one size are removed in turn, since it can't know which will go.
+
+A wider stripe alone did not cure long saves. The first test of a long chain passed with no fix, because its keys were small numbers, which the
+policy took for evicted blocks that had returned. With random keys it loses 160 of 1,024 blocks without the fix.

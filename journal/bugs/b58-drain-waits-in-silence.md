@@ -6,8 +6,12 @@
 
 **Cause.** The command never looked at the cluster's problems.
 
-**Fix.** It prints each new reason that the primary gives for being stuck, and goes on waiting, since a host may be added.
+**Fix.** It prints each new reason that the primary gives for being stuck. The primary names a draining disk that has too few hosts
+left, and the command then fails, unless a node that is away may yet return.
 
-**Tests.** `a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns`.
+**Tests.** `a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns`, `a_drain_fails_if_too_few_hosts_are_left_and_none_is_away`,
+`a_drain_with_too_few_hosts_is_reported_for_its_disk_until_one_joins`.
 
 **Cost.** None.
+
+**Guessed wrongly.** Failing on the text of the cluster's problem did not work, since that outlives a node's return.

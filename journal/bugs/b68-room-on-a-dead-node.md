@@ -1,0 +1,19 @@
+# Puts and repairs waited for room that evictions had freed on a dead node
+
+This covers B68 and B69.
+
+**Found by.** An independent test of the fixes of eviction (model-run). It was new with them.
+
+**How it showed.** On four full nodes with two copies, one kill stopped every put for 8.9 s. Then 1,080 puts paid for no repair, and a second loss
+took hot objects.
+
+**Cause.** An object is evicted with all of its copies, so the dead node's disk gained room. Puts, repairs and drains wait for a disk that is away and has room.
+
+**Fix.** Only the room that a disk had when it could last be written is waited for, and never its headroom alone. A repair that puts have paid for waits for no disk.
+
+**Tests.** `puts_do_not_wait_for_room_that_their_evictions_free_on_a_stopped_node`, `a_drain_does_not_wait_for_room_that_evictions_free_on_a_stopped_node`,
+`a_repair_that_puts_have_paid_for_waits_for_no_disk_that_is_away`.
+
+**Cost.** Room that removes free on a disk while it is away is not waited for either.
+
+**Left.** A new primary does not know what room a disk had before it took over, and waits for all of it: puts for a lease, and drains until the disk has departed.
