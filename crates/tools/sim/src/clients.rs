@@ -137,7 +137,8 @@ impl World {
         let keys: Vec<KeyDigest> =
             (first..first + self.rng.random_range(1..=longest)).map(|key| (key as u128).into()).collect();
         let (sizes, prefix) = (keys.iter().map(|&key| self.size_of(key)).collect(), self.rng.random());
-        match (self.rng.random_range(0..20), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
+        let kinds = if self.now < self.plan.writes_for { 0..20 } else { 9..20 };
+        match (self.rng.random_range(kinds), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
                 let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
@@ -172,6 +173,7 @@ impl World {
         let mut values = Vec::new();
         match &call {
             Call::Put { sizes, options, .. } => {
+                self.oracle.putting_for(timeout);
                 let is_brief = options.ttl == Some(BRIEF_LIFE);
                 values.extend(
                     names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, is_brief, &mut self.rng)),

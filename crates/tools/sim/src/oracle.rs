@@ -238,7 +238,9 @@ impl Oracle {
             let mut extents = Vec::from_iter(catalog.image().into_extents().flatten());
             extents.sort_unstable_by_key(|extent| (extent.namespace, extent.offset));
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
-            (extents, disks, catalog.tenants().to_vec(), catalog.objects())
+            let is_pinned = |&&name: &&Name| catalog.holder(name).is_some_and(|record| record.terms().pinned);
+            let pinned = Vec::from_iter(self.tenures.keys().filter(is_pinned).copied());
+            (extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };
         let is_same = contents(catalog) == contents(&self.catalog);
         self.require(is_same, Promise::OneHistory, || format!("a loaded catalog differs at {:?}", catalog.mark()));
@@ -344,16 +346,27 @@ impl Oracle {
             tenure.ended_at = Some((self.catalog.epoch(), self.catalog.mark().position));
         }
         let justified = match gone.cause {
-            Cause::Evicted => was_dead || !last || !self.has_room_to_spare(gone.record.tenant),
+            Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
             Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
             Cause::Lost(_) => self.may_be_gone((namespace, copy)),
-            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 => !last,
+            // A lent disk leaves with its worker, so it never stands in for a node.
+            Cause::Surplus => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
+            Cause::SurplusV1 | Cause::SurplusV3 => !last,
             Cause::Corrupt => false,
         };
         self.require(justified, Promise::NoLoss, || {
             format!("{copy:?} on {namespace} went without cause: {:?}", gone.cause)
         });
+    }
+
+    fn is_lent(&self, namespace: NamespaceId) -> bool {
+        let number = self.catalog.namespace_number(namespace);
+        number.is_some_and(|number| self.catalog.namespace(number).mounted.owner.is_some())
+    }
+
+    fn is_on_a_node(&self, object: ObjectId) -> bool {
+        self.copies[&object].iter().any(|(&(namespace, _), &kept)| kept && !self.is_lent(namespace))
     }
 
     /// The objects that the key has held since a call began.

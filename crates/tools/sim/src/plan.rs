@@ -65,6 +65,8 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     pub faults_for: Duration,
+    /// After this, clients only read until the faults stop.
+    pub writes_for: Duration,
 }
 
 impl Plan {
@@ -95,6 +97,7 @@ impl Plan {
             faults: Fault::ALL.iter().copied().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: ms(any(rng, &[250, 700, 1500])),
             faults_for: ms(12_000),
+            writes_for: Duration::MAX,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
@@ -116,6 +119,22 @@ impl Plan {
         let turns_back = rng.random_ratio(1, 3);
         let faults = plan.faults.iter().copied().filter(|&fault| turns_back || fault != Fault::TurnBack).collect();
         Self { roomy: plan.roomy && !large && !plan.lender, faults, ..plan }
+    }
+
+    /// The same, with full disks that are then only read, while hosts come and go and nothing is damaged.
+    pub fn resting(self) -> Self {
+        Self {
+            nodes: self.nodes.max(3),
+            disks_per_node: 1,
+            disk_bytes: self.disk_bytes.min(8 * self.max_object_bytes).max(96 << 10).next_multiple_of(4096),
+            keys: 64,
+            roomy: false,
+            lease: Duration::from_millis(1200),
+            faults: vec![Fault::Kill, Fault::Freeze, Fault::Isolate, Fault::RestartAtExpiry],
+            faults_for: Duration::from_secs(30),
+            writes_for: Duration::from_secs(5),
+            ..self
+        }
     }
 
     /// The same, with [`Fault::TurnBack`] as one fault in five.

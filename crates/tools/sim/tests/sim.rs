@@ -44,6 +44,17 @@ fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
 }
 
 #[test]
+fn with_no_puts_neither_reads_nor_reboots_evict_from_full_disks() {
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan::from_seed(seed).resting(), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+    for path in ["master: a put waited for an eviction", "master: a namespace went dormant", "answer: hit"] {
+        assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30, "{path}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let traces: std::collections::BTreeSet<_> = (0..8)
         .map(|seed| {

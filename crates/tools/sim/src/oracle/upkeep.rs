@@ -15,12 +15,17 @@ use super::{Moment, Oracle, Promise};
 const UPSET_LASTS: Duration = Duration::from_secs(5);
 /// Free space that no burst of puts under way can use up.
 const ROOM_TO_SPARE: u64 = 4 << 20;
+/// How long after a put its evictions may take effect: the policy may lag, and the log may wait for a majority.
+const EVICTION_LAG: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
     /// Until then a fault may explain a takeover or an eviction.
     upset_until: Duration,
     had_quota: bool,
+    had_drain: bool,
+    /// When the last put ended, or will at the latest.
+    puts_until: Duration,
     /// More than one wall clock has been wrong.
     distrusts_clocks: bool,
     /// The start of each value that each purge must erase.
@@ -60,9 +65,26 @@ impl Oracle {
             && in_service.any(|it| it.mounted.disk.geometry.data.length - it.usage.bytes > ROOM_TO_SPARE)
     }
 
+    pub fn putting_for(&mut self, timeout: Duration) {
+        self.upkeep.puts_until = self.upkeep.puts_until.max(self.now + timeout);
+    }
+
+    /// Whether a put, an operator or a copy that is gone for good may be in need of room. Reads and reboots never are.
+    pub(super) fn may_need_room(&self) -> bool {
+        let Upkeep { had_quota, had_drain, puts_until, ref unwanted, .. } = self.upkeep;
+        self.now <= puts_until + EVICTION_LAG
+            || had_quota
+            || had_drain
+            || !unwanted.is_empty()
+            || self.disks.values().any(|disk| disk.damaged != Moment::default())
+    }
+
     pub(super) fn before(&mut self, command: &Command) {
-        if let &Command::Retire { owner } = command {
-            self.check_retirement(owner);
+        match *command {
+            Command::Retire { owner } => self.check_retirement(owner),
+            Command::Save(_) => self.putting_for(Duration::ZERO),
+            Command::Drain { .. } => self.upkeep.had_drain = true,
+            _ => {}
         }
         let &Command::Mount { namespace, instance, replaces, ref disk, .. } = command else { return };
         self.note_displaced(namespace, &disk.address);
