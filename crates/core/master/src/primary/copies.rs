@@ -230,7 +230,7 @@ impl Copies {
     }
 
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
-        problems.extend(self.failure_problem());
+        problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
         for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
             let why = if cannot_open(&namespaces[number]) {
                 "its drive takes no writes, so it can't open"
