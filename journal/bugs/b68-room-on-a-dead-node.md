@@ -10,9 +10,10 @@ took hot objects.
 **Cause.** An object is evicted with all of its copies, so the dead node's disk gained room. Puts, repairs and drains wait for a disk that is away and has room.
 
 **Fix.** Only the room that a disk had when it could last be written is waited for, and never its headroom alone. A repair that puts have paid for waits for no disk.
+Nor do puts wait for a disk whose node is back with another in its place, which the simulator found.
 
 **Tests.** `puts_do_not_wait_for_room_that_their_evictions_free_on_a_stopped_node`, `a_drain_does_not_wait_for_room_that_evictions_free_on_a_stopped_node`,
-`a_repair_that_puts_have_paid_for_waits_for_no_disk_that_is_away`.
+`a_repair_that_puts_have_paid_for_waits_for_no_disk_that_is_away`, `puts_do_not_wait_for_a_disk_whose_node_is_back_with_another_in_its_place`.
 
 **Cost.** Room that removes free on a disk while it is away is not waited for either.
 

@@ -1,6 +1,6 @@
 //! Dormant disks that nobody need wait for.
 //!
-//! This is a guess, so it decides only whether a disk is listed as a problem. Its records are kept all the same.
+//! This is a guess, so it decides only whether a disk is waited for, or listed as a problem. Its records are kept all the same.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,6 +22,6 @@ pub(crate) fn departed(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> 
     disks().filter(has_departed).map(|disk| disk.id).collect()
 }
 
-fn location(mounted: &Mounted) -> (Option<TenantId>, &str, &str) {
+pub(crate) fn location(mounted: &Mounted) -> (Option<TenantId>, &str, &str) {
     (mounted.owner, &mounted.disk.host, &mounted.path)
 }

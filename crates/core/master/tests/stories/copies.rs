@@ -280,6 +280,16 @@ fn puts_wait_while_the_node_that_has_the_room_restarts() {
 }
 
 #[test]
+fn puts_do_not_wait_for_a_disk_whose_node_is_back_with_another_in_its_place() {
+    let mut stage = Stage::with_nodes(2);
+    stop(&mut stage, 1);
+    stage.node(0).mount.disk.host = stage.node(1).mount.disk.host.clone();
+    stage.restart_node(0.into());
+    (0..200).for_each(|key| _ = stage.put(key));
+    assert!(stage.hits(0..200) >= 60);
+}
+
+#[test]
 fn puts_wait_while_the_drive_that_has_the_room_stalls() {
     for health in [Health::Behind, Health::Stalled] {
         let mut stage = nearly_full_beside_an_empty_disk();

@@ -16,7 +16,10 @@ use super::{
     pools::{INDEX_HEADROOM, Pools, is_broken},
     room::Claim,
 };
-use crate::{context::Context, departures::departed};
+use crate::{
+    context::Context,
+    departures::{departed, location},
+};
 
 pub(super) struct Choice {
     /// Where the copy would go if every disk had room.
@@ -131,10 +134,18 @@ impl<'a> Search<'a> {
             (is_awaited || !is_held_up && matches!(namespace.visibility(), Visibility::Soon))
                 && self.allows(&logged.mounted)
                 && self.need.bytes <= free
+                && !(namespace.silent && self.is_replaced(&logged.mounted))
         };
         !self.need.is_own(first)
             && !self.pools.beside(first).is_full
             && self.namespaces.iter().any(is_opening_with_room)
+    }
+
+    /// Whether the node of a silent disk is back, with another in its place.
+    fn is_replaced(&self, silent: &Mounted) -> bool {
+        self.namespaces
+            .iter()
+            .any(|(number, other)| !other.silent && location(self.mounted(number)) == location(silent))
     }
 
     /// Whether a disk that can't take the copy now has room to spare for it, and may be able to later.
