@@ -10,7 +10,7 @@
   Only passes that are checked before and after are saved. Decoding steps are not checked, so `save` computes the output's blocks again in one checked pass.
   Within a checked pass, another thread reports a switch of PEFT's layers, and checks the model before it runs it.
 - **Tests.** test_transformers_generate.py, from `test_a_wrapper_of_generate` to `test_a_model_that_returns_all_logits_hits`.
-- **Cost.** Measured once, in CPU time on one thread of a loaded machine, with a Llama of 135M parameters. Saving 128 recomputed tokens took 0.85 s, against 0.02 s before, after a
+- **Cost.** Measured once, in CPU time on one thread of a loaded machine, with a Llama of 135M parameters. A `save` that recomputed 114 tokens took 0.85 s, against 0.02 s before, after a
   `generate` of 9.5 s. It needs a second copy of the cache. The sum of the weights comes before the first token, and not after the last: about 0.07 s. Ten tokens with a
   logits processor took 0.92 s, against 2.44 s. A chunked prefill computes one token of each loaded chunk. A thread that runs the model during another's checked pass pays for a check.
 - **Considered.** Checking every decoding step is simpler, but its two looks took 98 ms beside a step of 52 ms, so a hit would seldom have paid.
