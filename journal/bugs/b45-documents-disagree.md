@@ -8,7 +8,7 @@
 
 | | Question | What the code does, and the pages now say | State |
 |---|---|---|---|
-| D1 | Can a removed value return? | Not through any crash, pause, partition or failover, since [B27](b27-removed-value-returns.md). It takes lost history and a witness that was rolled back too | Code fixed. See below |
+| D1 | Can a removed value return? | Not through any crash, pause, partition or failover, since [B27](b27-removed-value-returns.md). It takes lost history and an older copy of a witness too | **Partly** |
 | D2 | Does a promise depend on a clock? | No silence ends a roll call that lacks its majority. The retention still forgets a disk by time alone | **Partly** |
 | D3 | Does one bad master disk lose history? | Not among three or more. A sole master has the only copy, and `recover` goes on without the others | Settled |
 | D4 | What may lose an object? | A time to live is a removal that the writer asked for. An intact disk is still forgotten after the retention, or with lost history | **Open** |
@@ -35,6 +35,7 @@
 **What is left.**
 
 - D1: the first roll call after an upgrade still ends on a lease of silence, and [two clusters](b28-two-clusters-after-recover.md) can still run after a `recover`.
+  A later test found one more way for a value to return, B85 in the README's [known issues](../../README.md#known-issues).
 - D2 and D4: a partition or a stopped node that outlasts `--retention` loses that disk's objects, though the disk is intact. [B11](b11-older-copy-displaces-a-disk.md) and
   [B12](b12-drive-faults-on-nodes.md) each leave another such loss.
 - D4 and D5: `recover` from a minority empties the cache even if the master that is left had every commit. Nobody has tried to let the witnesses prove that it had.
