@@ -227,7 +227,7 @@ def test_another_thread_changes_the_model_and_restores_it(options, name, when):
     assert_loads(tuned(), options, output, saved)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing reports a write that is undone within one pass")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B76")
 def test_another_thread_writes_a_weight_and_restores_it_within_the_prefill(options):
     model = tiny_model()
     flip = model.model.layers[1].mlp.up_proj.weight.data.neg_
