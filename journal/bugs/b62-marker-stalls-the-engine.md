@@ -11,4 +11,5 @@
 **Test.** `test_no_option_makes_the_whole_engine_wait_longer_for_a_marker` in `test_vllm_config.py`.
 
 **Cost.** If a marker is later than that, the decode server may miss. A first fix, which waited in full unless an earlier marker
-was overdue, was dropped: it would stall again each time that one failed.
+was overdue, was dropped: it would stall again each time that one failed. The limit alone was not enough either, as
+[a batch's waits added up](b81-marker-waits-add-up-vllm.md).

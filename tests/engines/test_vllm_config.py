@@ -320,6 +320,18 @@ def test_no_option_makes_the_whole_engine_wait_longer_for_a_marker(options, monk
     store.close()
 
 
+def test_a_batch_waits_only_once_while_a_marker_is_overdue(options, monkeypatch):
+    store, waits = Store(Settings.parse(options)), []
+    monkeypatch.setattr("kvkeep.vllm.lookup.wait", lambda futures, seconds: waits.extend(futures))
+    lookups, (*batch, later) = Lookups(store, []), [Lookup(Keyspace(), [], [], most=1) for _ in range(200)]
+    for lookup in batch:
+        lookups.await_marker(lookup)
+    batch[0].marker.set_result(None)
+    lookups.await_marker(later)
+    assert waits == [batch[0].marker, later.marker]
+    store.close()
+
+
 def test_a_folder_for_explanations_that_cannot_be_written_changes_no_key(config, tmp_path, monkeypatch, caplog):
     before = model_key(config)
     (tmp_path / "file").touch()

@@ -8,6 +8,7 @@ import pytest
 import torch
 import vllm_models as models
 from harness import PATIENT, Vllm, assert_same, tiny_model, together, tokens, wait_for
+from vllm.v1.executor.abstract import Executor
 
 SEEDS = itertools.count()
 CACHED = 512
@@ -39,11 +40,30 @@ class WorkerExtension:
     def negate_rope(self):
         next(table for name, table in self.get_model().named_buffers() if "rotary_emb" in name).neg_()
 
+    def replace_rope(self):
+        """With a negated table in float32, which vLLM's own Llama casts as it steps. A second call swaps it back."""
+        name, table = next(pair for pair in self.get_model().named_buffers() if "rotary_emb" in pair[0])
+        path, _, attribute = name.rpartition(".")
+        setattr(self.get_model().get_submodule(path), attribute, getattr(self, "spare_table", -table.float()))
+        self.spare_table = table
+
+    def set_vector(self, value):
+        """As for a model that steers if it has one. With no value it is taken away."""
+        layer = self.get_model().model.layers[0]
+        vars(layer).pop("vector", None)
+        if value:
+            layer.vector = torch.full([4], float(value))
+
     def add_scratch_space(self):
-        """As some models have on a GPU. Each step writes to it."""
+        """As some models have on a GPU. The next step makes it, and each step writes to it."""
         norm, runner = self.get_model().model.layers[0].input_layernorm, self.model_runner
-        norm.rows_seen, sample = torch.zeros(4), runner.sample_tokens
-        runner.sample_tokens = lambda *arguments: (norm.rows_seen.add_(1), sample(*arguments))[1]
+        sample = runner.sample_tokens
+
+        def count_and_sample(*arguments):
+            vars(norm).setdefault("rows_seen", torch.zeros(4)).add_(1)
+            return sample(*arguments)
+
+        runner.sample_tokens = count_and_sample
 
     def empty_kv_cache(self):
         for layer in self.vllm_config.compilation_config.static_forward_context.values():
@@ -110,6 +130,17 @@ def test_sharing_survives_a_pause(servers, prompt):
     assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
 
 
+def test_saves_on_top_of_vllms_cache_survive_a_health_probe(servers, prompt):
+    first, second = servers
+    first.complete(prompt[:300])
+    first.settle()
+    # Only the newer probe runs the model.
+    first._call("/health_generate" if hasattr(Executor, "probe_forward") else "/health")
+    first.complete(prompt)
+    first.settle()
+    assert hit(second, prompt) == CACHED
+
+
 def test_the_prefix_cache_can_be_reset_while_saves_hold_blocks(cluster, servers, prompt):
     first, second = servers
     nodes = [address for address, process in cluster.processes.items() if process["role"] == "node"]
@@ -159,6 +190,34 @@ def test_a_buffer_written_in_place_changes_the_keys(servers, prompt):
         call(first, "negate_rope")
     other = tokens(next(SEEDS), 600)
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
+def test_a_change_still_counts_after_a_step_has_rewritten_the_buffer(servers, prompt):
+    first, second = servers
+    other = tokens(next(SEEDS), 600)
+    assert hit(second, prompt) == 0
+    call(first, "replace_rope")
+    try:
+        assert (hit(first, other), hit(first, prompt), hit(first, other), hit(second, other)) == (0, 0, CACHED, 0)
+    finally:
+        call(first, "replace_rope")
+    third = tokens(next(SEEDS), 600)
+    assert (hit(first, third), hit(second, third)) == (0, CACHED)
+
+
+def test_a_tensor_that_a_call_adds_counts_by_its_contents(servers, prompt):
+    first, second = servers
+    assert hit(second, prompt) == 0
+    try:
+        for value in "1", "2":
+            for server in servers:
+                call(server, "set_vector", value)
+            assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
+        call(first, "set_vector", "")
+        assert hit(first, prompt) == CACHED
+    finally:
+        for server in servers:
+            call(server, "set_vector", "")
 
 
 def test_a_patch_in_any_of_vllms_files_changes_the_keys(servers, prompt):

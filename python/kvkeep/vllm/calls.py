@@ -6,7 +6,8 @@ from __future__ import annotations
 OWN_PREFIX = "kvkeep_"
 
 _HARMLESS = {
-    *("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch", "check_health", "list_loras"),
+    *("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch", "probe_forward"),
+    *("check_health", "list_loras"),
     *("synchronize_device", "reset_mm_cache", "reset_encoder_cache", "set_kv_cache_reclaimable", "flush_aux_output"),
 }
 _ADAPTERS = {"add_lora", "remove_lora", "pin_lora"}

@@ -74,6 +74,7 @@ class Lookups:
         self._partial = [group for group in groups if not group.is_full]
         self._threads = ThreadPoolExecutor(_THREADS, "kvkeep-search")
         self._prefetch_threads = ThreadPoolExecutor(_PREFETCH_THREADS, "kvkeep-prefetch")
+        self._awaited_marker: Future[bytes | None] | None = None
 
     def start(self, lookup: Lookup, *, awaits_peers: bool, is_prefill: bool) -> None:
         def run() -> bytes | None:
@@ -88,8 +89,11 @@ class Lookups:
 
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
-        # The whole engine waits here, so the options can't make it longer. A late marker costs only a miss.
-        wait([lookup.marker], GRACE_S)
+        # The whole engine waits here, so the options can't make it longer. Nor does it wait while an earlier marker is
+        # overdue, or a batch's waits would add up. A late marker costs only a miss.
+        if self._awaited_marker is None or self._awaited_marker.done():
+            self._awaited_marker = lookup.marker
+            wait([lookup.marker], GRACE_S)
 
     def remove_marker(self, lookup: Lookup) -> None:
         def remove(marker: Future[bytes | None]) -> None:

@@ -7,6 +7,7 @@ a program's own process that is never known, and only the scratch space that is 
 from __future__ import annotations
 
 import fnmatch
+import hashlib
 from collections.abc import Iterable
 from typing import Any
 
@@ -29,8 +30,10 @@ class Tables:
         self._worker = worker
         self._kv_cache = {tensor.untyped_storage().data_ptr() for tensor in kv_cache}
         #: Checksums: of what the first key space stands for, and of what was last seen.
-        self._first: dict[str, str] = {}
-        self._seen: dict[str, str] = {}
+        self._first: dict[str, str | None] = {}
+        self._seen: dict[str, str | None] = {}
+        #: The digest of each tensor that anything but a step changed, added or removed, as that left it.
+        self._changes: dict[str, str] = {}
 
     def tensors(self) -> dict[str, torch.Tensor]:
         return {
@@ -48,20 +51,26 @@ class Tables:
     @never_raises(None)
     def accept_changes(self, is_start: bool) -> None:
         """Only the engine's start or its steps have run since these were last seen."""
-        before = self._seen
-        self._look()
         # Steps don't write to what a checkpoint holds, and a thread that receives weights may.
         models = {} if is_start else models_of(self._worker)
         saved = {name for prefix, model in models.items() for name in model.state_dict(prefix=f"{prefix}.")}
-        self._first |= {name: now for name, now in self._seen.items() if now != before.get(name) and name not in saved}
+        stepped = {name: now for name, now in self._compare(self.tensors()).items() if name not in saved}
+        self._seen |= stepped
+        # What a step makes of a changed tensor, as when it casts RoPE's table, is still that change.
+        self._first |= {name: now for name, now in stepped.items() if name not in self._changes}
 
     def digest_changes(self) -> str | None:
-        """None if there are none. A new tensor is one that a layer works out from the others at its first use."""
-        tensors = self._look()
-        changed = [name for name, first in self._first.items() if self._seen.get(name) != first]
-        return digest_tensors((name, tensors.get(name, torch.empty(0))) for name in changed) if changed else None
-
-    def _look(self) -> dict[str, torch.Tensor]:
+        """None if there are none."""
         tensors = self.tensors()
-        self._seen = {name: checksum_tensors([(name, tensor)]) for name, tensor in tensors.items()}
-        return tensors
+        for name, now in self._compare(tensors).items():
+            if now == self._first.get(name):
+                self._changes.pop(name, None)
+            else:
+                self._changes[name] = digest_tensors([(name, tensors.get(name, torch.empty(0)))])
+            self._seen[name] = now
+        return hashlib.sha256("".join(sorted(self._changes.values())).encode()).hexdigest() if self._changes else None
+
+    def _compare(self, tensors: dict[str, torch.Tensor]) -> dict[str, str | None]:
+        """The checksum of each that is not as it was last seen, or None for one that has gone."""
+        checksums = {name: checksum_tensors([(name, tensor)]) for name, tensor in tensors.items()}
+        return {name: now for name in self._seen | checksums if (now := checksums.get(name)) != self._seen.get(name)}
