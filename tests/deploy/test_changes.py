@@ -1,6 +1,7 @@
 """Changes to a release that could stop its masters, or lock its engines out."""
 
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from test_kubernetes import EXEC, follow, get, start_kubernetes, status, value, 
 from kvkeep import Client, Status
 
 KEYS = [f"key {number}" for number in range(60)]
+READER = {"name": "reader", "image": "engine", "volumeMounts": [{"name": "own", "mountPath": "/own"}]}
 
 
 def master(number):
@@ -139,21 +141,56 @@ def test_update_secrets_delivers_each_file_or_says_that_it_has_not(api):
     assert lacking.returncode and "node.pem" in lacking.stderr
 
 
+def test_a_whole_rotation_locks_no_engine_out(stack, checkout):
+    """The engine is in another namespace, and its tenant's name is not one that a secret can have."""
+    kubelet, _ = install(stack, checkout, 1)
+    secret = "kvkeep-tenant-team-a"
+    run("dist/kvkeep", "credentials", "tenant", "team_a")
+    run("kubectl", "create", "namespace", "engines")
+    bash(f"kubectl --namespace=engines create secret generic {secret} --from-file=credentials/tenant-team_a.pem")
+
+    def put(key):
+        write_secret(kubelet.api, "engines", {"secretName": secret, "defaultMode": 0o600}, Path("engine"), 0)
+        with Client([master(0)], "team_a", 60, credentials="engine") as engine:
+            return engine.put(key, b"x")
+
+    assert put("before") is Status.SAVED
+    for step in "trust", "switch", "retire":
+        done = attempt(f"kvkeep credentials rotate {step}; deploy/update-secrets kvkeep credentials kvkeep engines")
+        assert done.returncode == 0, done.stderr
+        assert put(step) is Status.SAVED
+
+
+def add_running_pod(api, name, volume, containers):
+    pod = {"metadata": {"name": name}, "spec": {**containers, "volumes": [{"name": "own", **volume}]}}
+    run("kubectl", "create", "--filename=-", input=json.dumps({"apiVersion": "v1", "kind": "Pod", **pod}))
+    api.call(f"/api/v1/namespaces/kvkeep/pods/{name}/status", "PATCH", {"status": {"phase": "Running"}})
+
+
+def test_update_secrets_fails_in_the_end_if_a_pod_never_gets_its_file(api):
+    volume = {"projected": {"sources": [{"secret": {"name": "kvkeep-tenant-acme"}}]}}
+    add_running_pod(api, "stale", volume, {"containers": [READER]})
+    shutil.copy("credentials/tenant-acme.pem", "old.pem")
+    Path("exec-stale").write_text("echo >>asked; kvkeep credentials fingerprint old.pem")
+    # Each of the script's pauses counts as a minute.
+    hurry = "sleep() { SECONDS=$((SECONDS + 60)); }; export -f sleep"
+    updated = attempt(f"{hurry}; kvkeep credentials renew; deploy/update-secrets kvkeep credentials")
+    assert updated.returncode == 1 and "stale has not got the new tenant-acme.pem" in updated.stderr, updated.stderr
+    assert "Every running pod" not in updated.stdout and len(Path("asked").read_text().splitlines()) > 5
+
+
 def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api):
     secret, file = "kvkeep-tenant-acme", "tenant-acme.pem"
-    reader = {"name": "reader", "image": "engine", "volumeMounts": [{"name": "own", "mountPath": "/own"}]}
     plain, other = {"secret": {"secretName": secret}}, {"name": "other", "image": "engine"}
     renamed = {"secret": {"secretName": secret, "items": [{"key": file, "path": "renamed.pem"}]}}
     for name, volume, containers in [
-        ("plain", plain, {"containers": [reader]}),
-        ("renamed", renamed, {"containers": [reader]}),
-        ("projected", {"projected": {"sources": [{"secret": {"name": secret}}]}}, {"containers": [reader]}),
-        ("sidecar", plain, {"containers": [other], "initContainers": [reader | {"restartPolicy": "Always"}]}),
-        ("finished", plain, {"containers": [other], "initContainers": [reader]}),
+        ("plain", plain, {"containers": [READER]}),
+        ("renamed", renamed, {"containers": [READER]}),
+        ("projected", {"projected": {"sources": [{"secret": {"name": secret}}]}}, {"containers": [READER]}),
+        ("sidecar", plain, {"containers": [other], "initContainers": [READER | {"restartPolicy": "Always"}]}),
+        ("finished", plain, {"containers": [other], "initContainers": [READER]}),
     ]:
-        pod = {"metadata": {"name": name}, "spec": {**containers, "volumes": [{"name": "own", **volume}]}}
-        run("kubectl", "create", "--filename=-", input=json.dumps({"apiVersion": "v1", "kind": "Pod", **pod}))
-        api.call(f"/api/v1/namespaces/kvkeep/pods/{name}/status", "PATCH", {"status": {"phase": "Running"}})
+        add_running_pod(api, name, volume, containers)
         # It has the new file only when it is asked for the second time.
         Path(f"exec-{name}").write_text(
             f'echo "{name} $4" >>asked; [ -e seen-{name} ] && kvkeep credentials fingerprint credentials/{file}\n'
