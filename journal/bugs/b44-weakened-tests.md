@@ -11,10 +11,10 @@ a lower floor, tolerated alerts, or ran alone. Some failed now and then.
 
 | Test | Now |
 |---|---|
-| Peers, `read_at_once`, routine work, the hot prefix | The first try must hit. `Starvation` excuses only an offline or unreachable node, for one spell of 3 s |
+| Peers, `read_at_once`, routine work, the hot prefix | The first try must hit. `Starvation` excuses one spell of 3 s, and prints it. An unreachable node counts only if the client has logged it as silent, and an offline one only if a master has. The head of an excused load must have the right bytes |
 | Peers | The referred try itself must hit, and only the second chunk is damaged. The Python test always checks the save and the bytes |
-| `bench io` | A second run only if every failure has one of those two causes |
-| The fleet | A lease of 3 s, three join storms at once with no election, and a bound on memory under the shipped allocator |
+| `bench io` | A second run only if every failure has one of those two causes and a log shows a silent node. The first run is printed |
+| The fleet | A lease of 3 s, three join storms of 140 nodes at once with no election, and a bound on memory under the shipped allocator |
 | Bursts | 99.9% on time before the burst |
 | The systemd guide | No stray alert, and 5% late bytes or 1% slow lookups as evidence for the two that may be right |
 | Pins | The two halves have a cluster each, so the first's hits teach the policy nothing. That cause is by reading |
@@ -24,7 +24,7 @@ a lower floor, tolerated alerts, or ran alone. Some failed now and then.
 The occasional failures of the hot prefix, `bench io` and the pins were not repeated, so their fixes are not shown to be the cure.
 
 **Left: an election under load.** Three storms of 220 nodes caused none in the 10 runs that finished, some on four cores and two without the heartbeat thread's
-priority. Three copies of the large fleet tests at once used up the machine's 32,768 process ids, which may be why four copies used to fail. In that run, at a load
+priority. The test now has 140 nodes in each, as 660 left too few process ids. Three copies of the large fleet tests at once used up the machine's 32,768 process ids, which may be why four copies used to fail. In that run, at a load
 average near 290, `masters_short_of_descriptors_keep_their_group_and_recover_unaided` did see an election. Its logs were lost, and 28 more runs on four cores
 showed none. Those two tests now print the masters' logs. By reading, the heartbeat thread shares locks with ordinary threads: each link's, which
 `Peers::send_now` holds across a write, and the core thread's inbox. Nothing showed that to be the cause, and it is unchanged.

@@ -1,6 +1,6 @@
 //! Running `kvkeep` as a user would, for both suites of process tests.
 
-mod starvation;
+pub mod starvation;
 
 use std::{
     env,

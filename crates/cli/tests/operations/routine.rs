@@ -88,7 +88,7 @@ fn under_load(site: &mut Site, work: impl FnOnce(&mut Site, &Load)) -> usize {
     });
     let (fresh, saved) = (site.client("acme"), load.saved.into_inner().unwrap());
     assert!(saved.len() >= 40);
-    let starvation = Starvation::default();
+    let starvation = Starvation::watch(&site.cluster);
     for key in &saved {
         while starvation.spoiled(&[read_back(&fresh, key)]) {}
     }

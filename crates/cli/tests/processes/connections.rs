@@ -20,7 +20,7 @@ fn behind_firewalls(mut cluster: Cluster) -> Result<(Rig, Vec<Firewall>)> {
 
 /// Several threads of the rig's client read them all. No first try fails, unless a node was starved.
 fn read_at_once(rig: &Rig, objects: &Objects, times: usize) -> Result<()> {
-    let starvation = Starvation::default();
+    let starvation = Starvation::watch(rig);
     let read = || {
         (0..times).try_for_each(|_| {
             while starvation.spoiled(&objects.try_get(&rig.client)?) {}

@@ -105,7 +105,7 @@ fn origin_when_referred(rig: &Rig, key: &str, peer: &Address) -> Result<Origin> 
     let referrals = || metric(node, "kvkeep_node_referrals_total");
     let news = HolderNews { object: rig.locate(key)?.object, holding: vec![peer.clone()], gone: Vec::new() };
     let mut teller = dial(node, TENANT)?;
-    let (mut origin, starvation) = (None, Starvation::default());
+    let (mut origin, starvation) = (None, Starvation::watch(rig));
     eventually("a referred read", || {
         teller.send(&ToNode::Holders(news.clone()), &[])?;
         let before = referrals();
@@ -118,7 +118,7 @@ fn origin_when_referred(rig: &Rig, key: &str, peer: &Address) -> Result<Origin> 
 #[test]
 fn a_busy_node_refers_readers_to_the_workers_that_saved_or_loaded_an_object() -> Result<()> {
     let rig = narrow()?;
-    let (worker, starvation) = (Worker::start(&rig, TENANT, "cache")?, Starvation::default());
+    let (worker, starvation) = (Worker::start(&rig, TENANT, "cache")?, Starvation::watch(&rig));
     while_busy(&rig, || {
         // A new object each time, since a reader that finds the worker slow has the node forget it.
         let mut names = (0..).map(|number| format!("block{number}"));

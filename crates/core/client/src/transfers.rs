@@ -237,6 +237,7 @@ impl Transfers {
     fn act(&mut self, now: Time, node: Address, action: Action, out: &mut Vec<Effect>) {
         if let Action::Fail(failure) | Action::Redial(failure) = action {
             probe::reached("client: a node fell silent");
+            tracing::debug!(address = %node, "a node fell silent");
             self.fail(now, &node, failure, failure == Failure::Silent, out);
         }
         if let Action::Redial(_) = action {
