@@ -15,7 +15,7 @@
   logits processor took 0.92 s, against 2.44 s. A chunked prefill computes one token of each loaded chunk. A thread that runs the model during another's checked pass pays for a check.
 - **Considered.** Checking every decoding step is simpler, but its two looks took 98 ms beside a step of 52 ms, so a hit would seldom have paid.
 - **What is left.** Another thread can still make and undo some other change within one pass, such as a write to a weight, without running the model or in a compiled call.
-  Python has no hook on such writes, and `test_another_thread_writes_a_weight_and_restores_it_within_the_prefill` is expected to fail.
+  Python has no hook on such writes, and a script in tests/known_bugs shows it.
   A `generate` that was bound before the first `PrefixCache`, and is called directly, shows the guards only the tokens after the prefix.
 
 Two needless misses went with it. Qwen2.5-VL's `rope_deltas` was in the keys, though the guards see the positions that it shifts. So were a flag of the compiler's, and the class's guard

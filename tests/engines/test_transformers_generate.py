@@ -227,17 +227,6 @@ def test_another_thread_changes_the_model_and_restores_it(options, name, when):
     assert_loads(tuned(), options, output, saved)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B76")
-def test_another_thread_writes_a_weight_and_restores_it_within_the_prefill(options):
-    model = tiny_model()
-    flip = model.model.layers[1].mlp.up_proj.weight.data.neg_
-    with PrefixCache(model, **options) as cache:
-        past = cache.load(IDS)
-        with meddling((0, 0, flip), (0, 2, flip)):
-            model.generate(IDS, past_key_values=past, **GREEDY)
-        assert cache.save(IDS, past) == 0
-
-
 @pytest.mark.parametrize("more", [{}, {"num_beams": 2}, {"prompt_lookup_num_tokens": 3}])
 def test_generated_tokens_are_saved(options, more):
     model = tiny_model()
