@@ -1,4 +1,4 @@
-//! Whole clusters' files, as versions 0.1.0 to 0.3.0 wrote them, must open in every later build. The scripts in
+//! Whole clusters' files, in each version of the formats, must open in every later build. The scripts in
 //! `tests/fixtures` made them.
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
@@ -14,7 +14,7 @@ use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const VERSIONS: [&str; 3] = ["version-1", "version-2", "version-3"];
+const VERSIONS: [&str; 4] = ["version-1", "version-2", "version-3", "version-4"];
 
 fn unpack(fixture: &str, into: &Path) {
     let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -78,8 +78,8 @@ fn a_cluster_of_version_1_opens_whole_and_again_after_new_writes() {
 }
 
 #[test]
-fn clusters_of_versions_2_and_3_open_whole_and_again_after_new_writes() {
-    for version in ["version-2", "version-3"] {
+fn clusters_of_later_versions_open_whole_and_again_after_new_writes() {
+    for version in &VERSIONS[1..] {
         opens_and_opens_again(version, |site| {
             assert_whole(site);
             assert_holds_floats(site);
