@@ -19,5 +19,17 @@ cluster. `masters add` asks the new master for its cluster first.
 **Cost.** A new client waits for a majority of its addresses, and not the first. Without a majority it waits for each: up to 1 s for a frozen
 member, and 5 s for a frozen master that is none. The address of a removed master no longer leads a client to the others. `Location` has one more field.
 
-**What is left.** A process that starts while its only live address leads to another cluster can't tell, and uses that cluster until most of its
-addresses contradict it. A sole master's address that goes to another cluster's member looks like a cluster made anew. The simulator has no second cluster.
+**The second fix.** A process that started while its only live address led to another cluster joined that one. The answering cluster lists its members, and that was
+not used. Now a silent address that it does not count as a member speaks against it, and it is joined only if those are at most half of the list. Names are resolved before they are
+compared. `a_start_whose_only_live_address_is_another_clusters_waits_for_its_own` and `a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_one_to_answer` show it.
+
+It costs a start whose list is mostly removed masters, or mostly dead ones behind address translation: that is `UNAVAILABLE`, and the error names them. At first commands failed at once in that state,
+which broke `recover` on moved masters that were still starting. They now wait out their timeout.
+
+**What is left, and why no rule can close it.** A process with no disk knows only its addresses and what they answer.
+
+- Given one address, it sees the same whether that leads to its own cluster or to another. One address must be enough, so it joins.
+- Given two, of which one is silent and no member of the cluster that answers, it sees the same as when one of its own masters is down for good and has been removed. A start with one master down must work, so it joins.
+- A sole master's address that goes to another cluster's member looks like a cluster made anew, which a running client must follow.
+
+Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do. The simulator has no second cluster.

@@ -6,18 +6,30 @@
 
 **Cause.** A lone master can't tell dead from cut off, and a forced history always won.
 
-**Fix.** A node with no primary tells every master so. With a minority of the masters, `recover` refuses while a node within reach has not said that, or while half of the disks are out of reach
+**Fix.** A node with no primary tells every master so. With a minority of the masters, `recover` refuses while a node within reach has not said that, or while a disk in service is out of reach
 (`master/leaderless.rs`). `--nodes-lost` overrides it. A master that hears of a forced election while its own leader has just proved that a majority follows says so, and the new primary raises `history_lost`.
 
 **Tests.** The last two of `cli/tests/processes/recoveries.rs`, and `a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not`. The first script can no longer set its
 scene, since `recover` refuses. `recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_back` has one node of two, and now passes the flag.
 
-**Cost.** Losing half of the nodes with most masters takes a second flag.
+**Cost.** Losing any node with most masters takes a second flag.
 
 **Guessed wrongly.** An independent test of the fix (model-run) found three holes. Only the leader noticed, so healing its link last hid the meeting. The test of the term forgot that both sides leap
 at random. With only lent disks, no evidence counted as proof. `a_standby_tells_of_its_leader_however_far_their_terms_have_leapt` and `with_no_node_a_lone_master_goes_by_the_lenders` cover them.
 The simulator then showed a false alarm, from a master whose old leader was the one that had been forced. It was first put down to masters that return together and elect one of themselves,
 which can happen too: a leader now counts only once it has opened a disk.
 
-**What is left.** Two clusters still run until they meet if the operator overrides the check, or if most nodes are with the lone master and the rest with the majority. If the other part stops before they meet,
-its history looks like any that the recovery gave up, and no alarm is raised. Telling them apart takes a clock or an arbiter that both parts need.
+**The second fix.** The check let a minority of the disks be out of reach, though one is all that the other masters need to confirm puts. It now needs all. And a part that stopped before
+the two met raised no alarm, since what it knew was only in memory. Each frame of the log now says when its master last wrote in a serving majority, and when it last saw a forced recovery.
+A returning master that served after the recovery raises the alarm. That is version 2 of the log's files.
+
+`two_clusters_serve_nothing_once_they_meet_though_one_was_stopped_first`, `masters_that_have_stopped_tell_whether_they_served_after_a_recovery` and
+`a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary` show it. The first try trusted the forced side's wall clock, and the simulator lost objects on a seed that it passes now: a clock that jumps ahead
+makes a false alarm. That side now uses its monotonic clock, and after a restart its wall clock only while the two sides' clocks agree.
+
+**What is left, and why no rule can close it.**
+
+- Told that the absent nodes are lost, a lone master sees the same whether they are dead or cut off, and must go on in the first case. The majority sees only one master and some nodes gone, and must go on too.
+  So two clusters run until they meet. The same holds if the majority finds a disk that the lone master's log does not have in service.
+- A history that ended just before the recovery and one that ended just after it have the same entries, and no message passed between the sides. Only clocks can order them. So a wall clock that
+  is set while its master is down can hide the overlap, or, set back by less than the time that it was down, feign one. Raising the alarm for every master that returns would stop the cluster after nearly every recovery.

@@ -12,4 +12,6 @@
 
 **Cost.** With no master up, `status` takes 2 s.
 
-**What is left.** If the addresses that answer are no majority, and a frozen member is given by another name than it advertises, a new client waits 6 s.
+**The second fix.** If the addresses that answered were no majority, and a frozen member was given by another name than it advertises, a new client waited 6 s. Names are now resolved before they
+are compared (`one_removed_master_or_other_names_for_the_members_stop_no_start`, `masters_that_are_down_are_known_as_members_by_their_other_names`). An address that resolves to no member is still given
+its 6 s, since it may be the only one that leads to the right cluster.

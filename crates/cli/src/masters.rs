@@ -111,7 +111,7 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         if !args.nodes_lost {
             rule_out_rival(&mut operator, &master)?;
         }
-        consent("the masters within reach would go on alone. Unless they are a majority at their old addresses with their files intact, the cache would be emptied".into())?;
+        consent("the masters within reach would go on alone. Unless they are a majority with their files intact, the cache would be emptied".into())?;
         operator.admin.request_at(&master, AdminRequest::Recover, operator.timeout).map_err(explain)?;
     } else if ahead(&status) > 0 {
         consent(format!(

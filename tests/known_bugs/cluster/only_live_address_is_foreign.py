@@ -1,6 +1,6 @@
-"""A client starts while its masters are down, and one of their addresses leads to another cluster. It gets that cluster's bytes.
+"""A client is given two addresses. One is down, and the other leads to another cluster. It gets that cluster's bytes.
 
---control: its other two masters are up.
+--control: its own master is up.
 """
 
 from rig import *
@@ -16,7 +16,7 @@ def run(control):
         if not control:
             for it in ours.masters:
                 it.kill()
-        with kvkeep.Client(ours.addrs[:2] + theirs.addrs) as client:
+        with kvkeep.Client(ours.addrs[:1] + theirs.addrs) as client:
             got = client.get("key")
         return got not in (b"ours", None), f"a key that was saved as b'ours' gives {got}"
 

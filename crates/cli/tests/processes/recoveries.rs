@@ -3,7 +3,10 @@
 use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Cluster, PATIENCE};
 use kvkeep_net::Admin;
-use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, Role};
+use kvkeep_protocol::{
+    TenantId,
+    admin::{AdminReply, AdminRequest, ClusterStatus, Role},
+};
 
 use crate::support::*;
 
@@ -68,7 +71,7 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
 }
 
 #[test]
-fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Result<()> {
+fn a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let old = rig.put("old", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
@@ -80,6 +83,9 @@ fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Re
     recover().fails(1, "only 1 of the 3 disks");
 
     rig.nodes[1].start()?;
+    recover().fails(1, "only 2 of the 3 disks");
+
+    rig.nodes[2].start()?;
     recover().succeeds();
     rig.revive()?;
     rig.all_miss(&old)?;
@@ -89,10 +95,19 @@ fn a_lone_master_goes_on_only_if_most_nodes_are_near_and_know_no_primary() -> Re
 
 #[test]
 fn two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet() -> Result<()> {
+    force_apart_and_meet(false)
+}
+
+#[test]
+fn two_clusters_serve_nothing_once_they_meet_though_one_was_stopped_first() -> Result<()> {
+    force_apart_and_meet(true)
+}
+
+fn force_apart_and_meet(stops_first: bool) -> Result<()> {
     let mut cluster = Cluster::plan(as_shipped(3, 2))?;
     let board = Switchboard::install(&mut cluster)?;
     let mut rig = Rig::start(cluster)?;
-    let [_, _, lone] = rig.roles()?;
+    let [primary, standby, lone] = rig.roles()?;
     let address = rig.masters[lone].address.to_string();
     board.cut_off_from_masters(Some(rig.masters[lone].address.clone()));
     rig.wait_for("its silence", |status| status.masters.iter().any(|master| master.role == Role::Unreachable))?;
@@ -107,7 +122,16 @@ fn two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet()
     eventually("the order to be taken", || Ok(ask(AdminRequest::Recover).is_ok()))?;
     rig.wait_for("the lone master to lead", |status| status.epoch.0 > 1000)?;
     objects.version(1).put(&rig.client)?;
+    let stopped = if stops_first { vec![primary, standby] } else { Vec::new() };
+    if stops_first {
+        // The clients and nodes have gone over to the lone master.
+        let far = &rig.masters[primary].address;
+        let change = AdminRequest::SetQuota { tenant: TenantId::of(TENANT), bytes: Some(1 << 30) };
+        Admin::connect(&rig.security(), std::slice::from_ref(far))?.request_at(far, change, PATIENCE)?;
+    }
+    stopped.iter().for_each(|&master| rig.masters[master].kill());
     board.cut_off_from_masters(None);
+    stopped.iter().try_for_each(|&master| rig.masters[master].start())?;
     rig.wait_for("the alarm", is_alarmed)?;
     rig.all_miss(&objects)?;
     rig.recover();
@@ -117,7 +141,16 @@ fn two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet()
 }
 
 #[test]
-fn masters_that_moved_to_new_addresses_recover() -> Result<()> {
+fn masters_that_moved_to_new_addresses_recover_with_every_object() -> Result<()> {
+    move_and_recover(false)
+}
+
+#[test]
+fn copies_of_one_masters_folder_at_new_addresses_vouch_for_nothing() -> Result<()> {
+    move_and_recover(true)
+}
+
+fn move_and_recover(are_copies_of_one: bool) -> Result<()> {
     let mut old = Rig::with(as_shipped(3, 1))?;
     let objects = old.put("old", 10, &[KB])?;
     old.stop_all();
@@ -125,13 +158,16 @@ fn masters_that_moved_to_new_addresses_recover() -> Result<()> {
     for (from, to) in old.processes().zip(moved.processes()) {
         to.restore_copy(&from.data)?;
     }
+    if are_copies_of_one {
+        moved.masters.iter().try_for_each(|to| to.restore_copy(&old.masters[0].data))?;
+    }
     moved.start_all()?;
     kvkeep(["recover", "--accept-loss", "--masters", &moved.masters_flag(), "--timeout", "20s"]).succeeds();
     let client = Client::new(Config::new(moved.addresses(), TENANT))?;
     let new = Objects::new("new", 10, &[KB]);
     new.put(&client)?;
     assert_eq!(new.hits(&client)?, new);
-    assert!(objects.hits(&client)?.is_empty(), "nothing shows that these are the voters' own folders");
+    assert_eq!(objects.hits(&client)?.len(), if are_copies_of_one { 0 } else { objects.len() });
     assert_eq!(moved.status()?.masters.iter().filter(|master| master.voter).count(), 3);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! An address or a folder of one cluster turns up in another.
 
 use kvkeep::{Cause, Client, Config, Disk};
+use kvkeep_net::Admin;
 use kvkeep_protocol::Address;
 
 use crate::support::*;
@@ -65,6 +66,45 @@ fn addresses_that_disagree_with_no_majority_are_refused_by_name() -> Result<()> 
     theirs.all_hit(&objects.version(7))?;
     theirs.finish()?;
     ours.finish()
+}
+
+#[test]
+fn a_start_whose_only_live_address_is_another_clusters_waits_for_its_own() -> Result<()> {
+    let (mut ours, theirs, objects) = pair()?;
+    let mixed = [&ours.addresses()[..2], &theirs.addresses()].concat();
+    ours.masters.iter_mut().for_each(|master| master.kill());
+    let ran = kvkeep(["purge", TENANT, "--masters", &flag(&mixed), "--timeout", "10s"]);
+    assert!(ran.code != Some(0) && mixed.iter().all(|address| ran.error.contains(address.as_str())), "{ran:?}");
+
+    let client = Client::new(Config::new(mixed, TENANT))?;
+    eventually("the cause to be named", || {
+        let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(answers[0].cause == Some(Cause::Disputed))
+    })?;
+    ours.revive()?;
+    assert_eq!(objects.hits(&client)?.len(), objects.len());
+    theirs.all_hit(&objects.version(7))?;
+    theirs.finish()?;
+    ours.finish()
+}
+
+#[test]
+fn masters_that_are_down_are_known_as_members_by_their_other_names() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let [primary, standby, _] = rig.roles()?;
+    let cluster = rig.status()?.cluster;
+    rig.masters[standby].freeze();
+    rig.masters[primary].kill();
+    let names = flag(&rig.addresses()).replace("127.0.0.1", "localhost");
+    let names = Vec::from_iter(names.split(',').map(Address::from));
+    assert!(names.iter().all(|name| !rig.addresses().contains(name)));
+    eventually("a status", || {
+        Ok(Admin::connect(&rig.security(), &names)?.status(BRIEFLY).is_ok_and(|status| status.cluster == cluster))
+    })?;
+    rig.masters[standby].wake();
+    rig.revive()?;
+    rig.finish()
 }
 
 #[test]

@@ -37,10 +37,23 @@ pub(crate) struct Standing {
     pub stuck: bool,
     /// The count of forced recoveries in its log.
     pub forced: u32,
+    /// When that count last rose.
+    pub forced_ago: Option<Ago>,
+    /// The Raft id of the master whose folder it has.
+    pub owner: Option<u64>,
     pub leads_a_majority: bool,
-    /// It was still part of a majority with a leader when it heard of an election that had been forced without them. This
-    /// is the count of forced recoveries on that side.
+    /// It was still part of a majority with a leader after an election had been forced without them. This is the count of
+    /// forced recoveries on that side.
     pub ran_beside: Option<u32>,
+}
+
+/// In milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Ago {
+    /// By the monotonic clock.
+    Measured(i64),
+    /// It was before this boot, so the wall clock may have been set since.
+    ByWallClock(i64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

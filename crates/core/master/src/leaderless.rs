@@ -33,7 +33,8 @@ impl Leaderless {
         let has_nodes = live().any(|disk| disk.owner.is_none());
         let disks = Vec::from_iter(live().filter(|disk| disk.owner.is_none() == has_nodes));
         let heard = disks.iter().filter(|disk| self.0.contains_key(&disk.id)).count();
-        let is_enough = if disks.is_empty() { !self.0.is_empty() } else { 2 * heard > disks.len() };
+        // One disk is all that the other masters would need to confirm puts.
+        let is_enough = if disks.is_empty() { !self.0.is_empty() } else { heard == disks.len() };
         if !is_enough {
             return Err(format!("only {heard} of the {} disks are within reach and know no primary", disks.len()));
         }

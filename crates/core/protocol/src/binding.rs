@@ -3,7 +3,10 @@
 //! An address may come to lead to another cluster, so neither the first master to answer nor the highest epoch decides.
 //! Invariant: once bound, only that cluster's masters add or take away an address.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 use crate::{Address, ClusterId, Epoch, control::Announce};
 
@@ -20,6 +23,15 @@ pub enum Word {
     Names(ClusterId),
 }
 
+/// Why there is no cluster to listen to, though some have answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dispute {
+    /// Names the addresses.
+    pub text: String,
+    /// They name different clusters. Otherwise the silent ones may only be starting.
+    pub is_conflict: bool,
+}
+
 #[derive(Default)]
 pub struct Binding {
     /// The addresses given, each with the one that its master advertises.
@@ -31,8 +43,10 @@ pub struct Binding {
     members: BTreeSet<Address>,
     voters: BTreeSet<Address>,
     members_epoch: Epoch,
-    /// The members that masters have listed before there was a cluster to believe.
-    hearsay: BTreeSet<Address>,
+    /// The members that the master at each address has listed, before there was a cluster to believe.
+    hearsay: BTreeMap<Address, BTreeSet<Address>>,
+    /// What names have resolved to, since a seed may be another name for a member.
+    places: BTreeMap<Address, Vec<SocketAddr>>,
 }
 
 impl Binding {
@@ -61,10 +75,30 @@ impl Binding {
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
         self.heard(dialled, announce.cluster.map_or(Word::Nothing, Word::Names));
         if self.cluster.is_none() {
+            self.hearsay.remove(dialled);
             // A master that waits to join knows where the others are.
-            let listed = if announce.cluster.is_none() { &mut self.members } else { &mut self.hearsay };
+            let listed = match announce.cluster {
+                None => &mut self.members,
+                Some(_) => self.hearsay.entry(dialled.clone()).or_default(),
+            };
             add(listed, &announce.masters);
         }
+    }
+
+    /// The names that may show a silent seed to be a member. Answer each with [`Self::resolved`].
+    pub fn to_resolve(&self) -> BTreeSet<&Address> {
+        let mut names = BTreeSet::from_iter(self.strangers().filter(|seed| self.word(seed) != Word::Awaited));
+        if self.cluster.is_some() || names.is_empty() || self.listed().next().is_none() {
+            return BTreeSet::new();
+        }
+        names.extend(self.listed());
+        names.retain(|name| !self.places.contains_key(name));
+        names
+    }
+
+    /// As [`Self::heard`]. A name that does not resolve has no places.
+    pub fn resolved(&mut self, name: Address, places: Vec<SocketAddr>) {
+        self.places.insert(name, places);
     }
 
     /// The name by which the other masters know the one at this address.
@@ -101,6 +135,7 @@ impl Binding {
     pub fn review(&mut self, own: &BTreeSet<ClusterId>) {
         let dialled: BTreeSet<_> = self.to_dial().into_iter().cloned().collect();
         self.words.retain(|address, _| dialled.contains(address));
+        self.hearsay.retain(|address, _| dialled.contains(address));
         let only_own = own.first().copied().filter(|own_id| own.len() == 1 && self.named().contains(own_id));
         let chosen = only_own.or_else(|| match self.cluster {
             None => self.first_choice(own),
@@ -113,17 +148,26 @@ impl Binding {
         self.is_firm |= chosen.is_some() && [only_own, self.most_of(self.seeds.keys())].contains(&chosen);
     }
 
-    /// Names the addresses, if they lead to a cluster and yet there is none to listen to.
-    pub fn dispute(&self) -> Option<String> {
+    pub fn dispute(&self) -> Option<Dispute> {
         let name = |(address, _)| Some(format!("{address} is of cluster {}", self.named_at(address)?));
-        let names: Vec<_> = self.words.iter().filter_map(name).collect();
-        (self.cluster().is_none() && !names.is_empty() && self.has_heard_all()).then(|| names.join(", "))
+        let mut names: Vec<_> = self.words.iter().filter_map(name).collect();
+        if self.cluster().is_some() || names.is_empty() || !self.has_heard_all() || !self.to_resolve().is_empty() {
+            return None;
+        }
+        let is_conflict = self.cluster.is_some() || self.named().len() > 1;
+        if !is_conflict {
+            names.extend(self.strangers().map(|seed| format!("{seed} is silent and no master of that cluster")));
+        }
+        Some(Dispute { text: names.join(", "), is_conflict })
     }
 
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
         let may_be_ours = |cluster: &ClusterId| own.is_empty() || own.contains(cluster);
         let named = self.named();
-        let sole = named.first().copied().filter(|sole| named.len() == 1 && may_be_ours(sole) && self.has_heard_all());
+        // One seed may always be a master that has been removed.
+        let knows_the_seeds = self.strangers().count() <= (self.seeds.len() / 2).max(1);
+        let is_unopposed = named.len() == 1 && self.has_heard_all() && knows_the_seeds;
+        let sole = named.first().copied().filter(|sole| is_unopposed && may_be_ours(sole));
         // A majority against a disk stops it, so every address first has its chance to speak for that disk.
         self.most_of(self.seeds.keys()).filter(|most| may_be_ours(most) || self.has_heard_all()).or(sole)
     }
@@ -147,9 +191,24 @@ impl Binding {
     fn has_heard_all(&self) -> bool {
         self.to_dial().into_iter().all(|address| match self.word(address) {
             Word::Awaited => false,
-            Word::Late => self.hearsay.contains(address),
+            Word::Late => self.is_listed(address),
             Word::Nothing | Word::Names(_) => true,
         })
+    }
+
+    /// The members of the clusters that are answering.
+    fn listed(&self) -> impl Iterator<Item = &Address> {
+        self.hearsay.iter().filter(|(teller, _)| self.named_at(teller).is_some()).flat_map(|(_, members)| members)
+    }
+
+    fn is_listed(&self, address: &Address) -> bool {
+        let places = |name| self.places.get(name).into_iter().flatten();
+        self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
+    }
+
+    /// The seeds that name no cluster, and that no cluster counts as its own. They speak against the one that answers.
+    fn strangers(&self) -> impl Iterator<Item = &Address> {
+        self.seeds.keys().filter(|seed| self.named_at(seed).is_none() && !self.is_listed(seed))
     }
 
     fn most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {

@@ -56,6 +56,16 @@ impl Process {
         self
     }
 
+    /// A capital letter is another name for the small one.
+    fn resolves(&mut self) -> &mut Self {
+        for name in Vec::from_iter(self.binding.to_resolve().into_iter().cloned()) {
+            let port = name.as_str().as_bytes()[0].to_ascii_lowercase();
+            self.binding.resolved(name, vec![([127, 0, 0, 1], port.into()).into()]);
+            self.binding.review(&self.disks);
+        }
+        self
+    }
+
     #[track_caller]
     fn is_in(&mut self, cluster: impl Into<Option<u128>>) -> &mut Self {
         assert_eq!(self.binding.cluster(), cluster.into().map(ClusterId::from));
@@ -90,7 +100,7 @@ fn without_a_majority_every_address_is_heard_and_any_conflict_is_named() {
     let mut client = Process::given("abc");
     client.meets("a", OURS, "abc").meets("c", THEIRS, "cxy");
     assert_eq!(client.binding.dispute(), None);
-    let dispute = client.hears("b", Word::Nothing).is_in(None).binding.dispute().unwrap();
+    let dispute = client.hears("b", Word::Nothing).is_in(None).binding.dispute().unwrap().text;
     assert!(dispute.contains("a is of cluster") && dispute.contains("c is of cluster"), "{dispute}");
     assert_eq!(client.meets("b", OURS, "abc").is_in(OURS).binding.dispute(), None);
 }
@@ -102,9 +112,32 @@ fn a_frozen_master_is_not_waited_for_if_the_one_that_answers_knows_it() {
 }
 
 #[test]
+fn a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_one_to_answer() {
+    let mut client = Process::given("abc");
+    client.hears("ab", Word::Nothing).meets("c", THEIRS, "cxy").is_in(None);
+    assert_eq!(client.binding.dispute(), None, "they may be other names for its members");
+    let dispute = client.resolves().is_in(None).binding.dispute().unwrap();
+    assert!(dispute.text.contains("c is of cluster") && dispute.text.contains("b is silent") && !dispute.is_conflict);
+    client.meets("a", OURS, "abd").is_in(None).meets("b", OURS, "abd").is_in(OURS);
+
+    // What a master has listed goes with it.
+    let mut client = Process::given("abc");
+    client.meets("c", OURS, "abc").meets("c", THEIRS, "cxy").hears("ab", Word::Nothing).resolves().is_in(None);
+}
+
+#[test]
+fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
+    Process::given("ab").hears("a", Word::Nothing).meets("b", OURS, "bcd").is_in(OURS);
+    Process::given("abc").hears("ab", Word::Nothing).meets("c", OURS, "bcd").is_in(OURS);
+    Process::given("ABc").hears("AB", Word::Nothing).meets("c", OURS, "abc").resolves().is_in(OURS);
+    Process::given("aB").meets("a", OURS, "abc").hears("B", Word::Late).is_in(None).resolves().is_in(OURS);
+    Process::given("aX").meets("a", THEIRS, "abc").hears("X", Word::Late).resolves().is_in(None);
+}
+
+#[test]
 fn a_choice_made_while_most_addresses_were_down_is_not_acted_on_against_them() {
     let mut client = Process::given("abc");
-    client.hears("ab", Word::Nothing).meets("c", THEIRS, "c").is_in(THEIRS);
+    client.hears("ab", Word::Nothing).meets("c", THEIRS, "abc").is_in(THEIRS);
     client.meets("ab", OURS, "abc").is_in(None).hears("c", Word::Nothing).is_in(OURS);
 }
 

@@ -8,6 +8,7 @@ use std::{
 use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
+    binding::Dispute,
     control::{FromMaster, PrimaryFinder, ToMaster},
     frame,
 };
@@ -28,7 +29,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum AdminError {
     #[error("{0}: {1}")]
     Rejected(Address, Rejection),
-    #[error("the masters' addresses lead to different clusters, and none has most of them: {0}")]
+    #[error("the masters' addresses don't settle which cluster is meant: {0}")]
     Disputed(String),
     #[error("no master can be reached")]
     Unreachable,
@@ -63,7 +64,7 @@ pub struct Admin {
     finder: PrimaryFinder,
     endpoint: Endpoint,
     cluster: Option<ClusterId>,
-    dispute: Option<String>,
+    dispute: Option<Dispute>,
     rejection: Option<(Address, Rejection)>,
     last_request: u64,
     started: Instant,
@@ -182,7 +183,7 @@ impl Admin {
                 return Ok(connection);
             }
             let alone = self.finder.masters().next().is_none() || self.dispute.is_some();
-            let hopeless = self.rejection.is_some() || self.dispute.is_some();
+            let hopeless = self.rejection.is_some() || self.dispute.as_ref().is_some_and(|it| it.is_conflict);
             if hopeless || self.next(deadline).is_none() {
                 return Err(if alone { self.why_unreachable() } else { AdminError::NoPrimary });
             }
@@ -255,7 +256,7 @@ impl Admin {
 
     fn why_unreachable(&self) -> AdminError {
         match (self.dispute.clone(), self.rejection.clone()) {
-            (Some(dispute), _) => AdminError::Disputed(dispute),
+            (Some(dispute), _) => AdminError::Disputed(dispute.text),
             (None, Some((address, why))) => AdminError::Rejected(address, why),
             (None, None) => AdminError::Unreachable,
         }

@@ -14,7 +14,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, ClusterId, ConnectionId,
-    binding::Binding,
+    binding::{Binding, Dispute},
     control::{FromMaster, ToMaster},
     frame,
 };
@@ -32,7 +32,7 @@ pub enum LinkEvent {
     /// credential or version, say. It is tried again each second, as it may be put right.
     Rejected(Address, Rejection),
     /// The addresses don't settle which cluster is meant, as this explains. With `None`, that is over.
-    Disputed(Option<String>),
+    Disputed(Option<Dispute>),
 }
 
 /// Sends on the links of a [`MasterLinks`]. Cheap to clone.

@@ -26,7 +26,7 @@ use kvkeep_protocol::{
     tasks::{RunAll, run_in_turn},
 };
 pub use memory::MemoryFolder;
-pub(crate) use segment::{HardState, Record};
+pub(crate) use segment::{HardState, Memo, Record};
 pub use snapshot::{SnapshotReader, SnapshotStore, SnapshotWriter};
 pub use store::{LogStore, StoreBatch, Stored};
 pub(crate) use transfer::{Done, Job};
@@ -38,6 +38,7 @@ use crate::{
     log::Log,
 };
 
+/// Of snapshots and increments.
 const FORMAT_VERSION: u32 = 1;
 const FILE_HEADER_BYTES: usize = 20;
 const PARTIAL: &str = ".partial";
@@ -48,8 +49,8 @@ const DAMAGED_SNAPSHOT: &str = "damaged-snapshot";
 pub enum DiskError {
     #[error("it holds {0:?}, which is not a kvkeep master's file: give each master a folder of its own")]
     Foreign(String),
-    #[error("{file} has format version {version}, and this kvkeep reads only version {FORMAT_VERSION}")]
-    UnknownVersion { file: String, version: u32 },
+    #[error("{file} has format version {version}, and this kvkeep reads none after version {latest}")]
+    UnknownVersion { file: String, version: u32, latest: u32 },
     #[error(
         "part of its history cannot be read ({0}), and the rest names no other master to catch up from: \
          mend or remount the drive, or empty the folder"
@@ -87,13 +88,13 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     let mut spans = Vec::new();
     for name in folder.list()? {
         if let Some(number) = segment::parse_name(&name) {
-            check_version(&*folder, &name, segment::MAGIC)?;
+            check_version(&*folder, &name, segment::MAGIC, segment::VERSION)?;
             segments.push(number);
         } else if let Some(last) = snapshot::parse_name(&name) {
-            check_version(&*folder, &name, snapshot::MAGIC)?;
+            check_version(&*folder, &name, snapshot::MAGIC, FORMAT_VERSION)?;
             snapshots.push(last);
         } else if let Some(span) = Span::parse(&name) {
-            check_version(&*folder, &name, increment::MAGIC)?;
+            check_version(&*folder, &name, increment::MAGIC, FORMAT_VERSION)?;
             spans.push(span);
         } else if name.strip_suffix(PARTIAL).is_some_and(is_our_partial) {
             partials.push(name);
@@ -162,15 +163,15 @@ fn file_header(magic: &[u8; 8], version: u32) -> Vec<u8> {
 
 /// Refuses a sound header of another version. An unsound or unreadable one is damage, which is dealt with when the rest
 /// is read.
-fn check_version(folder: &dyn Folder, name: &str, magic: &[u8; 8]) -> Result<(), DiskError> {
+fn check_version(folder: &dyn Folder, name: &str, magic: &[u8; 8], latest: u32) -> Result<(), DiskError> {
     let file = folder.open(name)?;
     let mut header = [0; FILE_HEADER_BYTES];
     if file.read_at(0, &mut header).is_err() {
         return Ok(());
     }
     let version = u32::from_le_bytes(header[8..12].try_into().expect("four bytes"));
-    if version != FORMAT_VERSION && header[..] == file_header(magic, version) {
-        return Err(DiskError::UnknownVersion { file: name.to_owned(), version });
+    if !(1..=latest).contains(&version) && header[..] == file_header(magic, version) {
+        return Err(DiskError::UnknownVersion { file: name.to_owned(), version, latest });
     }
     Ok(())
 }

@@ -16,6 +16,8 @@ use crate::{
 };
 
 pub const MAGIC: &[u8; 8] = b"kvkeepLG";
+/// The frames of version 1 have no [`Memo`].
+pub const VERSION: u32 = 2;
 const MARK: &[u8; 4] = b"\xf1rme";
 /// The mark, the body's length, the body's checksum, and the checksum of those three.
 const FRAME_HEADER_BYTES: usize = 28;
@@ -35,6 +37,20 @@ pub(crate) struct HardState {
     pub commit: LogIndex,
     pub cluster: Option<ClusterId>,
     pub disk: DiskState,
+    /// Stored once in each frame, after its records.
+    #[borsh(skip)]
+    pub memo: Memo,
+}
+
+/// What a forced recovery needs to know of a folder. Times are Unix milliseconds on this master's own clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Memo {
+    /// The Raft id of the master whose acknowledgements these files last backed.
+    pub owner: Option<u64>,
+    /// When it last wrote to its log as part of a majority that was serving.
+    pub served_at: Option<i64>,
+    /// When the count of forced recoveries in its log last rose.
+    pub forced_at: Option<i64>,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -62,7 +78,8 @@ fn checksum(segment: u64, offset: u64, bytes: &[u8]) -> u64 {
 pub(super) fn put_frame(out: &mut Vec<u8>, FrameAddress { segment, offset }: FrameAddress, records: &[&Record]) {
     let start = out.len();
     out.resize(start + FRAME_HEADER_BYTES, 0);
-    borsh::to_writer(&mut *out, records).expect("encoding to memory");
+    let memo = records.last().map(|record| record.hard.memo).unwrap_or_default();
+    borsh::to_writer(&mut *out, &(records, memo)).expect("encoding to memory");
     let (header, body) = out[start..].split_at_mut(FRAME_HEADER_BYTES);
     header[..4].copy_from_slice(MARK);
     header[4..12].copy_from_slice(&(body.len() as u64).to_le_bytes());
@@ -78,7 +95,10 @@ fn decode(bytes: &[u8], FrameAddress { segment, offset }: FrameAddress) -> Optio
     if checksum(segment, offset, body) != le_u64(&header[12..]) {
         return None;
     }
-    let records: Vec<Record> = borsh::from_slice(body).ok()?;
+    let mut unread = body;
+    let mut records = Vec::<Record>::deserialize(&mut unread).ok()?;
+    let memo = if unread.is_empty() { Memo::default() } else { borsh::from_slice(unread).ok()? };
+    records.iter_mut().for_each(|record| record.hard.memo = memo);
     let sound = |record: &Record| record.hard.term < MAX_NUMBER && Entry::can_follow(record.after, &record.entries);
     records.iter().all(sound).then_some((records, FRAME_HEADER_BYTES + body.len()))
 }

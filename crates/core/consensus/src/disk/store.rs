@@ -12,7 +12,7 @@ use kvkeep_protocol::{
 };
 
 use super::{
-    FORMAT_VERSION, File, Folder, PARTIAL, file_header,
+    File, Folder, PARTIAL, file_header,
     frames::Frames,
     segment::{self, FrameAddress, HardState, Record},
 };
@@ -178,7 +178,7 @@ impl LogStore {
     }
 
     fn begin_segment(&mut self, number: u64, records: &[&Record]) -> io::Result<FrameAddress> {
-        self.buffer = file_header(segment::MAGIC, FORMAT_VERSION);
+        self.buffer = file_header(segment::MAGIC, segment::VERSION);
         let place = FrameAddress { segment: number, offset: self.buffer.len() as u64 };
         segment::put_frame(&mut self.buffer, place, records);
         let name = segment::name(number);

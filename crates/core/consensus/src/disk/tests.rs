@@ -49,7 +49,14 @@ pub(super) fn meta(index: u64) -> SnapshotMeta {
 }
 
 pub(super) fn batch(after: u64, entries: Vec<Entry>, discard_through: u64) -> StoreBatch {
-    let hard = HardState { term: 99, vote: 3, commit: after, cluster: Some(7.into()), disk: DiskState::Intact };
+    let hard = HardState {
+        term: 99,
+        vote: 3,
+        commit: after,
+        cluster: Some(7.into()),
+        disk: DiskState::Intact,
+        memo: Memo::default(),
+    };
     StoreBatch { number: 1, record: Record { hard, after: position(after), entries }, discard_through }
 }
 
@@ -170,7 +177,7 @@ fn foreign_files_and_unknown_versions_are_refused_untouched() {
     let cases = [
         ("notes.txt", b"mine".to_vec(), "\"notes.txt\""),
         ("thesis.partial", Vec::new(), "\"thesis.partial\""),
-        ("log-00000000000000ff", file_header(segment::MAGIC, 2), "format version 2"),
+        ("log-00000000000000ff", file_header(segment::MAGIC, 3), "format version 3"),
         (&snapshot::name(position(40)), file_header(snapshot::MAGIC, 2), "format version 2"),
     ];
     for (name, bytes, complaint) in cases {

@@ -96,7 +96,7 @@ impl Consensus {
         let message = PeerMessage {
             cluster: self.cluster,
             term: self.raft.term,
-            sender: self.me,
+            sender: self.own_standing(),
             to_boot,
             stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,
@@ -125,14 +125,19 @@ impl Consensus {
 
     fn store(&mut self) {
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.committed());
-        let hard = HardState { term, vote, commit, cluster: self.cluster, disk: self.me.disk };
-        let (log, durable) = (self.raft.store(), &mut self.durable);
+        let mut hard = HardState { term, vote, commit, cluster: self.cluster, disk: self.me.disk, memo: self.memo };
+        let durable = &self.durable;
         let urgent = durable.changed_after.is_some() || hard != HardState { commit, ..durable.written };
         // Besides the commit index, this closing record lets damage to the last entries be told from a torn write.
         let idle = durable.pending.is_empty() && self.clock - durable.written_at >= self.config.timings.election;
         if !(urgent || (idle && hard != durable.written)) {
             return;
         }
+        if self.is_in_a_serving_majority() {
+            self.memo.served_at = Some(self.unix_ms());
+            hard.memo = self.memo;
+        }
+        let (log, durable) = (self.raft.store(), &mut self.durable);
         durable.last_batch += 1;
         if (term, vote) != (durable.written.term, durable.written.vote) {
             durable.term_batch = durable.last_batch;

@@ -15,6 +15,7 @@ use super::{Consensus, library::message};
 use crate::{
     MAX_MASTERS, Refused,
     entry::{DiskState, Position},
+    membership::raft_id,
     message::{Body, Standing},
 };
 
@@ -81,10 +82,11 @@ impl Consensus {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
         // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
-        // If the log lacks this master too, they may all have moved.
+        // If the log lacks this master too, they may all have moved. One with a member's folder has.
         let has_joined = |who: &Address| {
             self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
                 || self.peers[who].voter_since > self.log().last()
+                || self.member_of(self.peers[who].standing.owner).is_some()
         };
         let known =
             |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who) && has_joined(who);
@@ -186,7 +188,7 @@ impl Consensus {
             self.election.leader = None;
             self.postpone_election();
             self.election.rounds += 1;
-            let granted = Votes::from([(self.config.me.clone(), self.me)]);
+            let granted = Votes::from([(self.config.me.clone(), self.own_standing())]);
             self.election.poll =
                 self.may_stand().then_some(Poll { granted, highest_term: 0, ask_again: self.clock, stand_at: None });
         }
@@ -246,9 +248,16 @@ impl Consensus {
             && (self.election.forced.is_some() || !(self.too_many_disks_lost(disk) || self.may_have_grown()))
     }
 
-    /// Whether every quorum of the logged membership has one of these masters, on a disk that it has not lost.
+    /// The logged member that a folder belongs to, at whatever address it is now.
+    fn member_of(&self, owner: Option<u64>) -> Option<&Address> {
+        self.log().membership()?.1.members().into_iter().find(|member| Some(raft_id(member)) == owner)
+    }
+
+    /// Whether every quorum of the logged membership has one of these masters' folders, undamaged. Copies of one count once.
     fn hold_every_commit(&self, votes: &Votes) -> bool {
-        let intact = |who: &Address| votes.get(who).is_some_and(|vote| vote.disk == DiskState::Intact);
+        let sound = votes.iter().filter(|(_, vote)| vote.disk == DiskState::Intact);
+        let folders = BTreeSet::from_iter(sound.map(|(who, vote)| self.member_of(vote.owner).unwrap_or(who)));
+        let intact = |who: &Address| folders.contains(who);
         self.log().membership().is_some_and(|(_, logged)| {
             let members = logged.members();
             let are_most = members.iter().filter(|who| intact(who)).count() > members.len() / 2;
@@ -320,7 +329,7 @@ impl Consensus {
 
     fn stand(&mut self, polled: Votes) {
         let timings = self.config.timings;
-        let votes = Votes::from([(self.config.me.clone(), self.me)]);
+        let votes = Votes::from([(self.config.me.clone(), self.own_standing())]);
         (self.election.leader, self.election.poll) = (None, None);
         self.election.due = self.clock + self.rng.random_range(timings.election / 4..=timings.election * 3 / 4);
         self.election.ballot = Some(Ballot { term: self.raft.term + 1, polled, votes });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_protocol::{Address, probe};
 
 use super::{Consensus, election::FORCED_TERM_LEAP};
-use crate::{Refused, membership::Membership, message::Standing};
+use crate::{PeerMessage, Refused, membership::Membership, message::Ago};
 
 /// A leader was still leading if a majority had proved this recently that they heard it. Its own timers leave out its
 /// stalls, so by them a leader that was frozen for an hour would pass.
@@ -52,11 +52,38 @@ impl Consensus {
         })
     }
 
-    /// Call with each message's term and sender, before it can depose this master's leader.
-    pub(super) fn notice_a_rival(&mut self, term: u64, sender: Standing) {
+    pub(super) fn is_in_a_serving_majority(&self) -> bool {
+        self.leads_a_majority() || self.follows_a_majoritys_leader()
+    }
+
+    /// Unknown if the clock has since been set back past that time.
+    fn ago(&self, unix_ms: Option<i64>) -> Option<i64> {
+        Some(self.unix_ms().saturating_sub(unix_ms?)).filter(|&ago| ago >= 0)
+    }
+
+    pub(super) fn forced_ago(&self) -> Option<Ago> {
+        let measured = self.forced_at.map(|at| Ago::Measured((self.last_now - at).as_millis() as i64));
+        measured.or(self.ago(self.memo.forced_at).map(Ago::ByWallClock))
+    }
+
+    /// Each side goes by its own clock. One that had jumped ahead would put every recovery before all service.
+    fn served_after_recovery_of(&self, message: &PeerMessage) -> bool {
+        let forced_ago = match message.sender.forced_ago {
+            Some(Ago::Measured(ago)) => ago,
+            Some(Ago::ByWallClock(ago)) if self.agrees_with(message.stamp) => ago,
+            _ => return false,
+        };
+        message.sender.forced > self.me.forced && self.ago(self.memo.served_at).is_some_and(|ago| ago < forced_ago)
+    }
+
+    /// Call with each message, before it can depose this master's leader.
+    pub(super) fn notice_a_rival(&mut self, message: &PeerMessage) {
+        let &PeerMessage { term, sender, .. } = message;
         // Either side may have leapt a little further at random.
-        let was_forced = term >= self.raft.term + FORCED_TERM_LEAP / 2;
-        if was_forced && (self.leads_a_majority() || self.follows_a_majoritys_leader()) {
+        let was_forced_since = |ours: u64| term >= ours + FORCED_TERM_LEAP / 2;
+        let runs_beside = was_forced_since(self.raft.term) && self.is_in_a_serving_majority();
+        let ran_beside = was_forced_since(self.log().last().term) && self.served_after_recovery_of(message);
+        if runs_beside || ran_beside && self.me.ran_beside < Some(sender.forced) {
             probe::reached("consensus: two histories met");
             tracing::error!("a recovery was forced while this master had a primary, so two clusters have been running");
             self.me.ran_beside = Some(sender.forced.max(self.me.forced.saturating_add(1)));

@@ -146,6 +146,10 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
+        if self.forced_recoveries() > self.me.forced {
+            self.memo.forced_at = Some(self.unix_ms());
+            self.forced_at = Some(self.last_now);
+        }
         self.me.forced = self.forced_recoveries();
         self.me.ran_beside = self.me.ran_beside.filter(|&theirs| theirs > self.me.forced);
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {

@@ -42,6 +42,7 @@ use self::{
 };
 use crate::{
     Config, LogIndex, Output, PeerMessage, Restored,
+    disk::Memo,
     entry::{BootId, DiskState, Payload, Position},
     log::Log,
     membership::{Membership, raft_id},
@@ -59,6 +60,9 @@ pub struct Consensus {
     rng: SmallRng,
     raft: Raft<Log>,
     me: Standing,
+    memo: Memo,
+    /// When the count of forced recoveries last rose, if that was in this boot.
+    forced_at: Option<Time>,
     /// Set once the cluster's creation is known to have committed.
     cluster: Option<ClusterId>,
     /// The membership in force: the log's latest, or else the listed masters.
@@ -133,7 +137,9 @@ impl Consensus {
             disk: hard.disk,
             loading: false,
             stuck: false,
-            forced: 0,
+            forced: log.membership().map_or(0, |(_, membership)| membership.forced),
+            forced_ago: None,
+            owner: None,
             leads_a_majority: false,
             ran_beside: None,
         };
@@ -142,6 +148,8 @@ impl Consensus {
             config,
             rng,
             me,
+            memo: hard.memo,
+            forced_at: None,
             cluster: hard.cluster,
             members: Membership::default(),
             peers: BTreeMap::new(),
@@ -255,6 +263,10 @@ impl Consensus {
         self.raft.store()
     }
 
+    fn own_standing(&self) -> Standing {
+        Standing { forced_ago: self.forced_ago(), owner: self.memo.owner, ..self.me }
+    }
+
     fn committed(&self) -> LogIndex {
         self.raft.raft_log.committed
     }
@@ -286,7 +298,7 @@ impl Consensus {
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.notice_a_rival(message.term, message.sender);
+        self.notice_a_rival(message);
         if restarted {
             self.leader_gone(from);
         }
@@ -346,5 +358,6 @@ impl Consensus {
             tracing::info!(term = self.raft.term, "recovered: this master's votes and acknowledgements now count");
         }
         (self.me.recovering, self.me.disk, self.release) = (false, DiskState::Intact, None);
+        self.memo.owner = Some(raft_id(&self.config.me));
     }
 }

@@ -10,6 +10,8 @@ use kvkeep_protocol::{Address, Time};
 
 use super::Consensus;
 
+const AGREE_WITHIN_MS: u64 = 2000;
+
 /// The least and the most that one wall clock says now, in Unix milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WallClock {
@@ -88,9 +90,17 @@ impl Consensus {
         self.members.has_quorum(|who| *who == self.config.me)
     }
 
+    pub(super) fn unix_ms(&self) -> i64 {
+        ms(self.last_now) + self.own_clock.lead_ms
+    }
+
+    /// Whether the sender's wall clock says what this one does.
+    pub(super) fn agrees_with(&self, stamp: Stamp) -> bool {
+        self.unix_ms().abs_diff(stamp.unix_ms) <= AGREE_WITHIN_MS
+    }
+
     /// `heard` is from the boot that the message is for.
     pub(super) fn stamp(&self, heard: Option<Heard>) -> Stamp {
-        let sent_ms = ms(self.last_now);
-        Stamp { unix_ms: sent_ms + self.own_clock.lead_ms, sent_ms, echo_ms: heard.map(|heard| heard.stamp.sent_ms) }
+        Stamp { unix_ms: self.unix_ms(), sent_ms: ms(self.last_now), echo_ms: heard.map(|heard| heard.stamp.sent_ms) }
     }
 }

@@ -1,6 +1,6 @@
 //! Known failures, one at a time.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_consensus::{MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
 use kvkeep_protocol::{admin::Role, probe};
@@ -479,6 +479,49 @@ fn a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_
         assert_eq!(world.consensus(lone).has_met_a_rival(), has_served && !is_frozen);
         world.consensus(lone).accept_loss().unwrap();
         assert!(!world.consensus(lone).has_met_a_rival());
+    }
+}
+
+#[test]
+fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
+    for (served_after, lone_restarts, lone_jumps_s, is_noticed) in [
+        (true, false, 0, true),
+        (true, true, 0, true),
+        (true, false, 900, true),
+        (false, false, 0, false),
+        (false, true, 0, false),
+        (false, false, 900, false),
+        (false, true, 900, false),
+    ] {
+        let mut world = World::healthy(3);
+        let (primary, lone) = (world.primary().unwrap(), world.standby());
+        let far = [primary, 3 - primary - lone];
+        // There will be two histories.
+        world.has_liars = true;
+        world.consensus(primary).began_to_serve();
+        world.isolate(lone);
+        world.run(3000);
+        if !served_after {
+            far.into_iter().for_each(|master| world.kill(master));
+        }
+        world.run(1000);
+        world.consensus(lone).force_recovery().unwrap();
+        world.run(1000);
+        far.into_iter().for_each(|master| world.kill(master));
+        world.run(5000);
+        if lone_restarts {
+            world.kill(lone);
+            world.run(5000);
+            world.start(lone);
+        }
+        let now = world.now();
+        world.consensus(lone).set_wall_clock(now, now.0 + Duration::from_secs(lone_jumps_s));
+        far.into_iter().for_each(|master| world.start(master));
+        world.run(2000);
+        world.cut.clear();
+        world.run(2000);
+        let case = (served_after, lone_restarts, lone_jumps_s);
+        assert_eq!(world.consensus(lone).has_met_a_rival(), is_noticed, "{case:?}");
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, ClusterId, ConnectionId,
-    binding::{Binding, Word},
+    binding::{Binding, Dispute, Word},
     control::{Announce, FromMaster},
 };
 use tokio::{
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{LinkEvent, LinkSender};
-use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection};
+use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, socket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 /// Without a primary, which is then found within a quarter of a second.
@@ -58,8 +58,9 @@ struct State {
     binding: Binding,
     /// What the binding said at the last review.
     cluster: Option<ClusterId>,
-    dispute: Option<String>,
+    dispute: Option<Dispute>,
     dials: BTreeMap<Address, AbortHandle>,
+    resolving: BTreeSet<Address>,
     /// The addresses whose last dial found a mistake in the set-up.
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
@@ -169,6 +170,12 @@ impl Dialler {
             }
         }
         std::future::pending().await
+    }
+
+    async fn resolve(self: Rc<Self>, name: Address) {
+        let places = timeout(HANDSHAKE_TIMEOUT, socket::resolve(&name)).await.ok().and_then(Result::ok);
+        self.state.borrow_mut().binding.resolved(name, places.unwrap_or_default());
+        self.review();
     }
 
     /// Dials once, and serves the link until it ends.
@@ -311,7 +318,10 @@ impl Dialler {
         self.close_other_clusters_links();
         self.report_dispute();
         self.pass_on_held();
-        let State { binding, dials, rejections, .. } = &mut *self.state.borrow_mut();
+        let State { binding, dials, resolving, rejections, .. } = &mut *self.state.borrow_mut();
+        for name in binding.to_resolve().into_iter().filter(|&name| resolving.insert(name.clone())) {
+            spawn_local(self.clone().resolve(name.clone()));
+        }
         let wanted = binding.to_dial();
         dials.extract_if(.., |address, _| !wanted.contains(address)).for_each(|(_, task)| task.abort());
         rejections.retain(|address, _| wanted.contains(address));
@@ -343,7 +353,7 @@ impl Dialler {
         let dispute = self.state.borrow().binding.dispute();
         if mem::replace(&mut self.state.borrow_mut().dispute, dispute.clone()) != dispute {
             if let Some(dispute) = &dispute {
-                tracing::error!("can't tell which cluster to join: {dispute}");
+                tracing::error!("can't tell which cluster to join: {}", dispute.text);
             }
             self.emit(LinkEvent::Disputed(dispute));
         }
