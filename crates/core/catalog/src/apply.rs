@@ -36,6 +36,8 @@ pub enum Change {
     Removed(Removal),
     /// A stored copy was pinned, perhaps not for the first time.
     Pinned(Slot),
+    /// A copy of this key has become absent, or is back.
+    AbsenceSet(Name),
     /// A `Save` or `AddCopy` has been decided.
     Stored(Verdict),
     Barrier(u64),
@@ -163,6 +165,11 @@ impl Catalog {
                     }
                 }
             }
+            Command::SetAbsence { namespace, mount, absence, ref copies } => {
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
+                    copies.iter().for_each(|&named| self.set_absence(number, named, absence, changes));
+                }
+            }
             Command::NameTenant(ref name) => self.name_tenant(name.clone()),
             Command::SetQuota { tenant, bytes } => {
                 if let Some(number) = self.enrol(tenant) {
@@ -277,6 +284,7 @@ impl Catalog {
             None => self.add_namespace(fresh),
         };
         self.last_mount = mount;
+        self.absences.clear(id);
         Some(number)
     }
 
@@ -397,11 +405,17 @@ impl Catalog {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;
-        if place.footprint() != record.footprint() || self.copies(name).any(|slot| self.namespace_of(slot) == home) {
+        // A disk holds one copy of an object. The new one may take the place of one that is absent.
+        let earlier = self.copies(name).find(|&slot| self.namespace_of(slot) == home);
+        if place.footprint() != record.footprint() || earlier.is_some_and(|slot| self.absence(slot).is_none()) {
             return None;
         }
         record.generation = place.generation;
-        changes.push(Change::Inserted { slot: self.occupy(home, record, place), hint: None });
+        let slot = self.occupy(home, record, place);
+        changes.push(Change::Inserted { slot, hint: None });
+        if let Some(earlier) = earlier {
+            self.remove(earlier, Cause::Surplus, Some(slot), changes);
+        }
         self.count_extra(&record);
         Some(())
     }
@@ -461,6 +475,7 @@ impl Catalog {
         self.index.remove(self.hash(record.tenant, record.key), slot);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
         self.pages.remove(&mut namespace.list, slot);
+        self.absences.set(namespace.mounted.id, record.generation, None);
         if namespace.list.is_sparse() {
             self.sparse.insert(home);
         }

@@ -11,12 +11,12 @@ use kvkeep_protocol::{
     mount::{CopyId, Disk},
 };
 
-use crate::{CallOutcome, Panel};
+use crate::{Absence, CallOutcome, Panel};
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
-/// Version 3 has fewer commands.
-pub const FORMAT_VERSION: u8 = 4;
+/// Version 3 has fewer commands. Version 4 has no absent copies.
+pub const FORMAT_VERSION: u8 = 5;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ pub enum Command {
         disk: Disk,
         owner: Option<TenantId>,
     },
-    /// Every record that the namespace still has is confirmed by this mount's report.
+    /// Every record of the namespace is confirmed by this mount's report, or has been marked absent.
     Reported {
         namespace: NamespaceId,
         mount: MountGeneration,
@@ -158,6 +158,13 @@ pub enum Command {
         through: Epoch,
         outcome: CallOutcome,
     },
+    /// Hides copies that this mount can't produce, or with `None` shows them again. The next mount shows them all.
+    SetAbsence {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+        absence: Option<Absence>,
+        copies: Vec<CopyName>,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
@@ -253,12 +260,14 @@ pub enum Cause {
 }
 
 impl Command {
-    /// Calls `visit` with each key that this command saves or removes by name.
+    /// Calls `visit` with each key that this command saves, hides or removes by name.
     pub fn names(&self, mut visit: impl FnMut(Name)) {
         match self {
             Self::Save(save) => visit(Name { tenant: save.tenant, key: save.identity.key }),
             Self::Remove { name, .. } => visit(*name),
-            Self::Drop { copies, .. } => copies.iter().for_each(|named| visit(named.name)),
+            Self::Drop { copies, .. } | Self::SetAbsence { copies, .. } => {
+                copies.iter().for_each(|named| visit(named.name))
+            }
             _ => {}
         }
     }
@@ -266,7 +275,7 @@ impl Command {
     /// About how many records it touches.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Drop { copies, .. } => copies.len().max(1),
+            Self::Drop { copies, .. } | Self::SetAbsence { copies, .. } => copies.len().max(1),
             Self::Used { chain: keys, .. } | Self::Pin { keys, .. } => keys.len().max(1),
             _ => 1,
         }

@@ -40,7 +40,9 @@ impl Catalog {
     pub fn is_surplus(&self, slot: Slot, stays: impl Fn(Slot) -> bool) -> bool {
         let record = self.record(slot);
         let disk = |slot| &self.namespace(self.namespace_of(slot)).mounted;
-        let is_survivor = |&other: &Slot| other != slot && disk(other).is_in_service() && stays(other);
+        let is_survivor = |&other: &Slot| {
+            other != slot && disk(other).is_in_service() && self.absence(other).is_none() && stays(other)
+        };
         let survivors = || self.copies_in(record.tenant, record.key).filter(is_survivor);
         survivors().count() >= record.copies_asked()
             && (disk(slot).owner.is_some() || survivors().any(|other| disk(other).owner.is_none()))

@@ -1,8 +1,8 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
-//! of evictions and the [`ClockLeads`] since version 2, and for each namespace its [`Mounted`] and then its records
-//! in [sections](crate::section), ended by a count of zero.
+//! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] since version 4, and for each namespace its
+//! [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
@@ -20,6 +20,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Catalog, ClockLeads, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
+    absence::Absences,
     history::History,
     pages::FrozenPage,
     run_in_turn,
@@ -90,6 +91,7 @@ pub struct Image {
     doubts: Box<Doubts>,
     evicted: u64,
     clock_leads: ClockLeads,
+    absences: Absences,
     pub(crate) namespaces: Vec<Frozen>,
 }
 
@@ -145,7 +147,8 @@ impl Image {
 
     /// All that comes before the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)
+        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
+        self.absences.0.serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -202,6 +205,7 @@ impl Catalog {
             doubts: Box::new(self.doubts.clone()),
             evicted: self.evicted,
             clock_leads: self.clock_leads,
+            absences: self.absences.clone(),
             namespaces,
         }
     }

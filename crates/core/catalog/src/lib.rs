@@ -3,6 +3,7 @@
 //! It changes only by [`Catalog::apply`], the same way on every master. It holds no free map and knows nothing of
 //! who is alive. Whatever the log asks, no two of its records overlap, and a key's records are all of one object.
 
+mod absence;
 mod apply;
 mod command;
 mod compact;
@@ -36,6 +37,7 @@ use kvkeep_protocol::{
 use kvkeep_space::Occupied;
 use rustc_hash::FxHashMap;
 
+pub use absence::Absence;
 pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
 pub use compact::Move;
@@ -53,6 +55,7 @@ pub use unapplied::Unapplied;
 pub use unwitnessed::Unwitnessed;
 
 use crate::{
+    absence::Absences,
     extra::Extra,
     history::History,
     image::FrozenTenants,
@@ -158,6 +161,7 @@ pub struct Catalog {
     position: u64,
     history: History,
     doubts: Doubts,
+    absences: Absences,
     clock_unix_s: u32,
     clock_leads: ClockLeads,
     times_forced: Option<u32>,
@@ -188,6 +192,7 @@ impl Catalog {
             position: 0,
             history: History::default(),
             doubts: Doubts::default(),
+            absences: Absences::default(),
             clock_unix_s: 0,
             clock_leads: ClockLeads::default(),
             times_forced: None,

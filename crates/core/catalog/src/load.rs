@@ -4,7 +4,11 @@
 //! increments' own records follow. Then all threads derive the index and the occupied
 //! ranges, each for its share of the namespaces.
 
-use std::io::{self, Read};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+    sync::Arc,
+};
 
 use borsh::BorshDeserialize;
 use kvkeep_protocol::{
@@ -18,6 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     Catalog, ClockLeads, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement,
     TenantNumber, Usage,
+    absence::Absences,
     command::{check_version, well_formed},
     image::{Additions, Header},
     increment::DiskChanges,
@@ -62,6 +67,7 @@ pub(crate) struct Preamble {
     doubts: Doubts,
     evicted: u64,
     clock_leads: ClockLeads,
+    absences: Absences,
 }
 
 /// The part of a snapshot that follows its preamble.
@@ -118,12 +124,14 @@ impl Preamble {
             3 => ClockLeads::from_whole_seconds(i64::deserialize_reader(input)?),
             _ => ClockLeads::deserialize_reader(input)?,
         };
-        Ok(Self { version, header, additions, doubts, evicted, clock_leads })
+        let absences =
+            Absences(if version >= 5 { BTreeMap::deserialize_reader(input)?.into() } else { Arc::default() });
+        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences })
     }
 
     /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
     fn into_catalog(self, hash_seed: u64) -> io::Result<(Catalog, Additions)> {
-        let Self { header, mut additions, doubts, evicted, clock_leads, .. } = self;
+        let Self { header, mut additions, doubts, evicted, clock_leads, absences, .. } = self;
         let mut catalog = Catalog {
             position: header.position,
             history: header.history,
@@ -134,6 +142,7 @@ impl Preamble {
             doubts,
             evicted,
             clock_leads,
+            absences,
             ..Catalog::new(hash_seed)
         };
         for (id, quota) in header.quotas {

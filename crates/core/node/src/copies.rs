@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Disk,
-    index::{self, BLOCK_SLOTS, CLEARED, Entry, FreeSlots, SlotBytes},
+    index::{self, BLOCK_SLOTS, CLEARED, Entry, FreeSlots, SlotBytes, Unread},
     ranges::Ranges,
     superblock::{SLOT_BYTES, Superblock},
 };
@@ -46,6 +46,8 @@ pub(crate) struct Copies {
     slot_owners: Vec<ExtentGeneration>,
     /// Slots whose contents the next flush must write.
     dirty: BTreeMap<u32, SlotBytes>,
+    unread: Unread,
+    /// Slots that were damaged, or could not be read.
     pub damaged_at_start: usize,
 }
 
@@ -69,10 +71,46 @@ impl Copies {
             slots.iter().for_each(|slot| slot_owners[*slot as usize] = entry.generation);
             held.insert(entry.generation, copy);
         }
-        let taken = held.values().flat_map(|held| held.slots.iter().copied());
+        let taken = held.values().flat_map(|held| held.slots.iter().copied()).chain(scan.unread.slots());
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
-        let (namespace, damaged_at_start) = (superblock.namespace, scan.damaged.len());
-        Ok(Self { namespace, held, owners, not_durable: BTreeSet::new(), free, slot_owners, dirty, damaged_at_start })
+        let (namespace, unread, not_durable) = (superblock.namespace, scan.unread, BTreeSet::new());
+        let damaged_at_start = scan.damaged.len() + unread.slots().count();
+        Ok(Self { namespace, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start })
+    }
+
+    /// The first slot of each block of the index that has not been read yet.
+    pub fn unread_blocks(&self) -> impl Iterator<Item = u32> {
+        self.unread.blocks.iter().copied()
+    }
+
+    /// Takes in such a block. As at a start, of two entries that overlap only the later can be live.
+    pub fn adopt(&mut self, superblock: &Superblock, first: u32, block: &[u8]) {
+        self.unread.blocks.remove(&first);
+        let (mut found, mut unused) = (Vec::new(), Vec::new());
+        let mut keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
+        for (bytes, number) in block.as_chunks().0.iter().zip(first..) {
+            if !self.unread.decode(superblock, (bytes, number), &mut keep) {
+                unused.push(number);
+            }
+        }
+        unused.extend(self.unread.join_parts(superblock, &mut keep));
+        for copy in found {
+            let Held { entry, slots, .. } = &*copy;
+            let mut rivals = self.overlapping(&entry.extents);
+            rivals.extend(self.get(entry.generation).map(|_| entry.generation));
+            if rivals.iter().any(|&rival| rival >= entry.generation) {
+                unused.extend(slots);
+                continue;
+            }
+            rivals.into_iter().for_each(|rival| _ = self.remove(rival));
+            entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
+            slots.iter().for_each(|slot| self.slot_owners[*slot as usize] = entry.generation);
+            self.held.insert(entry.generation, copy);
+        }
+        for slot in unused {
+            self.free.give_back(slot);
+            self.dirty.insert(slot, CLEARED);
+        }
     }
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
@@ -183,6 +221,9 @@ impl Copies {
     }
 
     fn contents(&self, slot: u32) -> SlotBytes {
+        if let Some(part) = self.unread.parts.get(&slot) {
+            return *part;
+        }
         let Some(owner) = self.slot_owners.get(slot as usize) else { return [0; SLOT_BYTES] };
         let written = self.get(*owner).filter(|held| held.stage != Stage::Writing);
         let mut parts = written.into_iter().flat_map(|held| held.slots.iter().zip(held.entry.encode(self.namespace)));

@@ -4,7 +4,6 @@
 //! acknowledged, so no record names it.
 
 pub(crate) mod erase;
-mod trial_read;
 
 use std::{io, time::Duration};
 
@@ -15,7 +14,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use self::{erase::Step, trial_read::TrialRead};
+use self::erase::Step;
 use crate::{
     Access, Disk, Effect, Node, WriteId,
     superblock::{SEGMENT_SLOTS, Superblock},
@@ -34,7 +33,6 @@ pub struct Flush {
     covers: Vec<Access>,
     superblock: Option<Superblock>,
     erasing: Option<Step>,
-    trial_read: Option<TrialRead>,
 }
 
 impl Flush {
@@ -45,9 +43,6 @@ impl Flush {
 
     /// The first half of [`Self::run`].
     pub fn write(&self, disk: &impl Disk) -> io::Result<()> {
-        if let Some(trial_read) = &self.trial_read {
-            trial_read.run(disk)?;
-        }
         if self.syncs_first {
             disk.sync()?;
         }
@@ -99,7 +94,6 @@ impl Node {
         let wanted = self.can_erase()
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
-            || self.monitor.wants_trial_read(now)
             || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
@@ -117,37 +111,34 @@ impl Node {
         if lazy_due {
             self.flusher.lazy_due = now + LAZY;
         }
-        // A write's grant carried a mark, which must be durable when the write is.
+        // A write's mark and generation must be durable when the write is. The index alone may lose them to damage.
         let covers_writes = !self.flusher.waiting.is_empty() && !probe::broken(Guard::MarkWithWrite);
-        let is_mark_due =
-            self.superblock.mark != self.flusher.durable.mark && (covers_writes || self.flusher.awaited_mark.is_some());
+        let is_mark_due = self.superblock.mark != self.flusher.durable.mark && self.flusher.awaited_mark.is_some();
         // On a failing disk, this write is also the test of whether it has recovered.
         let superblock = (!self.fence_is_durable()
             || is_mark_due
             || self.monitor.is_failing()
             || self.superblock.used_slots != self.flusher.durable.used_slots
-            || (lazy_due && self.superblock != self.flusher.durable))
+            || ((lazy_due || covers_writes) && self.superblock != self.flusher.durable))
             .then(|| Superblock { sequence: self.superblock.sequence + 1, ..self.superblock.clone() });
 
         let erasing = self.begin_erasing();
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
-        let trial_read = self.begin_trial_read(now);
         let (syncs_first, covers) = (!self.flusher.has_synced, std::mem::take(&mut self.flusher.waiting));
-        Some(Flush { syncs_first, writes, covers, superblock, erasing, trial_read })
+        Some(Flush { syncs_first, writes, covers, superblock, erasing })
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {
         self.flusher.running_since = None;
         flush.erasing.into_iter().for_each(|step| self.finish_erasing(step, succeeded));
-        flush.trial_read.into_iter().for_each(|trial_read| self.finish_trial_read(now, trial_read));
         if !succeeded {
             // The kernel reports a lost page once and then calls it clean, so a later sync proves nothing about any
             // byte written so far. That includes writes that this flush did not cover.
             probe::reached("node: a sync failed");
             metrics::counter!("kvkeep_node_disk_errors_total", "on" => "sync").increment(1);
-            self.monitor.write_failed(now);
+            self.write_failed(now);
             self.stop_writers(Refusal::DiskFailed);
             self.flusher.waiting.clear();
             for (offset, bytes) in &flush.writes[..flush.writes.len() - usize::from(flush.superblock.is_some())] {

@@ -1,8 +1,8 @@
 //! Judges a disk by the I/O that starts and ends on it, so that a heartbeat never has to touch it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use kvkeep_protocol::{Extent, ExtentGeneration, Time, mount::Health};
+use kvkeep_protocol::{Time, mount::Health};
 
 use crate::Direction;
 
@@ -15,33 +15,16 @@ const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
 /// No drive that works takes this long to end any one of its reads.
 const READS_PAUSED_AFTER: Duration = Duration::from_millis(300);
-/// A further bad copy is tried once a read of it fails again.
-const MAX_SUSPECTS: usize = 64;
-/// Writes wait for a trial read, and a drive can take seconds to give up on a sector.
-const SUSPECTS_PER_TRIAL: usize = 4;
-const RETRY_EVERY: Duration = Duration::from_secs(15);
-/// The failed tries in a row that condemn a copy. They take two minutes, which outlasts a reset or a change of path.
-const STRIKES: u32 = 9;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
     /// By [`Direction`].
     activity: [Activity; 2],
-    /// A read has failed since the last trial read began.
-    is_in_doubt: bool,
-    /// The last trial read failed.
-    is_unreadable: bool,
+    /// The last trial read found nothing that it could read.
+    pub is_unreadable: bool,
     /// Set from a failed write until a flush succeeds: when to try the next one.
     resting_until: Option<Time>,
     rest: Duration,
-    suspects: BTreeMap<ExtentGeneration, Suspect>,
-}
-
-/// A copy that a read has failed on, and none of that range has worked since.
-struct Suspect {
-    range: Extent,
-    due: Time,
-    strikes: u32,
 }
 
 #[derive(Default)]
@@ -74,41 +57,6 @@ impl Monitor {
         activity.last_ended = now;
     }
 
-    /// Whether the next flush should begin with a trial read.
-    pub fn wants_trial_read(&self, now: Time) -> bool {
-        self.is_in_doubt || self.is_failing() || self.suspects.values().any(|suspect| suspect.due <= now)
-    }
-
-    /// Gives the suspects to try, and where.
-    pub fn trial_read_began(
-        &mut self,
-        now: Time,
-        is_held: impl Fn(ExtentGeneration) -> bool,
-    ) -> Vec<(ExtentGeneration, Extent)> {
-        self.is_in_doubt = false;
-        self.suspects.retain(|&generation, _| is_held(generation));
-        let due = self.suspects.iter().filter(|(_, suspect)| suspect.due <= now);
-        due.take(SUSPECTS_PER_TRIAL).map(|(&generation, suspect)| (generation, suspect.range)).collect()
-    }
-
-    /// An outage of the drive condemns nothing, since it may pass.
-    pub fn trial_read_ended(&mut self, could_read: bool) {
-        self.is_unreadable = !could_read;
-        if !could_read {
-            self.suspects.clear();
-        }
-    }
-
-    /// Takes account of a try of a suspect, on a drive that works. Says whether to give the copy up.
-    pub fn condemns(&mut self, now: Time, generation: ExtentGeneration, could_read: bool) -> bool {
-        let Some(Suspect { range, strikes, .. }) = self.suspects.remove(&generation) else { return false };
-        let strikes = strikes + 1;
-        if !could_read && strikes < STRIKES {
-            self.suspects.insert(generation, Suspect { range, due: now + RETRY_EVERY, strikes });
-        }
-        !could_read && strikes == STRIKES
-    }
-
     pub fn write_failed(&mut self, now: Time) {
         if self.resting_until.is_none_or(|until| until <= now) {
             self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
@@ -130,14 +78,6 @@ impl Monitor {
 
     pub fn is_resting(&self, now: Time) -> bool {
         self.resting_until.is_some_and(|until| now < until)
-    }
-
-    /// Only a trial read gives a copy up.
-    pub fn read_failed(&mut self, generation: ExtentGeneration, range: Option<Extent>) {
-        self.is_in_doubt = true;
-        if let Some(range) = range.filter(|_| self.suspects.len() < MAX_SUSPECTS) {
-            self.suspects.entry(generation).or_insert(Suspect { range, due: Time::default(), strikes: 0 });
-        }
     }
 
     /// Whether I/O in this direction has been stuck for too long to wait for.

@@ -4,7 +4,11 @@
 //! can outlive a crash. That is harmless: a higher generation on the same range displaces it, and a report never
 //! creates a record.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
@@ -49,6 +53,13 @@ struct StoredSlot {
     saved_blocks: [u8; 3],
     /// First block and block count. A count of zero ends the list.
     extents: [(u32, u32); SLOT_EXTENTS],
+}
+
+impl StoredSlot {
+    fn decode(namespace: NamespaceId, bytes: &SlotBytes) -> Option<Self> {
+        let (checked, tail) = bytes.split_at(CHECKED_BYTES);
+        (tail == checksum(namespace, checked)).then(|| borsh::from_slice(checked).ok())?
+    }
 }
 
 fn checksum(namespace: NamespaceId, checked: &[u8]) -> [u8; 8] {
@@ -134,6 +145,51 @@ pub(crate) struct Scan {
     pub skipped: Vec<u32>,
     /// No slot from here on has been written.
     pub used_slots: u32,
+    pub unread: Unread,
+}
+
+/// The slots that must be left as they are, since they may hold entries that can't be read yet.
+#[derive(Default)]
+pub(crate) struct Unread {
+    /// By first slot.
+    pub blocks: BTreeSet<u32>,
+    /// Parts of entries whose other parts have not been found.
+    pub parts: BTreeMap<u32, SlotBytes>,
+}
+
+impl Unread {
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.blocks.iter().flat_map(|&first| first..first + BLOCK_SLOTS).chain(self.parts.keys().copied())
+    }
+
+    /// Gives a slot's entry to `found`, or keeps it as a part of one. Returns false if it is neither.
+    pub fn decode(
+        &mut self,
+        superblock: &Superblock,
+        (bytes, number): (&SlotBytes, u32),
+        found: &mut impl FnMut(Entry, Box<[u32]>),
+    ) -> bool {
+        let Some(slot) = StoredSlot::decode(superblock.namespace, bytes) else { return false };
+        match Entry::join(&[(slot, number)], superblock.geometry().data) {
+            Some(entry) => found(entry, [number].into()),
+            None => _ = self.parts.insert(number, *bytes),
+        }
+        true
+    }
+
+    /// Gives `found` the entries whose parts are all here. Once no block is left to read, returns the other parts' slots.
+    pub fn join_parts(&mut self, superblock: &Superblock, found: &mut impl FnMut(Entry, Box<[u32]>)) -> Vec<u32> {
+        let decode = |(&number, bytes)| Some((StoredSlot::decode(superblock.namespace, bytes)?, number));
+        let mut parts = Vec::from_iter(self.parts.iter().filter_map(decode));
+        parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
+        for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
+            if let Some(entry) = Entry::join(parts, superblock.geometry().data) {
+                parts.iter().for_each(|(_, number)| _ = self.parts.remove(number));
+                found(entry, parts.iter().map(|(_, number)| *number).collect());
+            }
+        }
+        if self.blocks.is_empty() { mem::take(&mut self.parts).into_keys().collect() } else { Vec::new() }
+    }
 }
 
 /// Gives each whole entry to `found`, with its slots. Only the few that take several slots are gathered here first:
@@ -143,45 +199,33 @@ pub(crate) fn scan(
     superblock: &Superblock,
     mut found: impl FnMut(Entry, Box<[u32]>),
 ) -> io::Result<Scan> {
-    let (mut scan, data) = (Scan::default(), superblock.geometry().data);
-    let mut parts = Vec::new();
+    let (mut scan, index_offset) = (Scan::default(), superblock.index_offset());
     let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
     for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
         let segment = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
-        salvage::read(disk, superblock.index_offset() + slot_offset(first), segment)?;
+        let unread = salvage::read(disk, index_offset + slot_offset(first), segment)?;
+        scan.unread.blocks.extend(unread.iter().map(|offset| ((offset - index_offset) / SLOT_BYTES as u64) as u32));
+        let mut is_untouched = true;
         for (bytes, number) in segment.as_chunks().0.iter().zip(first..) {
             if *bytes == [0; SLOT_BYTES] && number >= superblock.written_slots {
                 continue;
             }
             scan.skipped.extend(scan.used_slots..number);
             scan.used_slots = number + 1;
-            let (checked, tail) = bytes.split_at(CHECKED_BYTES);
-            if *bytes == CLEARED {
-            } else if tail == checksum(superblock.namespace, checked) {
-                let part = [(borsh::from_slice::<StoredSlot>(checked)?, number)];
-                match Entry::join(&part, data) {
-                    Some(entry) => found(entry, [number].into()),
-                    None => parts.extend(part),
-                }
-            } else {
+            if scan.unread.blocks.contains(&(number - number % BLOCK_SLOTS)) {
+                continue;
+            }
+            is_untouched = false;
+            if *bytes != CLEARED && !scan.unread.decode(superblock, (bytes, number), &mut found) {
                 scan.damaged.push(number);
             }
         }
         // Slots are taken lowest first, so an untouched segment is the end, even if the superblock is behind.
-        if scan.used_slots <= first && first + SEGMENT_SLOTS >= superblock.used_slots {
+        if is_untouched && first + SEGMENT_SLOTS >= superblock.used_slots {
             break;
         }
     }
-
-    parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
-    for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
-        let slots = parts.iter().map(|(_, number)| *number);
-        if let Some(entry) = Entry::join(parts, data) {
-            found(entry, slots.collect());
-        } else {
-            scan.damaged.extend(slots);
-        }
-    }
+    scan.damaged.extend(scan.unread.join_parts(superblock, &mut found));
     Ok(scan)
 }
 

@@ -10,6 +10,7 @@
 //! | Write | [`Node::begin_write`]; for each chunk [`Writer::accept`], [`Node::pin`], [`Pin::write`], [`Node::unpin`]; [`Node::finish_write`] or [`Node::abort_write`] |
 //! | Read | [`Node::begin_read`]; for each I/O [`Node::pin`], [`Reader::read_span`], [`Node::finish_read`]; for each chunk [`Reader::verify`], and [`Node::failed_checksum`] if that fails |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
+//! | Retry | whenever [`Node::begin_trial_read`] gives one, beside any flush: [`TrialRead::run`], [`Node::finish_trial_read`] |
 //!
 //! After any of these, carry out [`Node::take_effects`] in order. A process's disks share a [`Cache`], and a [`Scheduler`]
 //! for each direction, which says when a transfer may begin. Each has a [`DriveQueue`], which says when an I/O may.
@@ -34,6 +35,7 @@ mod schedule;
 mod session;
 mod store;
 mod superblock;
+mod trial_read;
 mod witness;
 
 pub use access::{Access, Pin, WriteId};
@@ -50,3 +52,4 @@ pub use schedule::{Decision, Scheduler};
 pub use superblock::{
     FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
 };
+pub use trial_read::TrialRead;

@@ -19,6 +19,7 @@ use crate::{
     session::Session,
     store::Fence,
     superblock::Superblock,
+    trial_read::Trials,
 };
 
 #[derive(Clone, Debug)]
@@ -74,6 +75,7 @@ pub struct Node {
     pub(crate) flusher: Flusher,
     pub(crate) eraser: Eraser,
     pub(crate) monitor: Monitor,
+    pub(crate) trials: Trials,
     /// What the next heartbeat says.
     pub(crate) load: Load,
     pub(crate) popularity: Popularity,
@@ -95,6 +97,7 @@ impl Node {
         Ok(Self {
             session: Session::new(config.instance, superblock.mount),
             flusher: Flusher::new(superblock.clone()),
+            trials: Trials::of_index(superblock.index_offset(), copies.unread_blocks()),
             config,
             superblock: Superblock { newest: superblock.newest.max(copies.newest()), ..superblock },
             copies,

@@ -1,4 +1,4 @@
-//! Reads the superblocks and the index around sectors that can't be read, which is how a real drive reports damage.
+//! Reads the superblocks and the index around sectors that can't be read.
 
 use std::io;
 
@@ -6,14 +6,14 @@ use kvkeep_protocol::limits::BLOCK_BYTES;
 
 use crate::Disk;
 
-/// Fills a block that can't be read. It fails every checksum, and is neither a cleared slot nor an unused one.
-pub(crate) const UNREADABLE: u8 = 0xBD;
-/// Blocks are given up after this many rounds of tries in a row have read none of them.
+/// Fills a block that can't be read. It fails every checksum.
+const UNREADABLE: u8 = 0xBD;
+/// Blocks are passed over after this many rounds of tries in a row have read none of them.
 const FRUITLESS_ROUNDS: u32 = 3;
 
-/// Reads from the start of a block. It fails if no block can be read: that is an outage, which may pass, and not damage.
-pub(crate) fn read(disk: &impl Disk, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-    let Err(error) = disk.read_at(offset, buffer) else { return Ok(()) };
+/// Reads from the start of a block, and gives the offsets of the blocks that it could not read. It fails if that is all of them.
+pub(crate) fn read(disk: &impl Disk, offset: u64, buffer: &mut [u8]) -> io::Result<Vec<u64>> {
+    let Err(error) = disk.read_at(offset, buffer) else { return Ok(Vec::new()) };
     let mut unread: Vec<_> =
         (offset..).step_by(BLOCK_BYTES as usize).zip(buffer.chunks_mut(BLOCK_BYTES as usize)).collect();
     let (blocks, mut fruitless) = (unread.len(), 0);
@@ -26,6 +26,6 @@ pub(crate) fn read(disk: &impl Disk, offset: u64, buffer: &mut [u8]) -> io::Resu
     if unread.len() == blocks {
         return Err(error);
     }
-    unread.into_iter().for_each(|(_, block)| block.fill(UNREADABLE));
-    Ok(())
+    unread.iter_mut().for_each(|(_, block)| block.fill(UNREADABLE));
+    Ok(unread.into_iter().map(|(offset, _)| offset).collect())
 }

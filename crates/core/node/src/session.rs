@@ -30,6 +30,8 @@ pub(crate) struct Session {
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
     settled: bool,
     owes_fenced: bool,
+    /// The primary may be hiding copies that can be read.
+    owes_report: bool,
     is_displaced: bool,
     next_heartbeat: Time,
     next_afresh: Time,
@@ -48,6 +50,7 @@ impl Session {
             replaces,
             settled: false,
             owes_fenced: false,
+            owes_report: false,
             is_displaced: false,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
@@ -85,6 +88,9 @@ impl Node {
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
+            if self.session.owes_report {
+                self.report_afresh(now);
+            }
             self.report_unread();
             self.say_if_leaderless();
         }
@@ -196,6 +202,15 @@ impl Node {
         }));
     }
 
+    /// Whether the primary has opened the namespace since the last `Mount`, and so waits for no report.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.session.settled
+    }
+
+    pub(crate) fn owe_report(&mut self) {
+        self.session.owes_report = true;
+    }
+
     /// Mounts as a new instance, so that the primary asks for a report and releases what it does not know.
     pub(crate) fn report_afresh(&mut self, now: Time) {
         if self.session.settled && now >= self.session.next_afresh {
@@ -219,6 +234,7 @@ impl Node {
                 {
                     fence.open = true;
                     self.session.settled = true;
+                    self.session.owes_report |= self.trials.has_recovered_some;
                     tracing::info!(namespace = %self.namespace(), %epoch, %mount, objects = self.objects(), "open");
                 }
             }
@@ -228,6 +244,7 @@ impl Node {
                     self.raise_mark(mark);
                 }
             }
+            NodeOrder::ClearUnread { mount } => self.clear_unread(mount),
             NodeOrder::Witness(mark) => self.witness(mark),
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
@@ -297,6 +314,10 @@ impl Node {
 
     fn report(&mut self, mount: MountGeneration, from: u64, page: usize) {
         if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
+            if from == 0 {
+                (self.session.owes_report, self.trials.has_recovered_some) = (false, false);
+                self.say_if_index_is_unread();
+            }
             let (copies, next) = self.copies.report_page(from, page);
             self.send(NodeMessage::Report { mount, from, copies, next });
         }

@@ -212,12 +212,12 @@ impl Node {
         match (access.writes, succeeded) {
             (_, true) => {}
             (true, false) => {
-                self.monitor.write_failed(now);
+                self.write_failed(now);
                 if self.held(&access).is_some() {
                     self.drop_copy(access.generation, Refusal::DiskFailed);
                 }
             }
-            (false, false) => self.monitor.read_failed(access.generation, pin.failed.into_inner()),
+            (false, false) => self.read_failed(access.generation, pin.failed.into_inner()),
         }
         self.answer_fence();
         if succeeded {
@@ -226,6 +226,11 @@ impl Node {
         metrics::counter!("kvkeep_node_disk_errors_total", "on" => if access.writes { "write" } else { "read" })
             .increment(1);
         Err(Refusal::DiskFailed)
+    }
+
+    pub(crate) fn write_failed(&mut self, now: Time) {
+        self.monitor.write_failed(now);
+        self.trials.is_drive_in_doubt = true;
     }
 
     /// Ends a [`Reader::read`].
@@ -244,8 +249,8 @@ impl Node {
         Refusal::Corrupt
     }
 
-    /// Drops a copy that failed its checksum or can't be read, and tells the primary, so that the next put heals its key.
-    pub(crate) fn found_corrupt(&mut self, generation: ExtentGeneration) {
+    /// Drops a copy that failed its checksum, and tells the primary, so that the next put heals its key.
+    fn found_corrupt(&mut self, generation: ExtentGeneration) {
         let Some(Held { entry, .. }) = self.copies.get(generation) else { return };
         let (tenant, key, copy) =
             (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
@@ -281,6 +286,7 @@ impl Node {
     }
 
     fn drop_copy(&mut self, generation: ExtentGeneration, why: Refusal) {
+        self.trials.forget(generation);
         if let Some(Held { stage: Stage::Written, serial, .. }) = self.copies.remove(generation) {
             self.effects.push(Effect::WriteDone(WriteId(serial), Err(why)));
         }

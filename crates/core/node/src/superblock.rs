@@ -45,6 +45,8 @@ pub enum OpenError {
     BadSize(u64),
     #[error("it must grow to at least {0} bytes, to make room for a new index")]
     GrowsTooLittle(u64),
+    #[error("part of its index can't be read, and a new index would lose the entries there")]
+    IndexUnreadable,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -229,8 +231,8 @@ pub fn grow(disk: &impl Disk, size: u64) -> Result<(), OpenError> {
         segment.truncate((new.index_bytes() - at) as usize);
         let kept = segment.len().min(old.index_bytes().saturating_sub(at) as usize);
         segment[kept..].fill(0);
-        if kept > 0 {
-            salvage::read(disk, old.index_offset() + at, &mut segment[..kept])?;
+        if kept > 0 && !salvage::read(disk, old.index_offset() + at, &mut segment[..kept])?.is_empty() {
+            return Err(OpenError::IndexUnreadable);
         }
         disk.write_at(new.index_offset() + at, &segment)?;
     }

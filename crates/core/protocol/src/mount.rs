@@ -67,6 +67,18 @@ pub enum NodeMessage {
     WallClock(i64),
     /// To every master, in place of a heartbeat, while the disk knows no primary.
     Leaderless,
+    /// The drive has failed to read this copy, or can read it again.
+    Tried {
+        mount: MountGeneration,
+        tenant: TenantId,
+        key: KeyDigest,
+        copy: CopyId,
+        is_readable: bool,
+    },
+    /// The disk may hold copies that it can't list. Comes before the first page of a report, and now and then after it.
+    IndexUnreadable {
+        mount: MountGeneration,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -125,6 +137,10 @@ pub enum NodeOrder {
     },
     /// Make this mark durable now. The answer to a removal waits for it.
     Witness(Mark),
+    /// Answers [`NodeMessage::IndexUnreadable`]: no record needs those parts of the index, so they may be written afresh.
+    ClearUnread {
+        mount: MountGeneration,
+    },
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or

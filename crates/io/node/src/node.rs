@@ -1,4 +1,4 @@
-//! A running node, and the threads that it always has: master links, heartbeats, lanes, and a flusher for each disk.
+//! A running node, and the threads that it always has: master links, heartbeats, lanes, and for each disk one that flushes and one that retries reads.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -80,14 +80,14 @@ impl Server {
         let running = Some((shared, links, heartbeat, threads));
         let node = Self { process: process::id(), running, heard };
         let shared = node.shared().expect("it was just started");
-        shared.volumes.iter().try_for_each(start_flushing)?;
+        shared.volumes.iter().try_for_each(start_threads)?;
         Ok(node)
     }
 
     /// Serves a disk that has opened since the start.
     pub fn add(&self, place: usize, volume: &Arc<Volume>) -> io::Result<()> {
         let (Some(shared), heard) = (self.shared(), self.heard.lock().unwrap()) else { return Ok(()) };
-        start_flushing(volume)?;
+        start_threads(volume)?;
         shared.volumes.fill(place, volume.clone());
         heard.links.iter().for_each(|links| link_up(volume, links));
         for (&connection, announcement) in &heard.announcements {
@@ -127,8 +127,9 @@ fn own_clusters(shared: &Shared) -> BTreeSet<ClusterId> {
     shared.volumes.iter().filter_map(in_use).collect()
 }
 
-fn start_flushing(volume: &Arc<Volume>) -> io::Result<()> {
-    spawn("kvkeep-flush", volume, |volume| volume.keep_flushing()).map(drop)
+fn start_threads(volume: &Arc<Volume>) -> io::Result<()> {
+    spawn("kvkeep-flush", volume, |volume| volume.keep_flushing())?;
+    spawn("kvkeep-retry", volume, |volume| volume.keep_trying_reads()).map(drop)
 }
 
 fn link_up(volume: &Volume, links: &LinkSender) {

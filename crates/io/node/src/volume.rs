@@ -47,6 +47,7 @@ pub(crate) struct Volume {
     /// Any change at all. Waiting for one is rare, and counted so that the common case makes no system call.
     changed: Condvar,
     flush_wanted: Condvar,
+    trial_read_wanted: Condvar,
 }
 
 struct State {
@@ -72,6 +73,7 @@ impl Volume {
             state: Mutex::new(State { node, syncing: FxHashMap::default(), waiting_for_change: 0, closed: false }),
             changed: Condvar::new(),
             flush_wanted: Condvar::new(),
+            trial_read_wanted: Condvar::new(),
         }
     }
 
@@ -112,6 +114,9 @@ impl Volume {
         self.settle(&mut state);
         if state.node.wants_flush(now) {
             self.flush_wanted.notify_one();
+        }
+        if state.node.wants_trial_read(now) {
+            self.trial_read_wanted.notify_one();
         }
         result
     }
@@ -200,6 +205,20 @@ impl Volume {
         }
     }
 
+    /// Runs the trial reads, until the volume closes.
+    pub fn keep_trying_reads(&self) {
+        loop {
+            let idle = |state: &mut State| !state.closed && !state.node.wants_trial_read(self.now());
+            if self.trial_read_wanted.wait_while(self.lock(), idle).unwrap().closed {
+                return;
+            }
+            if let Some(mut trial) = self.step(Node::begin_trial_read) {
+                trial.run(&self.file.index());
+                self.step(|node, now| node.finish_trial_read(now, trial));
+            }
+        }
+    }
+
     /// What is wrong with it that only an operator can mend.
     pub fn problem(&self) -> Option<DiskProblem> {
         let stopped = self.step(|node, _| node.stopped()).map(DiskProblem::Stopped);
@@ -213,10 +232,12 @@ impl Volume {
 
     pub fn close(&self) {
         self.threads.close();
-        let Ok(mut state) = self.state.lock() else { return self.flush_wanted.notify_all() };
-        state.closed = true;
-        state.node.close();
-        self.settle(&mut state);
+        if let Ok(mut state) = self.state.lock() {
+            state.closed = true;
+            state.node.close();
+            self.settle(&mut state);
+        }
         self.flush_wanted.notify_all();
+        self.trial_read_wanted.notify_all();
     }
 }

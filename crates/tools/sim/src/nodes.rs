@@ -168,6 +168,13 @@ impl World {
     fn carry_out_for_node(&mut self, host: HostId, now: Time) {
         let node = self.nodes.get_mut(&host).and_then(|state| state.node.as_mut()).expect("it is up");
         let (effects, flush) = (node.take_effects(), node.begin_flush(now));
+        if let Some(mut trial) = node.begin_trial_read(now) {
+            let reading = self.disk_delay();
+            self.step(host, reading, move |world| {
+                trial.run(&*world.disk(host));
+                world.drive_node(host, |node, now| node.finish_trial_read(now, trial));
+            });
+        }
         if let Some(flush) = flush {
             let (writing, syncing) = (self.disk_delay(), self.disk_delay() + self.stall() / 2);
             self.step(host, writing, move |world| {

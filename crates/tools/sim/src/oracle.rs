@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Name, Removal, Slot};
+use kvkeep_catalog::{Absence, Catalog, Cause, Change, Command, CopyName, Name, Removal, Slot};
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
@@ -280,14 +280,26 @@ impl Oracle {
             }
             (Change::Reported(_), &Command::Reported { namespace, mount }) => {
                 let disk = self.disks.entry(namespace).or_default();
-                let lacking = disk
-                    .extents
-                    .values()
-                    .map(|(_, copy)| *copy)
-                    .find(|copy| !disk.reports[&mount].contains(&copy.generation));
-                self.require(lacking.is_none(), Promise::ReportReplaces, || {
-                    format!("{lacking:?} outlived a report that lacked it")
+                let copies = disk.extents.values().map(|(_, copy)| *copy);
+                let mut unlisted = copies.filter(|copy| !disk.reports[&mount].contains(&copy.generation));
+                let home = self.catalog.namespace_number(namespace).expect("it has reported");
+                let lacking = unlisted.find(|&copy| {
+                    let slot = self.catalog.find_copy(home, CopyName { name: self.values[&copy.object].name, copy });
+                    slot.is_none_or(|slot| self.catalog.absence(slot).is_none())
                 });
+                self.require(lacking.is_none(), Promise::ReportReplaces, || {
+                    format!("{lacking:?} stayed in sight after a report that lacked it")
+                });
+            }
+            (
+                Change::AbsenceSet(name),
+                &Command::SetAbsence { namespace, absence: Some(Absence::Lacking), ref copies, .. },
+            ) => {
+                for named in copies.iter().filter(|named| named.name == name) {
+                    self.require(self.may_be_gone((namespace, named.copy)), Promise::NoLoss, || {
+                        format!("{named:?} on {namespace} was called lacking without cause")
+                    });
+                }
             }
             (Change::Hidden(number), &Command::Expire { mount, .. }) => {
                 let current = self.catalog.namespace(number).mounted.mount;

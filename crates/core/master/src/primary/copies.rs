@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, Removal, Slot, Verdict};
+use kvkeep_catalog::{Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, Removal, Slot, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Time,
@@ -236,6 +236,8 @@ impl Copies {
                 "its drive takes no writes, so it can't open"
             } else if self.hostless.contains_key(&number) {
                 "too few hosts are left for its objects' copies"
+            } else if catalog.count_absent(logged.mounted.id, Absence::Unreadable) == logged.usage.records {
+                "its last objects can't be read. If they never will be, stop its node and `kvkeep forget` it"
             } else {
                 continue;
             };
@@ -260,6 +262,16 @@ impl Copies {
         if catalog.doubts().is_lost_for(name.tenant) {
             // By its own lender's word, none of this tenant's objects may be served or copied. They must not hold up a drain.
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
+            return Ok(());
+        }
+        // A copy that its disk lacks is kept in case a later file returns, but not if it can be made anew or holds up a drain.
+        let is_needless = |slot: &&Slot| !found.sources.is_empty() || found.draining.contains(slot);
+        if found.lacking.iter().any(|slot| is_needless(&slot)) {
+            found
+                .lacking
+                .iter()
+                .filter(is_needless)
+                .for_each(|&slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount)));
             return Ok(());
         }
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::Catalog;
+use kvkeep_catalog::{Absence, Catalog};
 use kvkeep_protocol::{
     NamespaceId, Time,
     admin::Problem,
@@ -68,6 +68,12 @@ impl Drives {
             if drive.has_failed {
                 let message = format!("{} fails its reads. Its objects return if it does.", name());
                 problems.push(Problem::new("drive_failed", id, message));
+            } else if let unreadable @ 1.. = catalog.count_absent(id, Absence::Unreadable) {
+                let message = format!(
+                    "{} can't read {unreadable} objects. They return if it can, and a put replaces each.",
+                    name()
+                );
+                problems.push(Problem::new("objects_unreadable", id, message));
             } else if let Some(side) = drive.slow_side(usual) {
                 let verb = ["reads", "writes"][side];
                 let [own, usual] = [drive.sides[side].rate, usual[side]].map(|rate| rate / 1_000_000);

@@ -1,12 +1,15 @@
-//! The road out of quarantine, once a node has answered its fence: report, merge, release, drop, rebuild, open. A promotion
+//! The road out of quarantine, once a node has answered its fence: report, merge, release, hide, rebuild, open. A promotion
 //! and a remount both take it, and a promotion skips only a report that the log already holds.
 //!
 //! Invariant: a report is logged only after its node has dropped every reported copy that has no record. Such an index
 //! entry may have outlived a crash, and cover the bytes of a later write. The eraser would pass over those.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
-use kvkeep_catalog::{Cause, Command, CopyName, Mounted, NamespaceNumber};
+use kvkeep_catalog::{Absence, Cause, Command, CopyName, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
 use kvkeep_protocol::{
     ConnectionId, ExtentGeneration, Generations, Time,
@@ -36,7 +39,7 @@ enum Stage {
     Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
     Merging(JobId),
     Releasing(Releasing),
-    /// Until the drops that it needs, and then `Reported`, have committed.
+    /// Until the records that it hides or drops, and then `Reported`, are in the log.
     Dropping,
 }
 
@@ -53,6 +56,8 @@ struct Releasing {
 #[derive(Default)]
 pub(super) struct Openings {
     stages: BTreeMap<NamespaceNumber, Stage>,
+    /// Those whose nodes could not read all of the index for their reports.
+    partly_read: BTreeSet<NamespaceNumber>,
     /// A queued report may have become admissible.
     changed: bool,
 }
@@ -78,6 +83,22 @@ impl Openings {
     /// The namespace has been mounted again, has gone dormant or is gone.
     pub fn abandon(&mut self, number: NamespaceNumber) {
         self.changed |= self.stages.remove(&number).is_some();
+        self.partly_read.remove(&number);
+    }
+
+    pub fn index_unreadable(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        link: ConnectionId,
+        number: NamespaceNumber,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if namespaces[number].serving().is_none() {
+            self.partly_read.insert(number);
+        } else if cx.catalog.count_absent(id, Absence::Unreadable) == 0 {
+            cx.out.order(link, id, NodeOrder::ClearUnread { mount });
+        }
     }
 
     /// Call once a round, since a node may have gone silent or come back.
@@ -156,7 +177,7 @@ impl Openings {
             return probe::reached("master: a merge was overtaken");
         };
         if !missing.is_empty() {
-            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk no longer has some copies");
+            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
             probe::reached("master: a report lacked records");
         }
         self.release_page(cx, namespaces, sweeps, number, unknown, missing);
@@ -174,7 +195,9 @@ impl Openings {
     ) {
         let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
         if unreleased.is_empty() {
-            return self.drop_then_rebuild(cx, sweeps, number, Cause::Lost(mount), &missing);
+            let absence = Some(if self.partly_read.remove(&number) { Absence::Unreadable } else { Absence::Lacking });
+            let hide = |copies| Command::SetAbsence { namespace: id, mount, absence, copies };
+            return self.log_then_rebuild(cx, sweeps, number, &missing, hide);
         }
         // A node that has hung up reports again when it is back.
         let Some(link) = namespaces[number].link else { return self.abandon(number) };
@@ -202,18 +225,18 @@ impl Openings {
         }
     }
 
-    fn drop_then_rebuild(
+    fn log_then_rebuild(
         &mut self,
         cx: &mut Context,
         sweeps: &mut Sweeps,
         number: NamespaceNumber,
-        cause: Cause,
         copies: &[CopyName],
+        command: impl Fn(Vec<CopyName>) -> Command,
     ) {
         let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(number).mounted;
         self.set(number, Stage::Dropping);
         let reported = Command::Reported { namespace, mount };
-        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.drop_then(namespace, cause, copies, reported) }
+        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log_then(copies, command, reported) }
     }
 
     pub fn reported(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
@@ -243,7 +266,8 @@ impl Openings {
                 let (namespace, records) = (namespaces[number].id, involved.len());
                 tracing::error!(%namespace, records, "CORRUPT METADATA: dropping records that overlap or lie out of bounds");
                 probe::reached("master: a rebuild found corrupt records");
-                self.drop_then_rebuild(cx, sweeps, number, Cause::Corrupt, &involved);
+                let drop = |copies| Command::Drop { namespace, cause: Cause::Corrupt, copies };
+                self.log_then_rebuild(cx, sweeps, number, &involved, drop);
             }
             Opening::Overtaken => probe::reached("master: a rebuild was overtaken"),
         }

@@ -82,8 +82,9 @@ impl Sweeps {
         true
     }
 
-    pub fn drop_then(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName], then: Command) {
-        self.drop(namespace, cause, copies);
+    /// Logs a command for each batch of these copies, and then one more.
+    pub fn log_then(&mut self, copies: &[CopyName], command: impl Fn(Vec<CopyName>) -> Command, then: Command) {
+        self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(|copies| command(copies.to_vec())));
         self.backlog.push_back(then);
     }
 

@@ -1,5 +1,6 @@
 //! Known failures, each told as a story against the real master.
 
+mod absent_copies;
 mod clocks;
 mod copies;
 mod crowd;

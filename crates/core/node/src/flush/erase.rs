@@ -53,6 +53,8 @@ impl Node {
         }
         if below == self.eraser.done_below {
             self.send(NodeMessage::Erased(below));
+        } else if self.copies.unread_blocks().next().is_some() {
+            // The copies that those blocks name would pass for free space.
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
             self.eraser.walk = Some(Walk { below, purges, left: [self.geometry().data].into() });
         } else if !self.can_erase() {

@@ -1,7 +1,5 @@
 //! An acknowledged write survives any crash, and a failing disk says so.
 
-use std::ops::Range;
-
 use kvkeep_node::{Direction, Disk, Node, audit};
 use kvkeep_protocol::{
     Generations,
@@ -93,6 +91,7 @@ fn a_drive_that_fails_its_reads_stays_unmounted_and_loses_nothing() {
         rig.flush();
         assert_eq!(rig.node.health(rig.now), Health::Failed);
     }
+    rig.sent();
     rig.order(kvkeep_protocol::mount::NodeOrder::Remount);
     assert_eq!(rig.sent(), []);
 
@@ -121,95 +120,11 @@ fn a_drive_that_reads_its_superblocks_and_no_body_has_failed_and_loses_nothing()
     assert_eq!(saved.map(|write| rig.get(&write)), [Ok(()); 3]);
 }
 
-#[test]
-fn a_bad_sector_loses_its_copy_though_nothing_else_is_read() {
-    let mut rig = Rig::open(1 << 20);
-    let (bad, good) = (rig.put(0, 100), rig.put(1, 100));
-    let sector = bad.grant.extents[0];
-    rig.disk.set_unreadable_range(sector.offset..sector.end());
-    assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-    wait(&mut rig, 125);
-    assert_eq!(rig.node.health(rig.now), Health::Good);
-    assert_eq!(rig.report(), [good.grant.generation]);
-}
-
-#[test]
-fn repeated_outages_lose_no_copy() {
-    let mut rig = Rig::open(1 << 20);
-    let (unlucky, other) = (rig.put(0, 100), rig.put(1, 100));
-    for _ in 0..5 {
-        rig.disk.set_unreadable(true);
-        assert_eq!(rig.get(&unlucky), Err(Refusal::DiskFailed));
-        rig.flush();
-        assert_eq!(rig.get(&unlucky), Err(Refusal::DiskFailed));
-
-        rig.disk.set_unreadable(false);
-        rig.pass(5000);
-        rig.flush();
-        assert_eq!(rig.get(&other), Ok(()));
-    }
-    assert_eq!(rig.get(&unlucky), Ok(()));
-}
-
-#[test]
-fn a_bad_sector_loses_its_copy_and_an_outage_loses_none() {
-    let mut rig = Rig::open(1 << 20);
-    let (bad, good) = (rig.put(0, 600_000), rig.put(200, 100));
-    // Each outage is over before its trial read.
-    for _ in 0..20 {
-        rig.disk.set_unreadable(true);
-        assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-        rig.disk.set_unreadable(false);
-        rig.flush();
-        rig.get(&good).unwrap();
-    }
-    assert_eq!(rig.get(&bad), Ok(()));
-
-    let sector = bad.grant.extents[0].offset + 300_000;
-    rig.disk.set_unreadable_range(sector..sector + 1);
-    assert_eq!(rig.get(&bad), Err(Refusal::DiskFailed));
-    wait(&mut rig, 125);
-    assert_eq!(rig.report(), [good.grant.generation]);
-}
-
-fn wait(rig: &mut Rig, seconds: u64) {
+pub fn wait(rig: &mut Rig, seconds: u64) {
     for _ in 0..seconds {
         rig.flush();
         rig.pass(1000);
     }
-}
-
-/// Forty objects, of which these can't be read for so long. Gives how the drive was judged meanwhile, and what is left.
-fn after_an_outage_of(objects: Range<usize>, seconds: u64) -> (Health, usize) {
-    let mut rig = Rig::open(8 << 20);
-    let saved = Vec::from_iter((0..40).map(|block| rig.put(block, 100)));
-    let offset = |object: usize| saved[0].grant.extents[0].offset + 4096 * object as u64;
-    rig.disk.set_unreadable_range(offset(objects.start)..offset(objects.end));
-    for write in &saved[objects] {
-        assert_eq!(rig.get(write), Err(Refusal::DiskFailed));
-        rig.flush();
-    }
-    wait(&mut rig, seconds);
-    let health = rig.node.health(rig.now);
-    rig.disk.set_unreadable(false);
-    wait(&mut rig, 300);
-    assert_eq!(rig.node.health(rig.now), Health::Good);
-    (health, saved.iter().filter(|write| rig.get(write).is_ok()).count())
-}
-
-#[test]
-fn a_small_part_of_a_drive_that_is_away_for_a_minute_loses_nothing() {
-    assert_eq!(after_an_outage_of(30..33, 60), (Health::Good, 40));
-}
-
-#[test]
-fn half_of_a_drive_that_is_away_for_an_hour_marks_the_drive_and_loses_nothing() {
-    assert_eq!(after_an_outage_of(20..40, 3600), (Health::Failed, 40));
-}
-
-#[test]
-fn a_bad_patch_under_the_first_objects_costs_only_those() {
-    assert_eq!(after_an_outage_of(0..3, 3600), (Health::Good, 37));
 }
 
 #[test]

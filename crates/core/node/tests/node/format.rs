@@ -246,6 +246,13 @@ fn an_unreadable_sector_costs_only_the_entries_in_its_block() {
         assert_eq!(audit(&rig.disk).unwrap().objects, left);
         rig.restart();
         assert_eq!(rig.report().len() as u64, left);
+        if sector >= INDEX as u64 {
+            assert!(matches!(grow(&rig.disk, 8 << 20), Err(OpenError::IndexUnreadable)));
+            // The write mends the sector.
+            rig.order(kvkeep_protocol::mount::NodeOrder::ClearUnread { mount: rig.mount });
+            rig.disk.set_unreadable(false);
+            crate::durability::wait(&mut rig, 5);
+        }
         grow(&rig.disk, 8 << 20).unwrap();
         assert_eq!(audit(&rig.disk).unwrap().objects, left);
     }

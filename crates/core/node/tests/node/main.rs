@@ -9,3 +9,4 @@ mod popularity;
 mod rig;
 mod schedule;
 mod session;
+mod unreadable;

@@ -148,7 +148,12 @@ impl Rig {
         std::mem::take(&mut self.sent)
     }
 
+    /// Runs the trial reads and the flushes that are due.
     pub fn flush(&mut self) {
+        while let Some(mut trial) = self.node.begin_trial_read(self.now) {
+            trial.run(&self.disk);
+            self.node.finish_trial_read(self.now, trial);
+        }
         while let Some(flush) = self.node.begin_flush(self.now) {
             let succeeded = flush.run(&self.disk).is_ok();
             self.node.finish_flush(self.now, flush, succeeded);
@@ -161,7 +166,10 @@ impl Rig {
         let (mut report, mut from) = (Vec::new(), 0);
         loop {
             self.order(NodeOrder::SendReport { mount: self.mount, from, page: 1000 });
-            let [NodeMessage::Report { copies, next, .. }] = &self.sent()[..] else { panic!("expected one page") };
+            let ([report_page] | [NodeMessage::IndexUnreadable { .. }, report_page]) = &self.sent()[..] else {
+                panic!("expected one page")
+            };
+            let NodeMessage::Report { copies, next, .. } = report_page else { panic!("expected one page") };
             report.extend(&copies.0);
             let Some(next) = *next else { return report };
             from = next;

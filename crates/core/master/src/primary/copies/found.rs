@@ -1,6 +1,6 @@
 //! Which of an object's copies count, and which it can do without.
 
-use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber, Slot};
+use kvkeep_catalog::{Absence, Catalog, Mounted, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{mount::Health, objects::CopyAt};
 
@@ -12,14 +12,17 @@ use crate::{
 /// An object's copies.
 #[derive(Default)]
 pub(super) struct Found {
-    /// The disks of those that count toward what was asked for: one for each host, and none that is dormant, draining or
-    /// unable to open. If a node has any copy, lent disks can't make up the whole number.
+    /// The disks of those that count toward what was asked for: one for each host, and none that is absent, dormant,
+    /// draining or unable to open. If a node has any copy, lent disks can't make up the whole number.
     pub lasting: Vec<NamespaceNumber>,
     /// Where those can be read that can.
     pub sources: Vec<CopyAt>,
     /// Whether a node has one, in any state.
     pub is_on_a_node: bool,
     pub draining: Vec<Slot>,
+    /// Those that the mounted file does not hold.
+    pub lacking: Vec<Slot>,
+    unreadable: Vec<Slot>,
     readable: Vec<Slot>,
 }
 
@@ -42,6 +45,11 @@ impl Found {
             let (home, mounted, record) = (catalog.namespace_of(slot), disk_of(catalog, slot), catalog.record(slot));
             let is_node = mounted.owner.is_none();
             found.is_on_a_node |= is_node;
+            found.draining.extend(mounted.draining.then_some(slot));
+            if let Some(absence) = catalog.absence(slot) {
+                if absence == Absence::Lacking { &mut found.lacking } else { &mut found.unreadable }.push(slot);
+                continue;
+            }
             let is_out = mounted.is_dormant() || mounted.draining || cannot_open(&namespaces[home]);
             let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
             let takes_a_nodes_place =
@@ -54,12 +62,11 @@ impl Found {
                 found.sources.push(serving.locate(record));
                 found.readable.push(slot);
             }
-            found.draining.extend(mounted.draining.then_some(slot));
         }
         found
     }
 
-    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining.
+    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or absent.
     pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
         let catalog = cx.catalog;
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
@@ -69,7 +76,7 @@ impl Found {
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
             (disk.owner.is_some(), reach.is_in_doubt(cx.now, home), fullness)
         });
-        let (mut kept, mut surplus) = (Vec::new(), self.draining.clone());
+        let (mut kept, mut surplus) = (Vec::new(), [&self.draining[..], &self.lacking, &self.unreadable].concat());
         for slot in others {
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
             if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }

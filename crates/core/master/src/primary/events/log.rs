@@ -30,6 +30,7 @@ impl Primary {
                 self.namespaces.forget(number);
             }
             Change::Removed(ref removal) => self.removed(cx, removal),
+            Change::AbsenceSet(name) => self.copies.check(name),
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
             Change::Promoted { .. } | Change::Inserted { .. } | Change::Pinned(_) => {}

@@ -1,6 +1,6 @@
 //! A node's messages about one of its disks, and the jobs that they start.
 
-use kvkeep_catalog::{Cause, Command, CopyName, Mounted, Name, NamespaceNumber};
+use kvkeep_catalog::{Absence, Cause, Command, CopyName, Mounted, Name, NamespaceNumber};
 use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mount::NodeMessage, probe};
 
 use crate::{
@@ -53,6 +53,12 @@ impl Primary {
             (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });
             }
+            (NodeMessage::Tried { mount, tenant, key, copy, is_readable }, Some(number)) if Some(mount) == current => {
+                set_readable(cx, number, CopyName { name: Name { tenant, key }, copy }, is_readable);
+            }
+            (NodeMessage::IndexUnreadable { mount }, Some(number)) if Some(mount) == current => {
+                self.openings.index_unreadable(cx, namespaces, link, number);
+            }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
                 let (copies, mut parts) = self.copying();
                 copies.copied(cx, &mut parts, number, Name { tenant, key }, copy, durable);
@@ -94,11 +100,21 @@ impl Primary {
 fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {
     let catalog = cx.catalog;
     // Most come from readers that held a location across an eviction, and name no record.
-    if catalog.copies(lost.name).any(|it| catalog.namespace_of(it) == home && catalog.record(it).copy_id() == lost.copy)
-    {
+    // Nor is it news that a node does not have an absent copy.
+    if catalog.find_copy(home, lost).is_some_and(|slot| catalog.absence(slot).is_none()) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
         cx.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
+    }
+}
+
+fn set_readable(cx: &mut Context, home: NamespaceNumber, copy: CopyName, is_readable: bool) {
+    let catalog = cx.catalog;
+    // A node repeats that it can't read a copy, but says only once that it can, perhaps before the log has hidden it.
+    if catalog.find_copy(home, copy).is_some_and(|slot| is_readable || catalog.absence(slot).is_none()) {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        let absence = (!is_readable).then_some(Absence::Unreadable);
+        cx.out.propose(&Command::SetAbsence { namespace, mount, absence, copies: vec![copy] });
     }
 }

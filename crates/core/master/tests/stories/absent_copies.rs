@@ -1,0 +1,134 @@
+//! A copy that its disk can't produce keeps its record and its range, and is served again if it returns.
+
+use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
+
+use crate::stage::*;
+
+fn tell(stage: &mut Stage, node: u128, message: impl FnOnce(MountGeneration) -> NodeMessage) {
+    let (link, mount) = (stage.node(node).link, stage.namespace(node).generation);
+    stage.send(link, ToMaster::Node(node.into(), message(mount)));
+}
+
+fn tried(stage: &mut Stage, node: u128, key: u128, copy: CopyId, is_readable: bool) {
+    tell(stage, node, |mount| NodeMessage::Tried { mount, tenant: tenant(), key: key.into(), copy, is_readable });
+}
+
+fn remove(stage: &mut Stage, key: u128) {
+    let key = key.into();
+    let held = stage.try_ask(CLIENT, Request::Remove { key, object: None });
+    let Some(Reply::Removed(Removed::Holds(object))) = held else { panic!("{held:?}") };
+    let answer = stage.try_ask(CLIENT, Request::Remove { key, object: Some(object) });
+    assert_eq!(answer, Some(Reply::Removed(Removed::Done)));
+}
+
+fn is_named(stage: &Stage, kind: &str) -> bool {
+    stage.master.status().problems.iter().any(|problem| problem.kind == kind)
+}
+
+#[test]
+fn an_unreadable_copy_is_unavailable_until_it_returns_or_a_put_replaces_it() {
+    let mut stage = Stage::with_nodes(1);
+    (0..3).for_each(|key| _ = stage.put(key));
+    let copies = stage.node(0).copies.clone();
+    (0..2).for_each(|key| tried(&mut stage, 0, key, copies[key as usize], false));
+    stage.restart();
+    stage.pass_ms(1000);
+    assert_eq!((stage.find(0), stage.find(1), stage.hits(2..3)), (Found::Hidden, Found::Hidden, 1));
+    assert!(is_named(&stage, "objects_unreadable"));
+
+    stage.put(1);
+    (0..2).for_each(|key| tried(&mut stage, 0, key, copies[key as usize], true));
+    assert_eq!(stage.hits(0..3), 3);
+    assert!(matches!(stage.find(1), Found::Hit(stored) if stored.object != copies[1].object));
+    assert!(!is_named(&stage, "objects_unreadable"));
+}
+
+#[test]
+fn what_an_older_copy_lacks_returns_with_the_original_unless_it_was_removed_or_replaced() {
+    let snapshots_often = |config: &mut kvkeep_master::Config| config.consensus.snapshot_after_bytes = 1;
+    for configure in [|_: &mut _| {}, snapshots_often] as [fn(&mut _); 2] {
+        let mut stage = Stage::new(1, configure);
+        let grants = Vec::from_iter((0..10).map(|key| stage.put(key)));
+        let original = stage.node(0).copies.clone();
+        stage.node(0).copies.truncate(4);
+        stage.restart_node(0.into());
+        // A reader has held this location.
+        tell(&mut stage, 0, |mount| NodeMessage::Lost { mount, tenant: tenant(), key: 4.into(), copy: original[4] });
+        remove(&mut stage, 8);
+        stage.put(9);
+        for key in 100..130 {
+            let range = stage.put(key).extents[0];
+            assert!(grants[..8].iter().all(|grant| !grant.extents[0].overlaps(range)));
+        }
+        stage.pass_ms(3000);
+        stage.restart();
+        assert!((4..9).all(|key| stage.find(key) == Found::Miss));
+
+        stage.node(0).copies = original;
+        stage.restart_node(0.into());
+        assert_eq!((stage.hits(0..8), stage.find(8), stage.find(9)), (8, Found::Miss, Found::Miss));
+    }
+}
+
+#[test]
+fn what_an_unread_index_may_name_is_unavailable_and_no_miss() {
+    let mut stage = Stage::with_nodes(1);
+    (0..4).for_each(|key| _ = stage.put(key));
+    stage.node(0).reports = false;
+    stage.restart_node(0.into());
+    let copies = Generations(stage.node(0).copies[..3].iter().map(|copy| copy.generation).collect());
+    tell(&mut stage, 0, |mount| NodeMessage::IndexUnreadable { mount });
+    tell(&mut stage, 0, |mount| NodeMessage::Report { mount, from: 0, copies, next: None });
+    assert_eq!((stage.hits(0..3), stage.find(3)), (3, Found::Hidden));
+
+    let may_clear = |stage: &mut Stage| {
+        let (link, mount) = (stage.node(0).link, stage.namespace(0).generation);
+        let node = stage.nodes.remove(&0.into()).unwrap();
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::IndexUnreadable { mount }));
+        stage.nodes.insert(0.into(), node);
+        stage.unobeyed.contains(&(0.into(), NodeOrder::ClearUnread { mount }))
+    };
+    assert!(!may_clear(&mut stage));
+    stage.put(3);
+    assert!(may_clear(&mut stage));
+}
+
+#[test]
+fn an_absent_copy_of_two_is_made_again_even_if_only_its_own_disk_can_take_it() {
+    for (nodes, is_lacking) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut stage = Stage::with_nodes(nodes);
+        let reserve = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+        let home = stage.save(CLIENT, &reserve)[0].namespace;
+        let node = (0..nodes).find(|&node| home == node.into()).unwrap();
+        let copy = stage.node(node).copies[0];
+        if is_lacking {
+            stage.node(node).copies.clear();
+            stage.restart_node(home);
+        } else {
+            tried(&mut stage, node, 0, copy, false);
+        }
+        stage.pass_ms(2000);
+        let Found::Hit(stored) = stage.find(0) else { panic!() };
+        assert_eq!((stored.copies.len(), stored.has_hidden_copies), (2, false));
+        assert!(!stage.node(node).copies.contains(&copy));
+    }
+}
+
+#[test]
+fn a_drain_waits_for_an_unreadable_copy_and_not_for_one_that_its_disk_lacks() {
+    let mut stage = Stage::with_nodes(1);
+    (0..3).for_each(|key| _ = stage.put(key));
+    stage.node(0).copies.pop();
+    stage.restart_node(0.into());
+    let copy = stage.node(0).copies[1];
+    tried(&mut stage, 0, 1, copy, false);
+    stage.add_node(1.into());
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(3000);
+    assert_eq!((stage.namespace(0).objects, stage.find(1)), (1, Found::Hidden));
+    assert!(is_named(&stage, "copies_stuck"));
+
+    tried(&mut stage, 0, 1, copy, true);
+    stage.pass_ms(3000);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..2)), (0, 2));
+}
