@@ -49,6 +49,8 @@ pub struct Policy {
     shortlists: FxHashMap<Queue, Shortlist>,
     /// A running mean of the level of the chosen victims, last blocks apart. It stays zero until this master evicts.
     victim_level: u32,
+    /// About how many blocks the searches for victims have looked at.
+    looks: usize,
 }
 
 impl Policy {
@@ -64,6 +66,7 @@ impl Policy {
             refitted: 0,
             shortlists: FxHashMap::default(),
             victim_level: 0,
+            looks: 0,
         }
     }
 

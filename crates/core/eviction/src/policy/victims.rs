@@ -3,7 +3,7 @@
 //! Invariant: a block is chosen together with every branch that follows it, on whichever disks that lies. Those blocks
 //! are *expendable*: they go tail first, and before any other block, unless they are read meanwhile.
 
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Time, probe};
 use rand::Rng;
 
 use super::{MAX_WALK, Policy};
@@ -117,14 +117,17 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
         let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(limit);
         let tails = onward().filter(|&slot| table.get(slot).child().is_none()).map(End::Tail);
         let joints = onward().chain(earlier.clone().skip(1)).map(End::Joint);
-        if limit == 0 || !tails.chain(earlier.clone().last().map(End::Head)).chain(joints).any(&self.is_growing) {
+        let ends = tails.chain(earlier.clone().last().map(End::Head)).chain(joints);
+        if limit == 0 || !ends.inspect(|_| self.policy.looks += 1).any(&self.is_growing) {
             return false;
         }
         // A walk from an earlier block would stop at the skipped ones, and never see the growing tail.
         let earlier: Vec<_> = earlier.skip(1).take_while(|&slot| table.get(slot).state() == State::Live).collect();
         for slot in onward().chain(earlier) {
+            probe::reached("master: passed over a block of a save under way");
             table.set_state(slot, State::Victim);
             self.skipped.push(slot);
+            self.policy.looks += 1;
         }
         true
     }
@@ -141,6 +144,15 @@ impl Policy {
     /// is being saved, so that it only seems to end.
     pub fn victims<'a, F: Fn(End) -> bool>(&'a mut self, queues: &'a [Queue], is_growing: F) -> Victims<'a, F> {
         Victims { policy: self, queues, is_growing, current: 0, skipped: Vec::new() }
+    }
+
+    /// The work of the searches for victims since [`Self::forget_looks`], in blocks that they looked at.
+    pub fn looks(&self) -> usize {
+        self.looks
+    }
+
+    pub fn forget_looks(&mut self) {
+        self.looks = 0;
     }
 
     /// Takes back a victim whose eviction never committed. Does nothing to any other slot.
@@ -270,6 +282,7 @@ impl Policy {
         let lists = queues.iter().map(|&queue| self.table.list(queue, list));
         let total: usize = lists.clone().map(<[Slot]>::len).sum();
         let count = SAMPLE.min(total);
+        self.looks += count;
         // One from each equal part, so that the positions ascend.
         let part_start = |part: usize| (part * total / count) as u32;
         let mut positions =

@@ -176,14 +176,14 @@ impl Evictions {
         }
     }
 
-    /// Evicts this much and returns true, or else evicts nothing, as it does unless the policy is at hand.
+    /// Evicts this much and returns true, or else evicts nothing. The put must have found the policy at hand.
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
         let wanted = if matches!(scope, Scope::Tenant(_)) { wanted } else { self.drop_spares(cx, scope, wanted) };
         if wanted == Amount::NONE {
             return true;
         }
         let pins = self.pin_limit(cx.catalog, scope, effort);
-        let Some(ranker) = cx.ranking.at_hand(cx.now) else { return false };
+        let ranker = cx.ranking.at_hand(cx.now);
         ranker.limit_pins(cx.now, scope, pins);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
         let mut victims = ranker.victims(scope, effort).filter(|slot| !self.victims.contains(slot));

@@ -187,6 +187,7 @@ impl Placement {
         }
 
         let earlier = claim.filter(|claim| claim.bytes == need.bytes);
+        let can_ask = cx.ranking.is_at_hand();
         match make_room(cx, evictions, &search, first, earlier) {
             Ok(Some(claim)) => {
                 if earlier.is_none() {
@@ -198,7 +199,7 @@ impl Placement {
             Ok(None) => Ok(Placed::Queued(first)),
             Err(answer) => {
                 // So that the next try starts at another disk, unless this one could not be asked.
-                if cx.ranking.is_at_hand() {
+                if can_ask {
                     self.pools.take_turn(first, need, &mut cx.out.rng);
                 }
                 Err(answer)

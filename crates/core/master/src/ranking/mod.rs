@@ -32,6 +32,8 @@ use crate::{Effect, misses::MissTracker};
 const MAX_EARLY: usize = 16_384;
 /// The master's own thread takes in this many notes at most, in a few milliseconds, for a put that needs room at once.
 const MAX_CAUGHT_UP: usize = 1 << 13;
+/// Between two turns it also starts no search for victims once those have looked at this many blocks, which takes about as long.
+const MAX_LOOKS: usize = 1 << 15;
 /// With this many notes waiting, the policy does not hear of further reads. That is some 20 ms of its work.
 const MAX_NOTES_FOR_READS: usize = 1 << 16;
 /// With this many, in 16 MB, new puts are turned away.
@@ -80,17 +82,18 @@ impl Ranking {
         self.ranker.is_none()
     }
 
-    /// Whether [`Self::at_hand`] would give the policy.
+    /// Whether a put may start to search for victims: not if the policy is away or far behind, or if others have used up
+    /// the work that this thread gives to that between turns.
     pub fn is_at_hand(&self) -> bool {
-        !self.is_away() && self.notes.weight() <= MAX_CAUGHT_UP
+        self.ranker.as_ref().is_some_and(|it| it.policy.looks() <= MAX_LOOKS) && self.notes.weight() <= MAX_CAUGHT_UP
     }
 
-    /// The policy, brought up to date on this thread, unless it is away or far behind.
-    pub fn at_hand(&mut self, now: Time) -> Option<&mut Ranker> {
-        let is_at_hand = self.is_at_hand();
-        let ranker = self.ranker.as_deref_mut().filter(|_| is_at_hand)?;
+    /// The policy, brought up to date on this thread, for a put that found it [at hand](Self::is_at_hand). That put's
+    /// search goes on to its end, or it could take being cut short for a lack of victims.
+    pub fn at_hand(&mut self, now: Time) -> &mut Ranker {
+        let ranker = self.ranker.as_deref_mut().expect("it was at hand");
         ranker.take_in(now, &mut self.notes);
-        Some(ranker)
+        ranker
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -130,6 +133,7 @@ impl Ranking {
         self.news.append(&mut ranker.read_log.unlogged);
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
+        ranker.policy.forget_looks();
         self.ranker = Some(ranker);
         Some(advice)
     }

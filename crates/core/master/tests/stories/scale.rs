@@ -242,3 +242,59 @@ fn puts_that_wait_for_room_and_give_up_do_not_empty_the_few_disks_that_are_open(
     let records = crowd.stage.master.catalog().records();
     assert!(records >= DISKS as u64 * (BLOCKS_EACH * 9 / 10), "{records} of {before}");
 }
+
+/// The saves under way hold the oldest blocks, so each search for a victim passes over all of those first.
+#[test]
+fn a_burst_of_puts_on_a_full_disk_takes_little_of_any_one_flush() {
+    const SAVES: usize = 300;
+    const LENGTH: usize = 30;
+    let mut crowd = crowd(0, 1, 20_000 * 4096, |_| {});
+    // Random keys and no last blocks, so that the policy goes by age alone.
+    let chain = |crowd: &mut Crowd, length| {
+        let (mut reserve, mut parent) = (crowd.chain(0, length, SMALL), None);
+        for Wanted { identity, link, .. } in &mut reserve.objects {
+            identity.key = crowd.rng.random::<u128>().into();
+            *link = link.map(|link| Link { parent: parent.replace(identity.key), is_last: false, ..link });
+        }
+        reserve
+    };
+    let commit = |crowd: &mut Crowd| {
+        crowd.finish();
+        crowd.commit();
+        crowd.finish();
+    };
+    let mut growing = Vec::new();
+    for _ in 0..SAVES {
+        let mut reserve = chain(&mut crowd, LENGTH + 1);
+        let next = Reserve { objects: reserve.objects.split_off(LENGTH), ..reserve.clone() };
+        crowd.reserve(0, reserve.clone());
+        commit(&mut crowd);
+        // Its next block is to start over.
+        assert!(matches!(crowd.stage.reserve(CLIENT, &next), Reserved::Granted(_)));
+        let Identity { key, object, .. } = next.objects[0].identity;
+        crowd.stage.try_ask(CLIENT, Request::Abort(vec![(key, object)]));
+        growing.extend(reserve.objects.iter().map(|wanted| wanted.identity.key));
+    }
+    for _ in 0..120 {
+        let objects = (0..100).map(|_| chain(&mut crowd, 1).objects[0]).collect();
+        crowd.reserve(0, Reserve::new(objects, 1000));
+        commit(&mut crowd);
+    }
+
+    let mut burst = Vec::from_iter((0..1200).map(|_| chain(&mut crowd, 1)));
+    let mut most_passed_over = 0;
+    for _ in 0..5 {
+        probe::take_reached();
+        burst.iter().for_each(|put| crowd.reserve(0, put.clone()));
+        while crowd.stage.turn() {
+            let passed_over = probe::take_reached().remove("master: passed over a block of a save under way");
+            most_passed_over = most_passed_over.max(passed_over.unwrap_or(0) as usize);
+        }
+        commit(&mut crowd);
+        burst.retain(|put| !crowd.saved.contains_key(&put.objects[0].identity.key));
+    }
+    assert!((growing.len() / 2..10 * growing.len()).contains(&most_passed_over), "{most_passed_over}");
+    assert_eq!(burst.len(), 0);
+    let catalog = crowd.stage.master.catalog();
+    assert!(growing.iter().all(|&key| catalog.holder(kvkeep_catalog::Name { tenant: tenant(), key }).is_some()));
+}

@@ -107,12 +107,14 @@ impl Primary {
             declined,
             admission,
         };
+        // One that has had its search must not stay first in line, or it could use up every turn's.
+        let can_search = cx.ranking.is_at_hand();
         let mut reply = granting.answer(cx, &held);
         if let (Reply::Reserved(answers), true) = (&mut reply, request.pin) {
             pinning::pin_stored(cx, tenant, request, &held, answers);
         }
         match reply {
-            Reply::Reserved(answers) if !cx.ranking.is_at_hand() && answers.iter().all(|it| *it == Reserved::Later) => {
+            Reply::Reserved(answers) if !can_search && answers.iter().all(|it| *it == Reserved::Later) => {
                 probe::reached("master: a put waited for the policy");
                 self.awaiting_policy.push((asked, confirmed));
             }

@@ -52,7 +52,7 @@ impl Evictions {
         }
         let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
         let pins = self.pin_limit(cx.catalog, scope, Effort::Usual);
-        let Some(ranker) = cx.ranking.at_hand(cx.now) else { return Cleared::NotYet };
+        let ranker = cx.ranking.at_hand(cx.now);
         self.next_scan = cx.now + REST_PER_RECORD * logged.usage.records as u32;
         let data = logged.mounted.disk.geometry.data;
         if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {
