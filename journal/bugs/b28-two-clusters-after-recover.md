@@ -24,8 +24,11 @@ the two met raised no alarm, since what it knew was only in memory. Each frame o
 A returning master that served after the recovery raises the alarm. That is version 2 of the log's files.
 
 `two_clusters_serve_nothing_once_they_meet_though_one_was_stopped_first`, `masters_that_have_stopped_tell_whether_they_served_after_a_recovery` and
-`a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary` show it. The first try trusted the forced side's wall clock, and the simulator lost objects on a seed that it passes now: a clock that jumps ahead
-makes a false alarm. That side now uses its monotonic clock, and after a restart its wall clock only while the two sides' clocks agree.
+`a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary` show it. A wall clock that jumps ahead on the forced side would make a false alarm, so that side
+uses its monotonic clock, and after a restart its wall clock only while the two sides' clocks agree.
+
+The simulator's seed 111 showed a false alarm in the first try, which was wrongly put down to such a jump. Damage had taken a master's log back to before the recovery, while its last frame
+said that it had served since. The frame now also says in which history.
 
 **What is left, and why no rule can close it.**
 

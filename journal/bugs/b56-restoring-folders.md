@@ -13,4 +13,4 @@ whose acknowledgements the folder last backed. A forced election counts the vote
 
 **Tests.** `masters_that_moved_to_new_addresses_recover_with_every_object` and `copies_of_one_masters_folder_at_new_addresses_vouch_for_nothing`.
 
-**Cost.** Up to 27 bytes in each sync of the log. A folder that this version has never served from names no master, and counts only at its old address.
+**Cost.** Up to 31 bytes in each sync of the log. A folder that this version has never served from names no master, and counts only at its old address.

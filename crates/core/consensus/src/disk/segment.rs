@@ -47,8 +47,9 @@ pub(crate) struct HardState {
 pub(crate) struct Memo {
     /// The Raft id of the master whose acknowledgements these files last backed.
     pub owner: Option<u64>,
-    /// When it last wrote to its log as part of a majority that was serving.
-    pub served_at: Option<i64>,
+    /// When it last wrote to its log as part of a majority that was serving, and after how many forced recoveries. Damage
+    /// can take the log itself back to before those.
+    pub served: Option<(i64, u32)>,
     /// When the count of forced recoveries in its log last rose.
     pub forced_at: Option<i64>,
 }

@@ -134,7 +134,7 @@ impl Consensus {
             return;
         }
         if self.is_in_a_serving_majority() {
-            self.memo.served_at = Some(self.unix_ms());
+            self.memo.served = Some((self.unix_ms(), self.me.forced));
             hard.memo = self.memo;
         }
         let (log, durable) = (self.raft.store(), &mut self.durable);

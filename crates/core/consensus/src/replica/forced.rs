@@ -57,13 +57,13 @@ impl Consensus {
     }
 
     /// Unknown if the clock has since been set back past that time.
-    fn ago(&self, unix_ms: Option<i64>) -> Option<i64> {
-        Some(self.unix_ms().saturating_sub(unix_ms?)).filter(|&ago| ago >= 0)
+    fn ago(&self, unix_ms: i64) -> Option<i64> {
+        Some(self.unix_ms().saturating_sub(unix_ms)).filter(|&ago| ago >= 0)
     }
 
     pub(super) fn forced_ago(&self) -> Option<Ago> {
         let measured = self.forced_at.map(|at| Ago::Measured((self.last_now - at).as_millis() as i64));
-        measured.or(self.ago(self.memo.forced_at).map(Ago::ByWallClock))
+        measured.or(self.memo.forced_at.and_then(|at| self.ago(at)).map(Ago::ByWallClock))
     }
 
     /// Each side goes by its own clock. One that had jumped ahead would put every recovery before all service.
@@ -73,7 +73,8 @@ impl Consensus {
             Some(Ago::ByWallClock(ago)) if self.agrees_with(message.stamp) => ago,
             _ => return false,
         };
-        message.sender.forced > self.me.forced && self.ago(self.memo.served_at).is_some_and(|ago| ago < forced_ago)
+        let Some((served_at, forced)) = self.memo.served else { return false };
+        message.sender.forced > forced.max(self.me.forced) && self.ago(served_at).is_some_and(|ago| ago < forced_ago)
     }
 
     /// Call with each message, before it can depose this master's leader.
