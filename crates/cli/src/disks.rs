@@ -101,13 +101,20 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Resul
             continue;
         }
         ensure!(disk.draining, "the drain of {id} was cancelled");
-        let is_stuck = status.problems.iter().any(|it| it.kind == "copies_stuck" && it.subject == id.to_string());
+        let has = |kind: &str| status.problems.iter().any(|it| it.kind == kind && it.subject == id.to_string());
+        let is_stuck = has("copies_stuck");
         match disk.state {
             NamespaceState::Dormant => {
                 unreadable.push(format!("{id} is dormant, and will drain when its node returns and its drive works"));
             }
             NamespaceState::Quarantined if is_stuck => {
                 unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
+            }
+            _ if is_stuck && has("objects_unreadable") => {
+                unreadable.push(format!(
+                    "{id} has {} objects left, and will drain when its drive can read them",
+                    disk.objects
+                ));
             }
             _ => {
                 // A node's objects never go to a lent disk.

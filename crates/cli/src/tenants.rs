@@ -68,5 +68,11 @@ pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {
     let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
     let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id);
     operator.request(AdminRequest::Purge(id))?;
-    Ok(output::line(format_args!("purged {}", size(listed.map_or(0, |tenant| tenant.used))))?)
+    output::line(format_args!("purged {}", size(listed.map_or(0, |tenant| tenant.used))))?;
+    // The purge has taken effect, whether or not this can be asked.
+    let problems = operator.status().map(|status| status.problems).unwrap_or_default();
+    for unfinished in problems.iter().filter(|problem| problem.kind == "purge_unfinished") {
+        eprintln!("{} It does so when it is back in service.", unfinished.message);
+    }
+    Ok(())
 }

@@ -35,6 +35,10 @@ fn unerased(catalog: &Catalog) -> impl Iterator<Item = (NamespaceNumber, &Mounte
     all.filter(|(_, mounted)| mounted.erased_below < catalog.last_purge(mounted) && !mounted.forgetting)
 }
 
+fn cannot_erase(disk: &Namespace) -> bool {
+    matches!(disk.visibility(), Visibility::Hidden) || disk.health == Health::ReadOnly
+}
+
 impl Purges {
     pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps) {
         let catalog = cx.catalog;
@@ -71,15 +75,12 @@ impl Purges {
     /// Whether the purge with this bound is complete, but for disks that are out of service or take no writes.
     pub fn is_done(&self, catalog: &Catalog, namespaces: &Namespaces, below: ExtentGeneration) -> bool {
         let mut behind = unerased(catalog).filter(|(_, it)| it.erased_below < below && catalog.last_purge(it) >= below);
-        let cannot_erase =
-            |disk: &Namespace| matches!(disk.visibility(), Visibility::Hidden) || disk.health == Health::ReadOnly;
         behind.all(|(number, _)| self.swept >= below && cannot_erase(&namespaces[number]))
     }
 
     pub fn problems(&self, now: Time, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         for (number, Mounted { id, disk, .. }) in unerased(catalog) {
-            let Namespace { silent, health, since, .. } = namespaces[number];
-            if silent || health == Health::ReadOnly || now - self.begun.1.max(since) > LEASE {
+            if cannot_erase(&namespaces[number]) || now - self.begun.1.max(namespaces[number].since) > LEASE {
                 let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
                 problems.push(Problem::new("purge_unfinished", id, message));
             }
