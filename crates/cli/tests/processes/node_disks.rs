@@ -122,6 +122,39 @@ fn an_older_copy_loses_just_what_was_put_since() -> Result<()> {
     rig.finish()
 }
 
+#[test]
+fn what_an_older_copy_lacks_returns_with_the_original() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let (copy, original) = (rig.path("older.disk"), rig.path("original.disk"));
+    let early = rig.put("early", 30, &SIZES)?;
+    rig.nodes[0].save_copy(&copy)?;
+    let (late, removed) = (rig.put("late", 30, &SIZES)?, rig.put("removed", 30, &SIZES)?);
+    let replaced = rig.put("replaced", 30, &SIZES)?;
+    let run_on = |rig: &mut Rig, file, kept| {
+        rig.nodes[0].kill();
+        rig.nodes[0].save_copy(kept)?;
+        rig.nodes[0].restore_copy(file)?;
+        rig.revive()
+    };
+
+    run_on(&mut rig, &copy, &original)?;
+    rig.all_miss(&late)?;
+    removed.remove(&rig.client)?;
+    replaced.version(1).put(&rig.client)?;
+    rig.primary_process()?.restart()?;
+    rig.wait_ready()?;
+
+    run_on(&mut rig, &original, &copy)?;
+    rig.all_hit(&early)?;
+    rig.all_hit(&late)?;
+    rig.all_miss(&removed)?;
+    rig.all_miss(&replaced)?;
+
+    run_on(&mut rig, &copy, &original)?;
+    rig.all_hit(&replaced.version(1))?;
+    rig.finish()
+}
+
 /// One node with objects from before and after a copy of its disk was given to a second, which has not started.
 fn with_clone() -> Result<(Rig, Objects, Objects)> {
     let mut rig = Rig::new(1)?;
@@ -192,11 +225,12 @@ fn an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forg
 #[test]
 fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
     let (mut rig, early, late) = with_clone()?;
+    let load = Load::start(&rig)?;
     rig.nodes[0].freeze();
     rig.nodes[0].save_copy(&rig.nodes[1].data)?;
     rig.nodes[1].start()?;
     rig.disk_of(1)?;
-    let load = Load::start(&rig)?;
+    load.goes_on()?;
     rig.nodes[0].wake();
     ends_with_an_error(&mut rig.nodes[0], "has mounted a copy of this disk");
     rig.nodes[0].start()?;

@@ -4,10 +4,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    path::Path,
 };
 
-use kvkeep_catalog::{Catalog, Command, MAX_NAMESPACES, Mounted, NamespaceNumber};
-use kvkeep_namespace::{Namespace, Namespaces};
+use kvkeep_catalog::{Absence, Catalog, Command, MAX_NAMESPACES, Mounted, NamespaceNumber};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
     admin::Problem,
@@ -51,6 +52,8 @@ struct Contender {
     request: MountRequest,
     ping: u64,
     pinged_on: Option<ConnectionId>,
+    /// Once the records have been read to tell.
+    is_older: Option<bool>,
 }
 
 pub(super) struct Mounts {
@@ -99,7 +102,7 @@ impl Mounts {
         } else if known.is_none_or(|old| old.yields_to(request.mount.instance, request.mount.replaces)) {
             // Zero is the table's own ping.
             let ping = cx.out.rng.random_range(1..u64::MAX);
-            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None });
+            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None, is_older: None });
         } else {
             self.decided(cx, namespaces, request);
         }
@@ -131,12 +134,20 @@ impl Mounts {
                     cx.out.order(link, namespace, NodeOrder::Ping(contender.ping));
                     contender.pinged_on = Some(link);
                 }
+                contender.is_older = None;
                 return self.contenders.push(contender);
             }
-            if !stands_in_its_place(mount, old, holder) && is_older(cx.catalog, number, mount) {
-                probe::reached("master: refused an older copy of a disk");
-                tracing::warn!(%namespace, address = %mount.disk.address, "refused an older copy of a disk");
-                return self.refuse(cx, &contender.request, MountRefusal::OlderCopy);
+            let is_unmoved = mount.disk.address == old.disk.address && stands_in_its_place(mount, old);
+            if !is_unmoved && *contender.is_older.get_or_insert_with(|| is_older(cx.catalog, number, mount)) {
+                if !stands_in_its_place(mount, old) {
+                    probe::reached("master: refused an older copy of a disk");
+                    tracing::warn!(%namespace, address = %mount.disk.address, "refused an older copy of a disk");
+                    return self.refuse(cx, &contender.request, MountRefusal::OlderCopy);
+                }
+                // It may be on a cloned machine, so an original that could still be running gets its whole lease.
+                if !has_lost_its_lock && !old.is_dormant() {
+                    return self.contenders.push(contender);
+                }
             }
         }
         let Mount { instance, replaces, .. } = *mount;
@@ -253,19 +264,21 @@ impl Mounts {
     }
 }
 
-/// Whether this is the file that was mounted last, or one that an operator has restored over it. Otherwise that file may
-/// well be intact, and return.
-fn stands_in_its_place(mount: &Mount, old: &Mounted, holder: &Namespace) -> bool {
-    // A lender or a pod gets a new address at each start. Machines may share a label, so its process must have gone.
-    let is_same_node =
-        mount.disk.address == old.disk.address || mount.disk.host == old.disk.host && holder.link.is_none();
-    mount.instance.lock() == old.instance.lock() || is_same_node && mount.path == old.path
+/// Whether an operator seems to have restored this over the original. A wrong guess drops nothing: the records that an older
+/// copy lacks are kept for the original's return.
+fn stands_in_its_place(mount: &Mount, old: &Mounted) -> bool {
+    // A lender or a pod gets a new address at each start. Paths are equal wherever they mark their mount points.
+    (mount.disk.address == old.disk.address || mount.disk.host == old.disk.host)
+        && Path::new(&mount.path) == Path::new(&old.path)
 }
 
 /// This reads all of the disk's records, which only a disk that has moved costs.
 fn is_older(catalog: &Catalog, number: NamespaceNumber, mount: &Mount) -> bool {
     let frozen = catalog.freeze(number);
-    frozen.records().any(|(_, record)| record.generation > mount.newest && !frozen.is_dead(record))
+    let is_served = |slot| catalog.absence(slot) != Some(Absence::Lacking);
+    frozen
+        .records()
+        .any(|(slot, record)| record.generation > mount.newest && !frozen.is_dead(record) && is_served(slot))
 }
 
 fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {

@@ -328,14 +328,16 @@ fn after_a_failover_only_the_holders_lock_proves_that_it_is_dead() {
 
 #[test]
 fn an_older_copy_is_refused_unless_it_stands_in_the_originals_place() {
-    // What differs from the original, whether that is frozen or dead, and whether the copy is let in.
+    // What differs from the original, whether that is frozen or dead, and whether the copy is let in, if not at once.
     let cases = [
-        ("path", false, false),
-        ("address", true, false),
-        ("address and host", false, false),
-        ("address", false, true),
-        ("host", true, true),
-        ("path, address and host, but it is current", true, true),
+        ("path", false, Some(false)),
+        ("path, but not the inode", false, Some(false)),
+        ("address", true, None),
+        ("address and host", false, Some(false)),
+        ("address", false, None),
+        ("host", true, Some(true)),
+        ("mount point", false, Some(true)),
+        ("path, address and host, but it is current", true, Some(true)),
     ];
     for (differs, is_frozen, is_let_in) in cases {
         let mut stage = Stage::with_nodes(1);
@@ -346,18 +348,23 @@ fn an_older_copy_is_refused_unless_it_stands_in_the_originals_place() {
         }
         stage.pass_ms(2000);
         let mut mount = original.mount.clone();
-        mount.instance = InstanceId::new(mount.instance.lock() + 1, 1);
+        mount.instance = InstanceId::new(mount.instance.lock() + u64::from(!differs.contains("inode")), 1);
         mount.newest = generations[usize::from(differs.contains("current"))];
         differs.contains("path").then(|| mount.path = "elsewhere".into());
+        differs.contains("mount point").then(|| mount.path += "//");
         differs.contains("address").then(|| mount.disk.address = "elsewhere:1".into());
         differs.contains("host").then(|| mount.disk.host = "elsewhere".into());
         let link = ConnectionId(5);
         stage.master.connected(link, Principal::Node);
         stage.send(link, ToMaster::Node(0.into(), NodeMessage::Mount(mount)));
         let is_refused = stage.unobeyed.contains(&(0.into(), NodeOrder::Refused(MountRefusal::OlderCopy)));
-        let is_fenced = stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Fence { .. }));
-        assert_eq!((is_fenced, is_refused), (is_let_in, !is_let_in), "{differs}");
-        if !is_let_in {
+        let is_fenced =
+            |stage: &Stage| stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Fence { .. }));
+        assert_eq!((is_fenced(&stage), is_refused), (is_let_in == Some(true), is_let_in == Some(false)), "{differs}");
+        if is_let_in.is_none() && !is_frozen {
+            stage.pass_ms(9000);
+            assert!(is_fenced(&stage), "the original's lease has run out");
+        } else if is_let_in != Some(true) {
             stage.nodes.insert(0.into(), original);
             stage.connect(0.into());
             assert_eq!(stage.hits(0..2), 2);

@@ -198,6 +198,7 @@ impl Stage {
             .connected(link, if self.lent.contains(&id) { Principal::Tenant(tenant()) } else { Principal::Node });
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
+        node.mount.newest = node.copies.iter().map(|copy| copy.generation).fold(node.mount.newest, Ord::max);
         let mount = node.mount.clone();
         let wall = Duration::from_secs(1 + u64::from(self.nodes_wall_skew_s)) + self.now;
         self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall.as_millis() as i64)));
