@@ -1,6 +1,9 @@
 //! Disks that fail their writes, or have no room. A file size limit makes a process's writes stop short and fail.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+};
 
 use kvkeep_protocol::admin::Problem;
 
@@ -101,12 +104,43 @@ fn a_drive_that_fails_every_read_and_write_is_replaced_and_named_until_it_return
 }
 
 #[test]
+fn objects_that_cannot_be_read_are_hidden_and_named_until_they_return_or_are_replaced() -> Result<()> {
+    let rig = Rig::with(Spec { node_args: ["--ram-cache", "0"].map(Into::into).into(), ..spec(2) })?;
+    let (disk, file) = (rig.disk_of(0)?.id, &rig.nodes[0].data);
+    let put_there = |name| Ok::<_, anyhow::Error>(rig.split(&rig.put(name, 40, &[100 * KB])?, disk)?.0);
+    let near = put_there("near")?;
+    let cut = rig.dump()?.iter().filter(|it| it.namespace == disk).map(|it| it.offset + it.length).max().unwrap();
+    let (far, replaced) = (put_there("far")?, put_there("replaced")?);
+
+    // Every read beyond the cut ends short.
+    let tail = fs::read(file)?.split_off(cut as usize);
+    let open = fs::File::options().write(true).open(file)?;
+    open.set_len(cut)?;
+    for objects in [&far, &replaced] {
+        assert_eq!(count(&objects.try_get(&rig.client)?, Status::Unavailable), objects.keys().len());
+        eventually("them to be hidden", || Ok(!rig.client.exists(&objects.keys())?.contains(&true)))?;
+    }
+    let is_named = |problem: &Problem| problem.kind == "objects_unreadable";
+    rig.wait_for("them to be named", |status| status.problems.iter().any(is_named))?;
+    rig.all_hit(&near)?;
+    replaced.version(1).put(&rig.client)?;
+
+    open.write_all_at(&tail, cut)?;
+    rig.wait_for("them to return", |status| !status.problems.iter().any(is_named))?;
+    rig.all_hit(&far)?;
+    rig.all_hit(&replaced.version(1))?;
+    rig.finish()
+}
+
+#[test]
 fn a_deleted_disk_is_named_takes_no_puts_and_can_be_drained() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let (disk, old) = (rig.disk_of(0)?.id, rig.put("old", 40, &[40 * KB])?);
     fs::remove_file(&rig.nodes[0].data)?;
     let new = rig.put("new", 40, &[40 * KB])?;
     rig.wait_for("the disk to be named", |status| status.problems.iter().any(|it| it.message.contains("deleted")))?;
+    rig.primary_process()?.restart()?;
+    eventually("its objects to be served again", || Ok(old.hits(&rig.client)?.len() == 40))?;
     rig.run(&["drain", &disk.to_string()]).succeeds();
 
     rig.nodes[0].kill();

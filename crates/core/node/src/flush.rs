@@ -67,12 +67,14 @@ pub(crate) struct Flusher {
     /// Until a flush succeeds, the superblock that the start read may be one that a killed process never synced. The next
     /// overwrites the only other.
     has_synced: bool,
+    /// The file has no next start, so no fence needs to last, and nothing else can.
+    is_deleted: bool,
 }
 
 impl Flusher {
     pub fn new(durable: Superblock) -> Self {
         let (awaited_mark, waiting, running_since, lazy_due) = Default::default();
-        Self { durable, awaited_mark, waiting, running_since, lazy_due, has_synced: false }
+        Self { durable, awaited_mark, waiting, running_since, lazy_due, has_synced: false, is_deleted: false }
     }
 }
 
@@ -81,7 +83,7 @@ impl Node {
         let fence = |superblock: &Superblock| {
             (superblock.cluster, superblock.mount, superblock.mark.map(|mark| (mark.epoch, mark.nonce)))
         };
-        fence(&self.superblock) == fence(&self.flusher.durable)
+        self.flusher.is_deleted || fence(&self.superblock) == fence(&self.flusher.durable)
     }
 
     /// Whether [`Self::begin_flush`] would give one.
@@ -94,6 +96,7 @@ impl Node {
         let wanted = self.can_erase()
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
+            || self.monitor.is_failing()
             || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
@@ -128,6 +131,17 @@ impl Node {
         self.flusher.running_since = Some(now);
         let (syncs_first, covers) = (!self.flusher.has_synced, std::mem::take(&mut self.flusher.waiting));
         Some(Flush { syncs_first, writes, covers, superblock, erasing })
+    }
+
+    /// Says that no later start could open the file. It confirms and witnesses nothing from then on, so every flush must
+    /// count as failed. What it holds is still served, under any later primary too.
+    pub fn set_deleted(&mut self, is_deleted: bool) {
+        self.flusher.is_deleted = is_deleted;
+        self.answer_fence();
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.flusher.is_deleted
     }
 
     pub fn finish_flush(&mut self, now: Time, flush: Flush, succeeded: bool) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, ExtentGeneration, Geometry, InstanceId, NamespaceId, TenantId, Time,
+    Address, ClusterId, ConnectionId, Epoch, ExtentGeneration, Geometry, InstanceId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{Write, WriteReply},
     mount::{Health, Load, MountRefusal},
@@ -57,6 +57,8 @@ pub struct CopyOrder {
 pub enum Stopped {
     #[error("another process has mounted a copy of this disk, so this one has stopped")]
     Superseded,
+    #[error("it is an older copy of another of this node's disks")]
+    Outdated,
     #[error("it belongs to cluster {ours}, and these masters are cluster {theirs}; delete it to join them")]
     Foreign { ours: ClusterId, theirs: ClusterId },
     #[error("the primary refused it: {0}")]
@@ -94,12 +96,19 @@ impl Node {
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);
             tracing::warn!(namespace = %superblock.namespace, slots = copies.damaged_at_start, "index slots are damaged");
         }
+        let newest = match superblock.mark {
+            // Before version 3 only the index knew, and its damage may have hit anything up to the end of that epoch.
+            Some(mark) if superblock.newest == ExtentGeneration(0) && copies.damaged_at_start > 0 => {
+                ExtentGeneration::new(Epoch(mark.epoch.0.saturating_add(1)), 0)
+            }
+            _ => superblock.newest.max(copies.newest()),
+        };
         Ok(Self {
             session: Session::new(config.instance, superblock.mount),
             flusher: Flusher::new(superblock.clone()),
             trials: Trials::of_index(superblock.index_offset(), copies.unread_blocks()),
             config,
-            superblock: Superblock { newest: superblock.newest.max(copies.newest()), ..superblock },
+            superblock: Superblock { newest, ..superblock },
             copies,
             fence: None,
             pins: BTreeMap::new(),

@@ -364,7 +364,7 @@ impl Node {
         self.stop_writers(Refusal::NotOpen);
     }
 
-    fn stop(&mut self, why: Stopped) {
+    pub fn stop(&mut self, why: Stopped) {
         probe::reached("node: stopped for good");
         tracing::error!(namespace = %self.namespace(), "this disk has stopped: {why}");
         self.close();

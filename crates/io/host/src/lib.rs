@@ -1,9 +1,10 @@
-//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, a
+//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, shared blocks, a
 //! predecessor's port and locks, and what a forked child must not keep.
 
 mod fork;
 mod huge_pages;
 mod predecessor;
+mod shared_blocks;
 
 use std::{
     io,
@@ -14,6 +15,7 @@ pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};
+pub use shared_blocks::shared_ranges;
 
 /// How many descriptors this process may have open.
 pub fn open_file_limit() -> usize {

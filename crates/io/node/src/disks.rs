@@ -9,6 +9,7 @@ use std::{
     thread,
 };
 
+use kvkeep_node::Stopped;
 use kvkeep_protocol::{
     Address, NamespaceId, Principal, TenantId,
     admin::Problem,
@@ -40,13 +41,18 @@ pub struct Node {
 /// What has come of one of the disks that were given.
 struct Fate {
     path: PathBuf,
-    /// Unset while it is being opened.
-    outcome: OnceLock<Result<Weak<Volume>, Error>>,
+    /// Both are unset while it is being opened. A disk that was locked at first comes to have both.
+    refusal: OnceLock<Error>,
+    served: OnceLock<Weak<Volume>>,
 }
 
 impl Fate {
     fn volume(&self) -> Option<Arc<Volume>> {
-        self.outcome.get()?.as_ref().ok()?.upgrade()
+        self.served.get()?.upgrade()
+    }
+
+    fn is_opening(&self) -> bool {
+        self.refusal.get().is_none() && self.served.get().is_none()
     }
 }
 
@@ -76,8 +82,15 @@ impl Stage {
     }
 }
 
+/// Of a disk and a copy of it, the one that was written last is served, whichever opens first.
 fn unless_duplicate(volumes: &Volumes, volume: Arc<Volume>) -> Result<Arc<Volume>, DiskProblem> {
-    volumes.place_of(volume.namespace).map_or(Ok(volume), |_| Err(DiskProblem::Duplicate))
+    if let Some(rival) = volumes.place_of(volume.namespace).and_then(|place| volumes.get(place)) {
+        let recency = volume.step(|node, _| node.recency());
+        rival
+            .step(|node, _| (node.recency() < recency).then(|| node.stop(Stopped::Outdated)))
+            .ok_or(DiskProblem::Duplicate)?;
+    }
+    Ok(volume)
 }
 
 /// Reads a node's disks from inside its own process, with no socket.
@@ -113,8 +126,11 @@ impl Node {
             return Err(problem.at(&config.disks[place].path));
         }
         let stage = Stage::Unaddressed(volumes, copy_orders);
-        let fates: Arc<[_]> =
-            config.disks.iter().map(|disk| Fate { path: disk.path.clone(), outcome: OnceLock::new() }).collect();
+        let fates: Arc<[_]> = config
+            .disks
+            .iter()
+            .map(|disk| Fate { path: disk.path.clone(), refusal: OnceLock::new(), served: OnceLock::new() })
+            .collect();
         in_time.into_iter().for_each(|opened| settle(&stage, &fates, opened));
         let node = Self {
             namespaces: fates.iter().filter_map(Fate::volume).map(|volume| volume.namespace).collect(),
@@ -124,7 +140,7 @@ impl Node {
             process: process::id(),
             stage: Arc::new(Mutex::new(stage)),
         };
-        if node.is_opening() {
+        if node.namespaces.len() < node.fates.len() {
             let (stage, fates) = (Arc::downgrade(&node.stage), node.fates.clone());
             thread::Builder::new().name("kvkeep-late".into()).spawn(move || settle_late(&stage, &fates, &late))?;
         }
@@ -166,7 +182,7 @@ impl Node {
 
     /// Whether some disk has neither opened nor been refused yet.
     pub fn is_opening(&self) -> bool {
-        self.fates.iter().any(|fate| fate.outcome.get().is_none())
+        self.fates.iter().any(Fate::is_opening)
     }
 
     /// Of those that have opened. Never waits for a disk.
@@ -176,10 +192,10 @@ impl Node {
 
     /// Has the disks that work tell the primary of those that did not open, or have stopped since.
     pub(crate) fn report_problems(&self) {
-        let problem = |fate: &Fate| match fate.outcome.get() {
-            None => Some(unusable(&self.host, &DiskProblem::Late.at(&fate.path))),
-            Some(Err(error)) => Some(unusable(&self.host, error)),
-            Some(Ok(_)) => Some(unusable(&self.host, &fate.volume()?.problem()?.at(&fate.path))),
+        let problem = |fate: &Fate| match (fate.served.get(), fate.refusal.get()) {
+            (None, None) => Some(unusable(&self.host, &DiskProblem::Late.at(&fate.path))),
+            (None, Some(error)) => Some(unusable(&self.host, error)),
+            (Some(_), _) => Some(unusable(&self.host, &fate.volume()?.problem()?.at(&fate.path))),
         };
         let problems: Vec<_> = self.fates.iter().filter_map(problem).take(Problem::MOST_PER_NODE).collect();
         self.volumes().for_each(|volume| volume.step(|node, now| node.set_problems(now, &problems)));
@@ -246,13 +262,18 @@ fn unusable(host: &str, error: &Error) -> Problem {
 }
 
 fn settle(stage: &Stage, fates: &[Fate], (place, opened): Opened) {
-    let Fate { path, outcome } = &fates[place];
-    let added = opened.and_then(|volume| stage.add(place, volume)).map_err(|problem| problem.at(path));
-    _ = outcome.set(added.inspect_err(|error| tracing::error!("going on without a disk: {error}")));
+    let Fate { path, refusal, served } = &fates[place];
+    match opened.and_then(|volume| stage.add(place, volume)).map_err(|problem| problem.at(path)) {
+        Ok(volume) => _ = served.set(volume),
+        Err(error) => {
+            tracing::error!("going on without a disk: {error}");
+            _ = refusal.set(error);
+        }
+    }
 }
 
 fn settle_late(stage: &Weak<Mutex<Stage>>, fates: &[Fate], late: &Receiver<Opened>) {
-    for fate in fates.iter().filter(|fate| fate.outcome.get().is_none()) {
+    for fate in fates.iter().filter(|fate| fate.is_opening()) {
         tracing::warn!("going on without a disk: {}", DiskProblem::Late.at(&fate.path));
     }
     for opened in late {

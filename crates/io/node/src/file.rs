@@ -17,13 +17,18 @@ use kvkeep_protocol::{
     ClusterId,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES},
 };
-use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
+use rustix::{
+    fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags},
+    io::retry_on_intr,
+};
 
 use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
 const SIGNATURES_BYTES: u64 = 1 << 20;
+/// All other I/O of the file waits while this much is copied.
+const UNSHARED_AT_ONCE: u64 = 8 << 20;
 /// By `statfs` type. These write each changed block to a new place, whatever `fallocate` has reserved.
 const COPY_ON_WRITE: [(u32, &str); 3] = [(0x9123_683E, "Btrfs"), (0x2FC1_2FC1, "ZFS"), (0xCA45_1A4E, "bcachefs")];
 
@@ -95,8 +100,6 @@ impl DiskFile {
                 // Give back whatever was reserved. If even that fails, the next start formats the file again.
                 let _ = if existed { self.file.set_len(0) } else { fs::remove_file(path) };
             })?;
-        } else if let Err(error) = self.reserve_holes() {
-            tracing::warn!(path = %path.display(), %error, "the disk has holes, and puts fail once its file system is full");
         }
         // At every start, since an earlier one may have been killed before it came to this.
         match File::open(path.canonicalize()?.parent().unwrap_or(path)) {
@@ -114,16 +117,27 @@ impl DiskFile {
         Ok(formatted)
     }
 
-    /// A file that was copied or restored may have lost its reserved space.
-    fn reserve_holes(&self) -> io::Result<()> {
-        let found = self.file.metadata()?;
-        match found.len().saturating_sub(found.blocks() * 512) {
-            0 => Ok(()),
-            holes => {
-                check_room(&self.file, holes)?;
-                Ok(reserve(&self.file, found.len())?)
+    /// A file that was copied or restored may have holes, or share its blocks. This gives it space of its own, while it is `in_use`.
+    pub fn reserve_again(&self, in_use: impl Fn() -> bool) -> io::Result<()> {
+        let Some(length) = self.length else { return Ok(()) };
+        let holes = length.saturating_sub(self.file.metadata()?.blocks() * 512);
+        if holes > 0 {
+            check_room(&self.file, holes)?;
+            // It may have been cut short since, which must not be hidden.
+            retry_on_intr(|| rustix::fs::fallocate(&*self.file, FallocateFlags::KEEP_SIZE, 0, length))?;
+        }
+        let shared = kvkeep_host::shared_ranges(&self.file)?;
+        check_room(&self.file, shared.iter().map(|range| range.end - range.start).sum())?;
+        for range in shared {
+            for start in range.clone().step_by(UNSHARED_AT_ONCE as usize).take_while(|_| in_use()) {
+                let (flags, length) = (
+                    FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE,
+                    UNSHARED_AT_ONCE.min(range.end - start),
+                );
+                retry_on_intr(|| rustix::fs::fallocate(&*self.file, flags, start, length))?;
             }
         }
+        Ok(())
     }
 
     /// Gives what the device held, or formats it.
@@ -253,7 +267,7 @@ fn check_room(file: &File, bytes: u64) -> io::Result<()> {
 }
 
 fn reserve(file: &File, size: u64) -> rustix::io::Result<()> {
-    rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size))
+    retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size))
 }
 
 /// Says why a disk could not be given this size.

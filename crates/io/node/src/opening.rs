@@ -2,8 +2,9 @@
 
 use std::{
     cmp::Reverse,
+    collections::BTreeSet,
     io,
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -27,6 +28,8 @@ use crate::{
 /// Once one disk has opened, a start waits this long for the others.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+const RETRY_LOCKED_AFTER: Duration = Duration::from_secs(1);
+
 /// A disk's place, and what came of it.
 pub(crate) type Opened = (usize, Result<Arc<Volume>, DiskProblem>);
 
@@ -37,22 +40,51 @@ pub(crate) fn open_all(
     copies: &CopyQueue,
 ) -> io::Result<(Vec<Opened>, mpsc::Receiver<Opened>)> {
     let (sender, outcomes) = mpsc::channel();
-    for (place, queue) in volumes.queues.iter().cloned().enumerate() {
+    for (place, queue) in volumes.queues.iter().map(Arc::downgrade).enumerate() {
         let (config, copies, sender) = (config.clone(), copies.clone(), sender.clone());
-        thread::Builder::new().name("kvkeep-open".into()).spawn(move || {
-            _ = sender.send((place, open(&config, &config.disks[place], queue, copies).map(Arc::new)));
-        })?;
+        thread::Builder::new()
+            .name("kvkeep-open".into())
+            .spawn(move || open_when_free(&config, place, &queue, &copies, &sender))?;
     }
     drop(sender);
     let (mut in_time, mut deadline) = (Vec::<Opened>::new(), None::<Instant>);
     let time_left = |deadline: Option<Instant>| deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
-    while let Ok(opened) = outcomes.recv_timeout(time_left(deadline)) {
+    let mut awaited = BTreeSet::from_iter(0..volumes.places());
+    while !awaited.is_empty()
+        && let Ok(opened) = outcomes.recv_timeout(time_left(deadline))
+    {
+        awaited.remove(&opened.0);
         deadline = deadline.or(opened.1.is_ok().then(|| Instant::now() + PATIENCE));
         in_time.push(opened);
     }
     let recency = |volume: &Arc<Volume>| volume.step(|node, _| node.recency());
     in_time.sort_by_cached_key(|(place, volume)| (Reverse(volume.as_ref().ok().map(recency)), *place));
     Ok((in_time, outcomes))
+}
+
+/// A predecessor that was stopped while its drive hung keeps the lock until the drive answers. So a locked disk is refused,
+/// and then tried again for as long as the node has its `queue`.
+fn open_when_free(
+    config: &Config,
+    place: usize,
+    queue: &Weak<DiskThreads>,
+    copies: &CopyQueue,
+    outcomes: &mpsc::Sender<Opened>,
+) {
+    let disk = &config.disks[place];
+    let mut was_locked = false;
+    while let Some(queue) = queue.upgrade().filter(|_| !was_locked || disk.path.exists()) {
+        let outcome = open(config, disk, queue, copies.clone()).map(Arc::new);
+        let is_locked = matches!(outcome, Err(DiskProblem::Locked | DiskProblem::DeviceInUse));
+        if !(is_locked && was_locked) {
+            _ = outcomes.send((place, outcome));
+        }
+        if !is_locked {
+            return;
+        }
+        was_locked = true;
+        thread::sleep(RETRY_LOCKED_AFTER);
+    }
 }
 
 fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: CopyQueue) -> Result<Volume, DiskProblem> {

@@ -1,13 +1,10 @@
 //! One exported disk: its file, and its logic behind a lock that is never held across I/O.
 
 use std::{
-    io,
+    io, mem,
     path::PathBuf,
     pin::pin,
-    sync::{
-        Arc, Condvar, Mutex, MutexGuard, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -24,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile};
+use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile, system::spawn};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
@@ -39,8 +36,6 @@ pub(crate) struct Volume {
     pub file: DiskFile,
     pub threads: Arc<DiskThreads>,
     pub links: OnceLock<LinkSender>,
-    /// As of the last flush.
-    is_deleted: AtomicBool,
     copies: CopyQueue,
     started: Instant,
     state: Mutex<State>,
@@ -67,7 +62,6 @@ impl Volume {
             file,
             threads,
             links: OnceLock::new(),
-            is_deleted: AtomicBool::new(false),
             copies,
             started: Instant::now(),
             state: Mutex::new(State { node, syncing: FxHashMap::default(), waiting_for_change: 0, closed: false }),
@@ -182,19 +176,19 @@ impl Volume {
         drop(state);
         let outcome =
             flush.run(&self.file.index()).map_err(DiskProblem::Io).and_then(|()| self.file.check_still_there());
-        self.is_deleted.store(matches!(outcome, Err(DiskProblem::Deleted)), Relaxed);
         if let Err(error) = &outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk sync failed");
         }
         let mut state = self.lock();
+        state.node.set_deleted(matches!(outcome, Err(DiskProblem::Deleted)));
         state.node.finish_flush(self.now(), flush, outcome.is_ok());
         self.settle(&mut state);
         state
     }
 
     /// Runs the flushes, until the volume closes.
-    pub fn keep_flushing(&self) {
-        let mut state = self.lock();
+    pub fn keep_flushing(self: &Arc<Self>) {
+        let (mut state, mut is_first) = (self.lock(), true);
         loop {
             let idle = |state: &mut State| !state.closed && !state.node.wants_flush(self.now());
             state = self.flush_wanted.wait_while(state, idle).unwrap();
@@ -202,6 +196,16 @@ impl Volume {
                 return;
             }
             state = self.flush(state);
+            // Only a disk that a primary has accepted is flushed, and any other must be left as it was found.
+            if mem::take(&mut is_first) && spawn("kvkeep-reserve", self, |volume| volume.reserve_space()).is_err() {
+                is_first = true;
+            }
+        }
+    }
+
+    fn reserve_space(&self) {
+        if let Err(error) = self.file.reserve_again(|| !self.lock().closed) {
+            tracing::warn!(path = %self.path.display(), %error, "the disk's space is not all its own, and puts fail once its file system is full");
         }
     }
 
@@ -222,7 +226,7 @@ impl Volume {
     /// What is wrong with it that only an operator can mend.
     pub fn problem(&self) -> Option<DiskProblem> {
         let stopped = self.step(|node, _| node.stopped()).map(DiskProblem::Stopped);
-        stopped.or_else(|| self.is_deleted.load(Relaxed).then_some(DiskProblem::Deleted))
+        stopped.or_else(|| self.step(|node, _| node.is_deleted()).then_some(DiskProblem::Deleted))
     }
 
     /// Whether the logic has panicked, after which it is never run again.

@@ -1,6 +1,9 @@
 //! A node's disks, by their places on its command line. One that is slow to open takes its place when it has.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use kvkeep_protocol::NamespaceId;
 
@@ -9,7 +12,14 @@ use crate::{disk_threads::DiskThreads, volume::Volume};
 pub(crate) struct Volumes {
     /// Each place's queue of I/Os, which is there before its disk.
     pub queues: Vec<Arc<DiskThreads>>,
-    places: Vec<OnceLock<Arc<Volume>>>,
+    places: Vec<Place>,
+}
+
+#[derive(Default)]
+struct Place {
+    volume: OnceLock<Arc<Volume>>,
+    /// A later copy of its disk has opened since.
+    is_displaced: AtomicBool,
 }
 
 impl Volumes {
@@ -23,18 +33,21 @@ impl Volumes {
     }
 
     pub fn fill(&self, place: usize, volume: Arc<Volume>) {
-        assert!(self.places[place].set(volume).is_ok(), "a disk opens once");
+        self.place_of(volume.namespace).inspect(|&rival| self.places[rival].is_displaced.store(true, Relaxed));
+        assert!(self.places[place].volume.set(volume).is_ok(), "a disk opens once");
     }
 
     pub fn get(&self, place: usize) -> Option<&Arc<Volume>> {
-        self.places[place].get()
+        self.places[place].volume.get()
     }
 
     pub fn place_of(&self, namespace: NamespaceId) -> Option<usize> {
-        self.places.iter().position(|place| place.get().is_some_and(|volume| volume.namespace == namespace))
+        self.places.iter().position(|place| {
+            place.volume.get().is_some_and(|volume| volume.namespace == namespace) && !place.is_displaced.load(Relaxed)
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Volume>> {
-        self.places.iter().filter_map(OnceLock::get)
+        self.places.iter().filter_map(|place| place.volume.get())
     }
 }

@@ -8,8 +8,11 @@ use std::{
     process::Command,
 };
 
-use kvkeep_node_server::{DiskConfig, Node};
-use kvkeep_protocol::data::Refusal;
+use kvkeep_node_server::{DiskConfig, DiskState, Node};
+use kvkeep_protocol::{
+    data::Refusal,
+    mount::{Mark, NodeOrder},
+};
 use tempfile::tempdir;
 
 use crate::rig::*;
@@ -159,6 +162,13 @@ fn of_a_disk_and_its_older_copy_a_node_serves_the_disk_and_its_others_too() {
     assert_eq!(Vec::from_iter(served.into_iter().map(|disk| (disk.path, disk.objects))), [(disk, 1), (other, 0)]);
 }
 
+/// The rig repeats its fence, so this gives the disk something else to store, as a real primary's new fence would.
+fn reopen(path: &Path) -> Rig {
+    let rig = Rig::open(path);
+    rig.order(NodeOrder::Witness(Mark { position: 2, ..rig.mark }));
+    rig
+}
+
 #[test]
 fn a_file_that_was_restored_with_holes_is_reserved_again() {
     for dir in both_kinds() {
@@ -166,9 +176,53 @@ fn a_file_that_was_restored_with_holes_is_reserved_again() {
         Rig::open(&disk).put(0, 100);
         run(Command::new("cp").arg("--sparse=always").args([&disk, &restored]));
         assert!(restored.metadata().unwrap().blocks() * 512 < 1 << 20);
+        let before = restored.metadata().unwrap();
+        // No primary has accepted it yet, so it may be another cluster's.
         assert_eq!(start(&restored).unwrap().disks()[0].objects, 1);
-        assert!(restored.metadata().unwrap().blocks() * 512 >= 24 << 20);
+        let after = restored.metadata().unwrap();
+        assert_eq!((after.blocks(), after.modified().unwrap()), (before.blocks(), before.modified().unwrap()));
+        let _rig = reopen(&restored);
+        wait_until(|| restored.metadata().unwrap().blocks() * 512 >= 24 << 20);
     }
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.xfs"]
+fn as_root_a_file_that_shares_its_blocks_gets_space_of_its_own() {
+    let (dir, scratch) = (tempdir().unwrap(), tempdir().unwrap());
+    let image = scratch.path().join("image");
+    File::create(&image).unwrap().set_len(320 << 20).unwrap();
+    run(Command::new("mkfs.xfs").args(["-q", "-m", "reflink=1"]).arg(&image));
+    run(Command::new("mount").arg("-oloop").args([&image, dir.path()]));
+    let _unmount = Undo(&["umount", "--lazy"], dir.path().to_owned());
+    let (disk, backup) = (dir.path().join("disk"), dir.path().join("backup"));
+    let saved = Rig::open(&disk).put(0, 20_000_000);
+    run(Command::new("cp").arg("--reflink=always").args([&disk, &backup]));
+    let shared = || kvkeep_host::shared_ranges(&File::open(&disk).unwrap()).unwrap();
+    assert!(shared().iter().map(|range| range.end - range.start).sum::<u64>() > 20_000_000);
+    let rig = reopen(&disk);
+    wait_until(|| shared().is_empty());
+    assert_eq!(rig.get(&saved), Ok(()));
+}
+
+#[test]
+fn a_disk_that_is_locked_at_the_start_joins_once_it_is_free_and_displaces_its_older_copy() {
+    let dir = tempdir().unwrap();
+    let [copy, disk] = ["copy", "disk"].map(|name| dir.path().join(name));
+    start(&disk).unwrap();
+    fs::copy(&disk, &copy).unwrap();
+    let mut predecessor = Rig::open(&disk);
+    predecessor.put(0, 100);
+    let mut config = config(&copy, vec![]);
+    config.disks.push(DiskConfig { path: disk.clone(), size: None });
+    let node = Node::start(config).unwrap();
+    let running = || {
+        let disks = node.disks().into_iter().filter(|disk| !matches!(disk.state, DiskState::Stopped(_)));
+        Vec::from_iter(disks.map(|disk| (disk.path, disk.objects)))
+    };
+    assert_eq!(running(), [(copy, 0)]);
+    drop(predecessor);
+    wait_until(|| running() == [(disk.clone(), 1)]);
 }
 
 #[test]
