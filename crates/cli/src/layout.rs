@@ -59,6 +59,12 @@ pub struct Growth {
 pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     let path = args.dir.join(FILE);
     let earlier = read(&path)?.filter(|_| has_data(&args.dir));
+    // New masters would make a cluster that those disks refuse, in the place to which the old folders must return.
+    ensure!(
+        earlier.is_none() || has_a_master(&args.dir),
+        "{} has nodes' disks and no master's folder: put the folders back, or delete the disks to start empty",
+        args.dir.display()
+    );
     let mut layout = match earlier.clone() {
         Some(layout) => layout.agreeing_with(args).with_context(|| format!("cannot resume {}", args.dir.display()))?,
         None => Layout::new(args),
@@ -104,10 +110,15 @@ impl Growth {
 
 /// A start that failed leaves a layout, and neither a master's directory nor a disk.
 fn has_data(dir: &Path) -> bool {
-    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        name.starts_with("master-") && entry.path().is_dir() || name.starts_with("node-") && name.ends_with(".disk")
-    })
+    has_a_master(dir) || names_in(dir).any(|name| name.starts_with("node-") && name.ends_with(".disk"))
+}
+
+fn has_a_master(dir: &Path) -> bool {
+    names_in(dir).any(|name| name.starts_with("master-") && dir.join(name).is_dir())
+}
+
+fn names_in(dir: &Path) -> impl Iterator<Item = String> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.file_name().to_string_lossy().into_owned())
 }
 
 fn read(path: &Path) -> anyhow::Result<Option<Layout>> {

@@ -67,6 +67,10 @@ fn withdraw(description: &Path) -> anyhow::Result<()> {
 }
 
 fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyhow::Result<()> {
+    // Before any node makes a disk, so that a start which is cut short does not look as if the folders had been taken away.
+    for master in &cluster.masters {
+        fs::create_dir_all(&master.data).with_context(|| format!("cannot make {}", master.data.display()))?;
+    }
     cluster.start_all()?;
     let mut next_notice = Instant::now() + PATIENCE;
     let mut admin = cluster.admin()?;

@@ -72,11 +72,20 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 
 #[test]
 fn one_lane_that_drops_large_packets_fails_no_call() -> Result<()> {
+    leave_a_narrow_lane([true, true])
+}
+
+#[test]
+fn one_lane_that_drops_large_packets_only_toward_the_node_fails_no_call() -> Result<()> {
+    leave_a_narrow_lane([false, true])
+}
+
+fn leave_a_narrow_lane(ways: [bool; 2]) -> Result<()> {
     let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
     let (firewall, objects) = (&firewalls[0], rig.put("large", 4, &[4 * MB])?);
     eventually("several connections", || Ok(firewall.flows().open.len() > 1))?;
     let second = firewall.flows().open[1];
-    firewall.flows().narrow = Some(second);
+    firewall.flows().narrow = ways.map(|drops| drops.then_some(second));
     let mut round = 0;
     eventually("the client to leave that lane", || {
         round += 1;

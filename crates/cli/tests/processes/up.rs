@@ -184,7 +184,8 @@ fn a_start_without_the_masters_folders_forgets_nothing() -> Result<()> {
     up.end(Signal::TERM)?;
 
     move_masters(dir.path(), away.path())?;
-    kvkeep([&["up", "--dir", dir.path().to_str().unwrap()], &SMALL[..]].concat()).fails(1, "belongs to cluster");
+    kvkeep([&["up", "--dir", dir.path().to_str().unwrap()], &SMALL[..]].concat()).fails(1, "no master's folder");
+    assert!(!dir.path().join("master-0").exists());
     move_masters(away.path(), dir.path())?;
     let up = Up::start(dir.path(), &SMALL)?;
     assert_eq!(objects.hits(&up.client()?)?, objects);

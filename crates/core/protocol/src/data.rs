@@ -46,7 +46,7 @@ pub enum ToNode {
     Chunk(ChunkHeader),
     /// The client has all of this read, or no longer wants this transfer.
     End(TransferId),
-    /// Asks for a [`FromNode::Pong`]. [`PING_PADDING`] follows the frame.
+    /// Asks for a [`FromNode::Pong`] on the same lane. [`PING_PADDING`] follows the frame.
     Ping,
     Holders(HolderNews),
 }
@@ -82,7 +82,7 @@ pub enum FromNode {
     /// Sent at each [`TRANSFER_TICK`](crate::limits::TRANSFER_TICK) while the session has transfers, so that its client
     /// can tell a busy node from a dead one. While all of them wait for their turns, it is sent at every other tick.
     Alive {
-        /// Whether any bytes have come from the client since the last tick.
+        /// Whether any bytes have come from the client since the last tick, or the node itself is holding them up.
         has_heard: bool,
     },
     /// [`PING_PADDING`] follows the frame.

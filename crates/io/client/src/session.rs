@@ -65,6 +65,8 @@ struct State {
     width: u8,
     /// The lanes on which the last ping has yet to be answered.
     unproven: BTreeSet<u8>,
+    /// The further lanes on which it has yet to be sent.
+    to_ping: BTreeSet<u8>,
 }
 
 impl State {
@@ -111,11 +113,13 @@ impl Session {
         best
     }
 
-    /// The node answers on every lane, since each may take a path of its own. Nothing is sent until [`Self::flush`].
+    /// Pings on every lane, since each may take a path of its own. The first sends nothing until [`Self::flush`].
     pub fn ping(&self) {
         let mut state = self.state();
         state.unproven = state.lanes.keys().copied().chain([0]).collect();
+        state.to_ping = state.lanes.keys().copied().filter(|&lane| lane > 0).collect();
         state.unsent.push(ToNode::Ping);
+        state.wake(1..=u8::MAX);
     }
 
     /// Nothing is sent until [`Self::flush`].
@@ -232,6 +236,8 @@ impl Session {
                 for message in unsent {
                     lane.send_with(&message, if message == ToNode::Ping { PING_PADDING } else { &[] }).await?;
                 }
+            } else if self.state().to_ping.remove(&number) {
+                lane.send_with(&ToNode::Ping, PING_PADDING).await?;
             }
             let next = writing.take().or_else(|| Some((self.state().next_write(number)?, 0)));
             let Some((transfer, index)) = next else {

@@ -96,6 +96,11 @@ impl<T: AsRawFd> ParentOnly<T> {
         }
     }
 
+    /// For another owner of the same descriptor, which stays marked throughout.
+    pub fn try_map<U: AsRawFd>(self, convert: impl FnOnce(T) -> io::Result<U>) -> io::Result<ParentOnly<U>> {
+        Ok(ParentOnly { inner: convert(self.inner)?, mark: self.mark })
+    }
+
     /// For a descriptor that passes to another owner.
     pub fn into_parts(self) -> (ClosedInChild, T) {
         (self.mark, self.inner)

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use kvkeep_host::ParentOnly;
 use kvkeep_protocol::{Address, Principal};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
@@ -110,7 +111,7 @@ async fn first_to_connect(address: SocketAddr) -> io::Result<Stream> {
 }
 
 async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    let socket = ParentOnly::open(|| Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None))?;
     if address.ip().to_canonical().is_loopback() {
         avoid_pacing(&socket);
     }
@@ -119,8 +120,7 @@ async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
     {
         return Err(error);
     }
-    // Made before the wait, in which the program may fork.
-    let socket = Stream::new(TcpStream::from_std(socket.into())?)?;
+    let socket = Stream(socket.try_map(|socket| TcpStream::from_std(socket.into()))?);
     socket.writable().await?;
     socket.take_error()?.map_or(Ok(socket), Err)
 }
@@ -154,6 +154,9 @@ mod tests {
 
     use super::*;
 
+    /// A forked child would keep another test's listener open.
+    static NO_FORK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
     /// A listener whose queue is full drops opening packets, as a lossy network would.
     async fn full_listener() -> (TcpListener, Address, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -164,10 +167,46 @@ mod tests {
 
     #[tokio::test]
     async fn an_unanswered_dial_times_out_and_a_refused_one_says_so() {
+        let _alone = NO_FORK.lock().await;
         let (listener, address, _queued) = full_listener().await;
         assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
         drop(listener);
         assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    /// Whether a child that is forked now has a connection to that port.
+    #[allow(unsafe_code)]
+    fn child_is_connected_to(port: u16) -> bool {
+        // SAFETY: the child only makes system calls, on memory that outlives them, and is waited for.
+        unsafe {
+            let leads_there = |descriptor| {
+                let mut peer: libc::sockaddr_in = std::mem::zeroed();
+                let mut length = size_of_val(&peer) as libc::socklen_t;
+                libc::getpeername(descriptor, (&raw mut peer).cast(), &mut length) == 0 && peer.sin_port == port.to_be()
+            };
+            let child = libc::fork();
+            if child == 0 {
+                libc::_exit((0..1024).any(leads_there).into());
+            }
+            let mut status = 0;
+            assert!(child > 0 && libc::waitpid(child, &mut status, 0) == child);
+            status != 0
+        }
+    }
+
+    #[tokio::test]
+    async fn no_fork_during_a_dial_keeps_the_connection() {
+        let _alone = NO_FORK.lock().await;
+        for _ in 0..20 {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap();
+            let forks = thread::spawn(move || (0..5).any(|_| child_is_connected_to(address.port())));
+            let mut open = Vec::new();
+            while !forks.is_finished() && open.len() < 100 {
+                open.push(connect_once(address).await.unwrap());
+            }
+            assert!(!forks.join().unwrap());
+        }
     }
 
     #[tokio::test]

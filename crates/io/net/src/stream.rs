@@ -15,7 +15,7 @@ use tokio::{
 };
 
 #[derive(Debug)]
-pub(crate) struct Stream(ParentOnly<TcpStream>);
+pub(crate) struct Stream(pub ParentOnly<TcpStream>);
 
 impl Stream {
     pub fn new(socket: TcpStream) -> io::Result<Self> {

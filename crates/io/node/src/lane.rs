@@ -29,7 +29,7 @@ pub(crate) async fn run(shared: &Shared, session: &Arc<Session>, lane: &mut Lane
     tokio::select! {
         biased;
         () = session.closed.cancelled() => Ok(()),
-        Err(error) = receive(session, &mut lane.receiver) => Err(error),
+        Err(error) = receive(session, &mut lane.receiver, index) => Err(error),
         Err(error) = send(shared, session, &mut lane.sender, index) => Err(error),
     }
 }
@@ -38,7 +38,7 @@ pub(crate) fn malformed(what: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
-async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver) -> io::Result<Infallible> {
+async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver, number: u8) -> io::Result<Infallible> {
     loop {
         match lane.next().await? {
             ToNode::Begin(begin) => session.begin(&begin)?,
@@ -51,7 +51,7 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver) -> io::Result<
             ToNode::End(id) => session.end(id, None),
             ToNode::Ping => {
                 lane.body(&mut Scratch::take()[..PING_PADDING.len()]).await?;
-                session.pong();
+                session.pong(number);
             }
             ToNode::Chunk(_) => return Err(malformed("a chunk is too long")),
             ToNode::Join { .. } => return Err(malformed("a lane joined twice")),
@@ -65,7 +65,7 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
         return lane.body(&mut Scratch::take()[..header.length as usize]).await;
     };
     let chunk = writing.receive(header, lane).await?;
-    match writing.store(chunk).await {
+    match session.holding_up_a_lane(writing.store(chunk)).await {
         Err(refusal) => session.end(id, Some(Err(refusal))),
         Ok(()) if !writing.is_complete() => session.put_back(id, writing),
         Ok(()) => {
@@ -117,10 +117,9 @@ impl<F: Future> ReadAhead<F> {
 async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
     let work = session.join(number);
     let mut ahead = ReadAhead { by_drive: BTreeMap::new(), last_drive: 0 };
-    let mut pings_answered = 0;
     loop {
         // On the first lane, a pong keeps its place among the other messages.
-        if number > 0 && session.is_pinged_since(&mut pings_answered) {
+        if number > 0 && session.take_ping(number) {
             lane.send_with(&FromNode::Pong, PING_PADDING).await?;
         }
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {

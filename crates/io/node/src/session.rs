@@ -2,13 +2,12 @@
 
 use std::{
     cmp::Ordering,
-    collections::BTreeMap,
-    collections::HashMap,
+    collections::{BTreeMap, BTreeSet, HashMap},
     io, mem,
     ops::Range,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -52,7 +51,8 @@ pub(crate) struct Session {
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
     pub heard: Arc<AtomicBool>,
-    pings: AtomicU64,
+    /// How many lanes are not being read, since their last chunk waits for the drive or the link's budget.
+    held_up: AtomicUsize,
 }
 
 struct State {
@@ -62,6 +62,8 @@ struct State {
     unsent: Vec<FromNode>,
     /// Each lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
+    /// The further lanes that owe a pong.
+    pinged: BTreeSet<u8>,
     /// The lanes below this one may carry chunks.
     width: u8,
     last_busy: Instant,
@@ -119,6 +121,7 @@ impl Session {
             sending: BTreeMap::new(),
             unsent: Vec::new(),
             lanes: BTreeMap::new(),
+            pinged: BTreeSet::new(),
             width: 1,
             last_busy: Instant::now(),
             unread_bytes: 0,
@@ -133,7 +136,7 @@ impl Session {
             state: Mutex::new(state),
             closed: CancellationToken::new(),
             heard: Arc::default(),
-            pings: AtomicU64::new(0),
+            held_up: AtomicUsize::new(0),
         }
     }
 
@@ -153,18 +156,25 @@ impl Session {
         self.state().lanes.entry(lane).or_default().clone()
     }
 
-    /// Every lane answers, since each may take a path of its own.
-    pub fn pong(&self) {
-        self.pings.fetch_add(1, Relaxed);
-        let state = self.state();
-        state.wake(u8::MAX);
-        self.say(state, FromNode::Pong);
+    pub fn pong(&self, lane: u8) {
+        let mut state = self.state();
+        if lane == 0 {
+            return self.say(state, FromNode::Pong);
+        }
+        state.pinged.insert(lane);
+        state.lanes.entry(lane).or_default().notify_one();
     }
 
-    /// Brings a lane's count of the pings up to date.
-    pub fn is_pinged_since(&self, answered: &mut u64) -> bool {
-        let pings = self.pings.load(Relaxed);
-        mem::replace(answered, pings) != pings
+    pub fn take_ping(&self, lane: u8) -> bool {
+        self.state().pinged.remove(&lane)
+    }
+
+    /// A ping may be waiting behind this, and the client must not blame the path. A lane that drops it ends the session.
+    pub async fn holding_up_a_lane<T>(&self, work: impl Future<Output = T>) -> T {
+        self.held_up.fetch_add(1, Relaxed);
+        let outcome = work.await;
+        self.held_up.fetch_sub(1, Relaxed);
+        outcome
     }
 
     pub fn set_width(&self, width: u8) {
@@ -406,7 +416,8 @@ impl Session {
         let may_skip = state.running == 0 && state.said_alive_last_tick;
         state.said_alive_last_tick = state.unsent.is_empty() && !may_skip;
         if state.said_alive_last_tick {
-            self.say(state, FromNode::Alive { has_heard: self.heard.swap(false, Relaxed) });
+            let has_heard = self.heard.swap(false, Relaxed) || self.held_up.load(Relaxed) > 0;
+            self.say(state, FromNode::Alive { has_heard });
         }
         Duration::ZERO
     }

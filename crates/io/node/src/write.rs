@@ -68,12 +68,12 @@ impl Writing {
             }
         };
         lane.body(&mut buffer[*length..][room]).await?;
-        self.shared.receiving.pass(header.length as usize).await;
         Ok(Received(header))
     }
 
     /// Checks a chunk, and starts writing it unless the next will fit beside it.
     pub async fn store(&mut self, Received(header): Received) -> WriteReply {
+        self.shared.receiving.pass(header.length as usize).await;
         let mut gathered = self.gathered.take().expect("the chunk was received into it");
         let (at, length) = self.writer().accept(&header, &mut gathered.buffer[gathered.length..])?;
         let at = *gathered.at.get_or_insert(at);

@@ -29,8 +29,8 @@ pub struct Flows {
     /// From the node, and to it. As on a path with a wrong MTU, a flow carries nothing more that way once it has been given
     /// more than one small packet's worth at once.
     pub drops_large: [bool; 2],
-    /// This one flow does so both ways.
-    pub narrow: Option<usize>,
+    /// The one flow that does so, from the node and to it.
+    pub narrow: [Option<usize>; 2],
 }
 
 impl Firewall {
@@ -76,7 +76,8 @@ impl Firewall {
             let length = from.read(&mut buffer).unwrap_or(0);
             self.flows().bytes += if to_node { length } else { 0 };
             let Flows { drops_large, narrow, .. } = *self.flows();
-            is_stuck |= length > LARGE && (drops_large[usize::from(to_node)] || narrow == Some(flow));
+            let way = usize::from(to_node);
+            is_stuck |= length > LARGE && (drops_large[way] || narrow[way] == Some(flow));
             let passes = !is_stuck && flow >= self.flows().lost_below;
             if length == 0 || passes && to.write_all(&buffer[..length]).is_err() {
                 return drop(passes.then(|| to.shutdown(Shutdown::Write)));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kvkeep_catalog::Name;
 use kvkeep_protocol::{data::Grant, mount::CopyId, objects::*, *};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -31,7 +32,8 @@ enum Asked {
     Reserve(u64, Reserve),
     Commit(Vec<Identity>),
     Lookup(Vec<KeyDigest>),
-    Remove(Identity),
+    /// With whether it is the first for an object that the master held.
+    Remove(Identity, bool),
 }
 
 pub struct Crowd {
@@ -95,9 +97,17 @@ impl Crowd {
         self.ask(chain, Request::Lookup(lookup), Asked::Lookup(keys));
     }
 
+    fn holder(&self, chain: u64, key: KeyDigest) -> Option<ObjectId> {
+        let tenant = [tenant(), other_tenant()][chain as usize % 2];
+        self.stage.master.catalog().live_holder(Name { tenant, key }).map(|record| record.object)
+    }
+
     pub fn remove(&mut self, chain: u64, depth: usize) {
         if let Some(&identity @ Identity { key, object, .. }) = self.saved.get(&key(chain, depth)) {
-            self.ask(chain, Request::Remove { key, object: Some(object) }, Asked::Remove(identity));
+            let is_first =
+                !self.asked.iter().any(|(_, asked)| matches!(asked, Asked::Remove(it, _) if *it == identity));
+            let is_due = is_first && self.holder(chain, key) == Some(object);
+            self.ask(chain, Request::Remove { key, object: Some(object) }, Asked::Remove(identity, is_due));
         }
     }
 
@@ -147,8 +157,8 @@ impl Crowd {
                     }
                 }
                 (Some(Reply::Found(found)), Asked::Lookup(keys)) => hits.extend(keys.into_iter().zip(found)),
-                (Some(Reply::Removed(answer)), Asked::Remove(identity)) => {
-                    // An eviction or another remove may have come first.
+                (Some(Reply::Removed(answer)), Asked::Remove(identity, is_due)) => {
+                    assert_eq!(answer == Removed::Done, is_due, "{answer:?}");
                     assert!(![Removed::Unwitnessed, Removed::Holds(identity.object)].contains(&answer), "{answer:?}");
                     removed.push(identity);
                 }
