@@ -50,7 +50,7 @@ pub(crate) struct Standing {
 /// In milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Ago {
-    /// By the monotonic clock.
+    /// In time for which the sender has been awake, which no clock's jump adds to.
     Measured(i64),
     /// It was before this boot, so the wall clock may have been set since.
     ByWallClock(i64),

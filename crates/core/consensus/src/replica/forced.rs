@@ -62,7 +62,7 @@ impl Consensus {
     }
 
     pub(super) fn forced_ago(&self) -> Option<Ago> {
-        let measured = self.forced_at.map(|at| Ago::Measured((self.last_now - at).as_millis() as i64));
+        let measured = self.forced_at.map(|at| Ago::Measured((self.clock - at).as_millis() as i64));
         measured.or(self.memo.forced_at.and_then(|at| self.ago(at)).map(Ago::ByWallClock))
     }
 

@@ -148,7 +148,7 @@ impl Consensus {
         };
         if self.forced_recoveries() > self.me.forced {
             self.memo.forced_at = Some(self.unix_ms());
-            self.forced_at = Some(self.last_now);
+            self.forced_at = Some(self.clock);
         }
         self.me.forced = self.forced_recoveries();
         self.me.ran_beside = self.me.ran_beside.filter(|&theirs| theirs > self.me.forced);

@@ -62,7 +62,7 @@ pub struct Consensus {
     me: Standing,
     memo: Memo,
     /// When the count of forced recoveries last rose, if that was in this boot.
-    forced_at: Option<Time>,
+    forced_at: Option<Duration>,
     /// Set once the cluster's creation is known to have committed.
     cluster: Option<ClusterId>,
     /// The membership in force: the log's latest, or else the listed masters.
