@@ -38,8 +38,8 @@ A log of version 3 names no witnesses. So the first roll call after the upgrade 
 ## Tests
 
 - The model, `crates/core/catalog/tests/witnesses.rs`, holds in six searches of 5.2 million states in all, and fails without each of ten rules.
-  With a free choice of the next panel among three disks it held in 29 million more. It leaves out lenders, `recover` and `forget`, which the
-  simulator has. The rules were reasoned first, and the model was run after the code.
+  With a free choice of the next panel among three disks it held in 29 million more. It has since gained lenders, `recover` and `forget`, and
+  seven more rules. The rules were reasoned first, and the model was run after the code.
 - The simulator no longer excuses silence, and a read of a later value now counts as being told. It catches two new broken guards.
   Its faults ended a roll call on silence in only about one run in a hundred, so every witness now stays away more often. It never
   noticed a next value served early, which the model and the stories cover. Its operator forgets the destroyed witnesses that `status` names.

@@ -1,11 +1,15 @@
-# B82: after any purge, forgetting a witness drops objects that were never hidden
+# B82: after any purge, forgetting a witness dropped objects that were never hidden
 
-Open. Found by an independent test of the fixes of the witnesses (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the witnesses (model-run).
 
-- **Promise.** The manual says that this `forget` "drops the hidden objects".
-- **It takes.** A stalled roll call, a purge of any tenant, and the advised `forget`. All 100 objects that another tenant had saved since the restart, and was reading from a healthy node, miss.
-- **Cause.** `roll_call.rs`, `Calling::abandon`: if `last_purge_of_any()` has reached `after_doubt`, the bound becomes `divide_grants()`, which is now. `Catalog::called` gives that to every tenant.
-  By reading, a second abandoned call of the same restart (two tenants' lenders) does so with no purge. The simulator can't see it: on `Abandoned` its oracle ends whichever tenures the catalog killed.
-- **Proposal.** Give abandonment its own bound for each tenant, `max(purged_below, after_doubt)`. Have the oracle require that only records up to `through` die.
-- **Script.** `forget_drops_new_objects.py`
+**How it showed.** A stalled roll call, a purge of any tenant, and the advised `forget` made objects miss that had been saved since the restart.
+
+**Cause.** Abandoning a call was logged as a purge, and each purge's bound must be above the last one's.
+
+**Fix.** It is no purge any more. The primary drops the records that the call hides, and ends the call after the last. A new primary starts
+that over. Logs that hold the old command apply as before.
+
+**Tests.** `forgetting_a_witness_after_a_purge_drops_only_what_is_hidden` and `a_restart_while_hidden_objects_are_being_dropped_brings_none_back`.
+The simulator had let an abandoned call drop anything. It now requires exactly the records that the call hid.
+
+**Cost.** The hidden keys are `UNAVAILABLE` until they have been swept, where they missed at once, and their bytes are not zeroed.

@@ -1,11 +1,19 @@
-# B84: one dead disk of five costs the whole cache, after a slow shutdown
+# B84: one dead disk cost the whole cache
 
-Open. Found by an independent test of the fixes of the witnesses (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the witnesses (model-run).
 
-- **Promise.** The journal admits this cost for two nodes only, and the README's promise and limits don't mention it.
-- **It takes.** Nodes stopped one by one, over a lease apart, then the masters, and one of the last two fails to return. Four of five nodes are up, and objects have three copies. All are hidden, and the only way on drops them.
-- **Cause.** `seating.rs`, `changes`: a dormant witness loses its seat, so any panel shrinks to two, of which a roll call needs both. `forget` then abandons the call.
-- **Proposal.** Never shrink below three seats (or five) for dormancy alone. Offer a `forget` that keeps the objects, on the operator's word that the masters' folders are current.
-- **Also.** One machine with two drives reboots, and one drive fails to open. The other's objects are hidden and then dropped, which undoes part of B33 for such a machine.
-- **Scripts.** `slow_shutdown_then_one_loss.py`, `one_failed_drive_costs_the_other.py`
+**How it showed.** Five nodes were stopped over a lease apart, and one of the last two did not return. Everything was hidden, and `forget`
+dropped it. One node with two drives, of which one failed at a reboot, showed the same.
+
+**Cause.** A dormant witness lost its seat, so any panel shrank to two, and a roll call needs both of two.
+
+**Fix.** Nodes that are away keep their seats if fewer than three hosts would be left. Test: `after_a_slow_shutdown_any_one_host_may_stay_dead`.
+
+**Cost.** Of three nodes, removes now need two, also when the others died one after the other, until an operator forgets one. No rule gives both:
+if C alone may witness a removal, then A and B together must not end a roll call. Lost objects were judged worse than that outage.
+
+**Still open: two witnesses.** By the same argument, if either of two may witness alone then both must be heard. Needing both for a removal
+would stop removes at each reboot. So the masters can't tell, but an operator may know that their folders are current, and
+`forget --masters-are-current` then keeps the objects (`an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides`). It is refused
+until every other disk has had its lease to speak. Lenders' seats may shrink to one, since departed lenders must not hold up a restart.
+Script: `one_failed_drive_costs_the_other.py`.

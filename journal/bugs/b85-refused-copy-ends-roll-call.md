@@ -1,10 +1,15 @@
-# B85: a refused older copy of a disk ends a roll call, and a removed value returns
+# B85: a refused older copy of a disk ended a roll call, and a removed value returned
 
-Open. Found by an independent test of the fixes of the witnesses (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the witnesses (model-run).
 
-- **Promise.** No disk in service has gone back, and the true witness is intact, so this is not what "no rule can cover".
-- **It takes.** A sole master's older folder, the witness down, and an older copy of its disk started at another address. The master logs "refused an older copy", and serves the removed value at once.
-- **Cause.** `roll_call.rs`, `shown`, says that a mount that will be refused is no witness, but asks only `mounts::check`. `OlderCopy` is decided later, in `mounts.rs`, `contend`.
-- **Proposal.** Take a disk off `unheard` only once its mount is accepted, or refused for lost history.
-- **Script.** `refused_copy_ends_roll_call.py`
+**How it showed.** A sole master came back on an older folder while a witness was down. An older copy of that disk started elsewhere, was
+refused, and the removed value was served at once.
+
+**Cause.** The roll call struck a disk off when it asked to mount. The refusal came later.
+
+**Fix.** A mark that proves no loss counts only once the mount has been accepted. One that proves a loss still counts at once.
+
+**Tests.** `an_older_copy_that_is_refused_does_not_speak_for_its_witness`, and `RefusedCopyIsHeard` in the model. The simulator had excused any
+returned value once any disk showed an older mark. It now needs one of that value's own witnesses, whose mount was accepted.
+
+**Cost.** A roll call ends a round or two of the log later.

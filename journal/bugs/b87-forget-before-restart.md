@@ -1,10 +1,12 @@
-# B87: forgetting the dead node before the restart, as advised, can still drop everything
+# B87: forgetting the dead node before the restart, as advised, could still drop everything
 
-Open. Found by an independent test of the fixes of the witnesses (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the witnesses (model-run).
 
-- **Promise.** and the manual's "forget its disk before the masters next restart".
-- **It takes.** Two nodes. The good one is down from the `forget` until the masters restart, as in maintenance. `forget` exits 0, and nothing warns.
-- **Cause.** The forgotten disk keeps its seat until the other has stored the change. `RollCall::review` then abandons the next call in its first round.
-- **Proposal.** Have `forget` wait for the seat to go, or refuse or warn.
-- **Script.** `forget_before_restart_drops_all.py`
+**How it showed.** One node of two was forgotten while the other was down. At the masters' next start every object was dropped.
+
+**Cause.** The forgotten disk kept its seat until the other had stored the change, so the roll call could never reach a majority.
+
+**Fix.** A disk that was forgotten before the doubt has witnessed nothing since. Where such disks leave no majority, the call needs every other
+witness. Counting the forgotten as heard would not do: of three with one forgotten, one could change the seats and the other end the call.
+
+**Tests.** `a_witness_that_was_forgotten_before_a_restart_is_not_awaited`, and the model's searches with `forget`. It costs nothing.

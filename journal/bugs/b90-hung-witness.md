@@ -1,8 +1,15 @@
-# B90: a hung drive keeps its seat, so one more failure stops removes, and `status` does not say why
+# B90: a hung drive kept its seat, and `status` did not say why removes stopped
 
-Open. Found by an independent test of the fixes of the witnesses (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the witnesses (model-run).
 
-- **It takes.** Three nodes, one drive hung for five leases, and then another node dies. Had the first been dead, removes would go on. There is no `witnesses_missing`, and the put's cause is "no disk for it was open, or had room".
-- **Cause.** `seating.rs`: `changes` keeps `MayReturn` until dormancy, which a hung drive never reaches, and `problems` counts only dormant disks. `grants.rs`, `grant`, answers `Later`, which the client can't tell from no room.
-- **Script.** `hung_witness_keeps_its_seat.py`
+**How it showed.** Of three nodes, one drive hung and then another node died. Removes failed, no problem named the witnesses, and a put waited
+out its deadline and blamed the room. Had the first been dead, removes would have gone on.
+
+**Cause.** Only dormancy cost a seat or counted as missing, and a hung drive's node goes on sending heartbeats.
+
+**Fix.** A drive that takes no writes counts as a dormant one does, for its seat and for `witnesses_missing`. A put that needs witnesses who are
+away fails at once, and says so.
+
+**What was given up.** Two faults of three nodes stop removes, now whether the first is hung or dead: see [B84](b84-two-witnesses.md), whose fix
+rules out the alternative. So the tester's script, and its control, can't pass. In their place are `a_hung_drive_gives_up_its_seat_as_a_dead_one_does`,
+with five nodes, and `status_and_puts_say_when_a_hung_drive_and_a_dead_node_leave_too_few_witnesses`.

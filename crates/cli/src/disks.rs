@@ -20,6 +20,10 @@ pub struct ForgetArgs {
     operator: OperatorArgs,
     /// The disk's id from `kvkeep status`, or its first 6 or more digits
     namespace: String,
+    /// Keep the objects that are hidden until this disk is heard. If a master's folder has been restored or damaged,
+    /// removed values may then return
+    #[arg(long)]
+    masters_are_current: bool,
 }
 
 #[derive(clap::Args)]
@@ -52,7 +56,8 @@ pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
     let disk = find(&status, &args.namespace)?;
-    operator.request(AdminRequest::Forget(disk.id))?;
+    let request = if args.masters_are_current { AdminRequest::ForgetAndVouch } else { AdminRequest::Forget };
+    operator.request(request(disk.id))?;
     Ok(output::line(format_args!("forgot {} and its {} objects", disk.id, disk.objects))?)
 }
 

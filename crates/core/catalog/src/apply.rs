@@ -8,7 +8,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
-    NamespaceNumber, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Trust, Usage, command::well_formed,
+    NamespaceNumber, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Usage, command::well_formed,
     history::RECOVERY,
 };
 
@@ -401,7 +401,7 @@ impl Catalog {
     fn add_copy(&mut self, name: Name, object: ObjectId, place: &Allocation, changes: &mut Vec<Change>) -> Option<()> {
         let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
         // The new copy would pass for a record from after the doubt.
-        if self.copies(name).any(|slot| self.trust(slot) != Trust::Trusted) {
+        if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;

@@ -14,7 +14,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Name, Panel, Seats, Slot, Unwitnessed};
+use crate::{Catalog, Mounted, Name, Panel, Seats, Slot, Unwitnessed};
 
 /// Whether a record may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +54,23 @@ pub enum CallOutcome {
     Heard,
     /// Too few have within a lease. The call goes on.
     Stalled,
-    /// Too few are left that could. Kills what the call withheld, as a purge up to this generation would.
+    /// What a version 4 log has for [`CallOutcome::Emptied`]. It kills as a purge up to this generation would.
     Abandoned { below: ExtentGeneration },
+    /// Too few were left that could, and the records that the call withheld have been dropped.
+    Emptied,
+    /// An operator has said that no history was lost.
+    Waived,
+}
+
+impl Call {
+    pub fn names(&self, disk: NamespaceId) -> bool {
+        self.panels.iter().any(|panel| panel.0.contains(&disk))
+    }
+
+    /// Whether it withholds restored records on a disk of this owner. What a node holds is for the nodes to vouch for.
+    pub fn covers(&self, disk_owner: Option<TenantId>) -> bool {
+        self.owner.is_none() || self.owner == disk_owner || self.panels.is_empty() && disk_owner.is_none()
+    }
 }
 
 impl Doubts {
@@ -79,9 +94,32 @@ impl Doubts {
         self.calls.iter().any(|call| call.owner.is_none() && !call.is_stalled) || self.lost.contains_key(&None)
     }
 
-    /// Each of these must witness the tenant's removals.
-    pub fn panels_for(&self, tenant: TenantId) -> impl Iterator<Item = &Panel> {
-        [None, Some(tenant)].into_iter().filter_map(|owner| self.seats.get(&owner)).flat_map(Seats::panels)
+    /// Each of these must witness the tenant's removals. They come with their disks' owner.
+    pub fn panels_for(&self, tenant: TenantId) -> impl Iterator<Item = (Option<TenantId>, &Panel)> {
+        let all = [None, Some(tenant)].into_iter().filter_map(|owner| self.seats.get_key_value(&owner));
+        all.flat_map(|(&owner, seats)| seats.panels().map(move |panel| (owner, panel)))
+    }
+
+    /// Whether the disks that count are enough of this panel to witness a removal.
+    pub fn can_witness(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        let is_called = owner.is_some() && self.calls.iter().any(|call| call.owner == owner);
+        if is_called { panel.has_majority(counts) } else { panel.has_half(counts) }
+    }
+
+    /// Whether they are enough to witness the panel's replacement.
+    pub fn can_agree(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        if owner.is_some() { self.can_witness(owner, panel, counts) } else { panel.has_majority(counts) }
+    }
+
+    /// Whether they are enough of every panel that witnesses the tenant's removals. With no panel, any are.
+    pub fn can_witness_for(&self, tenant: TenantId, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.panels_for(tenant).all(|(owner, panel)| self.can_witness(owner, panel, &counts))
+    }
+
+    /// The latest position that enough of the tenant's witnesses have stored.
+    pub fn witnessed(&self, tenant: TenantId, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<u64> {
+        let positions = self.panels_for(tenant).flat_map(|(_, panel)| &panel.0).filter_map(|&disk| stored(disk));
+        positions.filter(|&position| self.can_witness_for(tenant, |disk| stored(disk) >= Some(position))).max()
     }
 
     pub(crate) fn seat(&mut self, owner: Option<TenantId>, sitting: &Panel, position: u64) {
@@ -116,20 +154,38 @@ impl Catalog {
         if doubts.calls.is_empty() && doubts.lost.is_empty() && doubts.unwitnessed.withholds_none() {
             return Trust::Trusted;
         }
-        let (name, granted) = (self.name_of(slot), self.record(slot).generation.epoch());
-        let calls = || {
-            let restored = doubts.calls.iter().filter(|call| granted <= call.through);
-            restored.filter(|call| call.owner.is_none_or(|owner| owner == name.tenant))
-        };
+        let (name, disk_owner) = (self.name_of(slot), self.namespace(self.namespace_of(slot)).mounted.owner);
+        let calls = || self.calls_since(slot).filter(|call| call.covers(disk_owner));
+        let is_withheld = doubts.unwitnessed.withholds(name);
+        let is_in_service = |disk| self.kept_disk(disk).is_some_and(|it| !it.is_dormant());
         if doubts.is_lost_for(name.tenant) {
             Trust::Lost
-        } else if calls().any(|call| call.is_stalled) {
+        } else if calls().any(|call| call.is_stalled)
+            || is_withheld && !doubts.can_witness_for(name.tenant, is_in_service)
+        {
             Trust::Hidden
-        } else if calls().next().is_some() || doubts.unwitnessed.withholds(name) {
+        } else if calls().next().is_some() || is_withheld {
             Trust::Doubted
         } else {
             Trust::Trusted
         }
+    }
+
+    /// Whether a further copy of this record would be refused, since it would pass for a record from after the doubt.
+    pub fn is_in_doubt(&self, slot: Slot) -> bool {
+        self.trust(slot) != Trust::Trusted || self.calls_since(slot).next().is_some()
+    }
+
+    /// The roll calls for the record's tenant that began after it was granted.
+    fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
+        let record = self.record(slot);
+        let (tenant, granted) = (self.tenant(record.tenant).id, record.generation.epoch());
+        self.doubts.calls.iter().filter(move |call| granted <= call.through && call.owner.is_none_or(|it| it == tenant))
+    }
+
+    /// The disk, unless it has been forgotten.
+    pub fn kept_disk(&self, disk: NamespaceId) -> Option<&Mounted> {
+        Some(&self.namespace(self.namespace_number(disk)?).mounted).filter(|mounted| !mounted.forgetting)
     }
 
     pub fn doubts(&self) -> &Doubts {
@@ -147,10 +203,19 @@ impl Catalog {
         }
         let through = self.epoch();
         for owner in owners {
-            let panels = Vec::from_iter(self.doubts.seats.get(&owner).into_iter().flat_map(Seats::panels).cloned());
+            let seated = self.doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
+            let panels = Vec::from_iter(seated.flat_map(|panel| self.to_be_heard(panel)));
             self.doubts.calls.retain(|earlier| (earlier.owner, &earlier.panels) != (owner, &panels));
             self.doubts.calls.push(Call { owner, through, panels, is_stalled: false });
         }
+    }
+
+    /// A disk that was forgotten before the doubt has witnessed nothing since. If such disks leave no majority, it is
+    /// enough to hear every other one.
+    fn to_be_heard(&self, panel: &Panel) -> Vec<Panel> {
+        let is_kept = |disk| self.kept_disk(disk).is_some();
+        let each = Vec::from_iter(panel.0.iter().filter(|&&disk| is_kept(disk)).map(|&disk| Panel([disk].into())));
+        if each.is_empty() || panel.has_majority(is_kept) { vec![panel.clone()] } else { each }
     }
 
     pub(crate) fn called(&mut self, owner: Option<TenantId>, through: Epoch, outcome: CallOutcome) {
@@ -158,7 +223,7 @@ impl Catalog {
         let Some(at) = calls.iter().position(|call| (call.owner, call.through) == (owner, through)) else { return };
         match outcome {
             CallOutcome::Stalled => calls[at].is_stalled = true,
-            CallOutcome::Heard => _ = calls.remove(at),
+            CallOutcome::Heard | CallOutcome::Emptied | CallOutcome::Waived => _ = calls.remove(at),
             CallOutcome::Abandoned { below } => {
                 calls.remove(at);
                 self.last_purge = self.last_purge.max(below);

@@ -1,7 +1,10 @@
 //! Which disks are witnesses, and how many of them it takes.
 //!
-//! Half of a panel, rounded up, witnesses a removal. A majority must be heard in a roll call, and must witness the
-//! panel's own replacement. Any such half and any majority share a disk.
+//! Half of the nodes' panel, rounded up, witnesses a removal. A majority must be heard in a roll call, and must witness
+//! the panel's own replacement. Any such half and any majority share a disk.
+//!
+//! Lenders come and go, so half of theirs may also agree to its replacement. Two halves can't both act unknown to each
+//! other, since history forks only at a roll call, and until that has ended both acts take a majority.
 
 use std::collections::BTreeSet;
 
@@ -18,12 +21,6 @@ impl Panel {
 
     pub fn has_majority(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
         2 * self.count(counts) > self.0.len()
-    }
-
-    /// The latest position that half have stored.
-    pub fn witnessed(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<u64> {
-        let positions = self.0.iter().filter_map(|&disk| stored(disk));
-        positions.filter(|&position| self.has_half(|disk| stored(disk) >= Some(position))).max()
     }
 
     fn count(&self, counts: impl Fn(NamespaceId) -> bool) -> usize {

@@ -9,8 +9,9 @@ use kvkeep_protocol::{KeyDigest, TenantId};
 
 use crate::Name;
 
-/// Three seconds of the fleet's evictions, in about 12 MB. Past it, a tenant's every key counts as one of them.
-const MAX_EMPTIED: u64 = 1 << 18;
+/// A tenant lists no more keys than are left of this, so none that is stuck leaves the others no room. One alone lists
+/// half, which is three seconds of the fleet's evictions in about 12 MB. Past that, its every key counts as listed.
+const MAX_EMPTIED: u64 = 1 << 19;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Unwitnessed {
@@ -54,7 +55,7 @@ impl Unwitnessed {
     pub(crate) fn emptied(&mut self, name: Name, position: u64) {
         let backlog = self.tenants.entry(name.tenant).or_default();
         backlog.latest = position;
-        if self.emptied < MAX_EMPTIED {
+        if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
             self.emptied += u64::from(backlog.emptied.insert(name.key, position).is_none());
         } else {
             backlog.unlisted = Some(position);
@@ -79,5 +80,20 @@ impl Unwitnessed {
         if backlog.latest <= position {
             self.tenants.remove(&tenant);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_with_no_witness_leaves_the_others_room() {
+        let name = |tenant: u128, key: u64| Name { tenant: tenant.into(), key: u128::from(key).into() };
+        let mut unwitnessed = Unwitnessed::default();
+        (0..MAX_EMPTIED).for_each(|key| unwitnessed.emptied(name(0, key), 1));
+        unwitnessed.emptied(name(1, 0), 2);
+        let awaited = [name(0, MAX_EMPTIED), name(1, 0), name(1, 1)].map(|name| unwitnessed.awaited_by(name));
+        assert_eq!(awaited, [Some(1), Some(2), None]);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The log may go back to any prefix, or to the history that it last gave up. The next leader's first entry is then a
 //! doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must not be served
-//! once a client has been told that it is gone, or could have read a later one.
+//! once a client has been told that it is gone, or could have read a later one. A disk that is forgotten never returns.
 
 use kvkeep_catalog::Panel;
 use kvkeep_protocol::NamespaceId;
@@ -11,7 +11,15 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 /// A set of disks, one bit each.
 type Set = u8;
 const DISKS: usize = 3;
-const VALUES: u8 = 2;
+const RECOVERY_LEAP: u8 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Owner {
+    #[default]
+    Nodes,
+    Lenders,
+}
+use Owner::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortcut {
@@ -34,6 +42,19 @@ enum Shortcut {
     DoubtDiesWithPrimary,
     /// Only the primary that met the witness knows that history is lost.
     LossDiesWithPrimary,
+    /// An older copy of a disk speaks for it, though its mount is refused.
+    RefusedCopyIsHeard,
+    /// A witness that is forgotten during a roll call counts as heard.
+    ForgottenAreHeard,
+    RecoveryKeepsRecords,
+    /// A lent disk's mark is not believed even for its own tenant.
+    LendersAreIgnored,
+    /// Half of the lenders may act during their roll call too.
+    HalfOfLendersActInDoubt,
+    /// Lenders leave unasked once their tenant holds nothing, though they do not know of its last removal.
+    EmptyLendersLeave,
+    /// An object is copied from a lent disk to a node while lenders still sit.
+    CopyLeavesLenders,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,16 +66,22 @@ enum Entry {
     /// An eviction, an expiry or a removal.
     Drop,
     Witnessed,
-    Seat(Set),
-    Retire,
+    CopyToNode,
+    Seat(Owner, Set),
+    Retire(Owner),
+    Forget(Set),
     Doubt,
-    Heard,
+    Heard(Owner),
+    /// Drops what the call withholds, and ends it.
+    Abandoned(Owner),
     HistoryLost,
+    Recover,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Mark {
     epoch: u8,
+    /// Zero in an epoch that a recovery began.
     nonce: u8,
     position: u8,
 }
@@ -69,11 +96,19 @@ struct Applied {
     ended: u8,
     /// Where the key last lost a value, unless the log says that this is witnessed.
     unwitnessed: Option<u8>,
-    is_holder_doubted: bool,
+    is_holder_on_a_node: bool,
+    /// By owner.
+    seats: [Seats; 2],
+    forgotten: Set,
+    is_lost: bool,
+}
+
+#[derive(Default)]
+struct Seats {
     sitting: Set,
     leaving: Option<(Set, u8)>,
     called: Vec<Set>,
-    is_lost: bool,
+    doubts_holder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +120,7 @@ struct State {
     /// The disks that have shown this primary their marks, and those of them that it has fenced.
     heard: Set,
     fenced: Set,
+    destroyed: Set,
     /// The values that a client knows to be gone, one bit each.
     retired: u8,
     primary_knows_loss: bool,
@@ -95,9 +131,14 @@ struct State {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Bounds {
+    owner: Owner,
     panel: Set,
     /// It may be seated once.
-    next_panel: Option<Set>,
+    next_panel: Option<(Owner, Set)>,
+    /// An operator may forget these.
+    forgets: Set,
+    recoveries: u8,
+    values: u8,
     failovers: u8,
     rollbacks: u8,
     /// To the history that was given up.
@@ -114,6 +155,9 @@ enum Action {
     /// Tells a client that the key's earlier values are gone.
     Answer,
     Mount {
+        disk: usize,
+    },
+    OfferOlderCopy {
         disk: usize,
     },
     FailOver,
@@ -150,9 +194,26 @@ impl Applied {
         self.epochs.last().copied().unwrap_or_default()
     }
 
-    fn panels(&self) -> impl Iterator<Item = Set> + use<> {
-        self.leaving.map(|(old, _)| old).into_iter().chain([self.sitting])
+    fn of(&self, owner: Owner) -> &Seats {
+        &self.seats[owner as usize]
     }
+
+    fn is_holder_doubted(&self) -> bool {
+        self.of(Nodes).doubts_holder || self.of(Lenders).doubts_holder && !self.is_holder_on_a_node
+    }
+}
+
+impl Seats {
+    fn panels(&self) -> impl Iterator<Item = Set> + use<> {
+        self.leaving.map(|(old, _)| old).into_iter().chain([self.sitting]).filter(|&panel| panel != 0)
+    }
+}
+
+/// The panels of which a roll call needs a majority.
+fn to_be_heard(panel: Set, forgotten: Set) -> Vec<Set> {
+    let kept = panel & !forgotten;
+    let each = (0..DISKS).map(|disk| 1 << disk).filter(|disk| kept & disk != 0);
+    if kept == 0 || is_majority(kept, panel) { vec![panel] } else { each.collect() }
 }
 
 impl State {
@@ -169,27 +230,49 @@ impl Rules {
     }
 
     fn apply(&self, log: &[Entry]) -> Applied {
-        let mut it = Applied { sitting: self.bounds.panel, ..Applied::default() };
+        let mut it = Applied::default();
+        it.seats[self.bounds.owner as usize].sitting = self.bounds.panel;
         for (position, &entry) in (0..).zip(log) {
-            if matches!(entry, Entry::Save(_) | Entry::Drop)
-                && let Some(value) = it.holder.take()
-            {
+            let ends_holder = match entry {
+                Entry::Save(_) | Entry::Drop => true,
+                Entry::Abandoned(owner) => it.of(owner).doubts_holder && (owner == Nodes || !it.is_holder_on_a_node),
+                _ => false,
+            };
+            if let Some(value) = it.holder.take_if(|_| ends_holder) {
                 it.ended |= 1 << value;
                 it.unwitnessed = Some(position);
             }
             match entry {
                 Entry::Promote { nonce } => it.epochs.push(Mark { epoch: it.mark().epoch + 1, nonce, position }),
-                Entry::Save(value) => (it.holder, it.is_holder_doubted) = (Some(value), false),
+                Entry::Save(value) => {
+                    (it.holder, it.is_holder_on_a_node) = (Some(value), it.of(Nodes).sitting != 0);
+                    it.seats.iter_mut().for_each(|seats| seats.doubts_holder = false);
+                }
                 Entry::Drop => {}
                 Entry::Witnessed => it.unwitnessed = None,
-                Entry::Seat(new) => (it.leaving, it.sitting) = (Some((it.sitting, position)), new),
-                Entry::Retire => it.leaving = None,
-                Entry::Doubt => {
-                    it.called.extend(it.panels());
-                    it.is_holder_doubted = true;
+                Entry::CopyToNode => it.is_holder_on_a_node = true,
+                Entry::Seat(owner, new) => {
+                    let seats = &mut it.seats[owner as usize];
+                    (seats.leaving, seats.sitting) = ((seats.sitting != 0).then_some((seats.sitting, position)), new);
                 }
-                Entry::Heard => (it.called, it.is_holder_doubted) = (Vec::new(), false),
+                Entry::Retire(owner) => it.seats[owner as usize].leaving = None,
+                Entry::Forget(disks) => it.forgotten |= disks,
+                Entry::Doubt => {
+                    for seats in &mut it.seats {
+                        seats.called.extend(seats.panels().flat_map(|panel| to_be_heard(panel, it.forgotten)));
+                        seats.doubts_holder = !seats.called.is_empty();
+                    }
+                }
+                Entry::Heard(owner) | Entry::Abandoned(owner) => {
+                    let seats = &mut it.seats[owner as usize];
+                    (seats.called, seats.doubts_holder) = (Vec::new(), false);
+                }
                 Entry::HistoryLost => it.is_lost = true,
+                Entry::Recover => {
+                    it.epochs.push(Mark { epoch: it.mark().epoch + RECOVERY_LEAP, nonce: 0, position });
+                    let holder = it.holder.filter(|_| self.takes(Shortcut::RecoveryKeepsRecords));
+                    it = Applied { epochs: it.epochs, holder, ..Applied::default() };
+                }
             }
             if entry != Entry::Doubt || self.takes(Shortcut::DoubtLengthensEpoch) {
                 it.epochs.last_mut().expect("a log begins with a promotion").position = position;
@@ -201,7 +284,8 @@ impl Rules {
     fn has_seen(&self, applied: &Applied, mark: Mark) -> bool {
         applied.epochs.iter().any(|last| {
             let is_same_nonce = last.nonce == mark.nonce || self.takes(Shortcut::MarksHaveNoNonce);
-            last.epoch == mark.epoch && is_same_nonce && mark.position <= last.position
+            let is_later_recovery = last.epoch > mark.epoch && last.nonce == 0;
+            last.epoch == mark.epoch && is_same_nonce && mark.position <= last.position || is_later_recovery
         })
     }
 
@@ -220,27 +304,74 @@ impl Rules {
 
     fn served(&self, state: &State, applied: &Applied) -> Option<u8> {
         let awaits_witnesses = applied.unwitnessed.is_some() && !self.takes(Shortcut::NextValueAtOnce);
-        let is_withheld = applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted || awaits_witnesses;
+        let is_withheld =
+            applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted() || awaits_witnesses;
         applied.holder.filter(|_| !is_withheld)
+    }
+
+    /// Whether these disks are enough of a panel to witness a removal.
+    fn can_witness(&self, applied: &Applied, owner: Owner, disks: Set, panel: Set) -> bool {
+        let is_called = owner == Lenders && !applied.of(owner).called.is_empty();
+        if is_called && !self.takes(Shortcut::HalfOfLendersActInDoubt) {
+            is_majority(disks, panel)
+        } else {
+            is_half(disks, panel)
+        }
+    }
+
+    fn is_witnessed(&self, state: &State, applied: &Applied, position: u8) -> bool {
+        let panels = [Nodes, Lenders].map(|owner| applied.of(owner).panels().map(move |panel| (owner, panel)));
+        let mut panels = panels.into_iter().flatten().peekable();
+        panels.peek().is_some()
+            && panels.all(|(owner, panel)| self.can_witness(applied, owner, state.stored(position), panel))
+    }
+
+    fn may_leave(&self, applied: &Applied, owner: Owner, knowing: Set, old: Set) -> bool {
+        let agreed = knowing | applied.forgotten;
+        let is_idle =
+            applied.holder.is_none() && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave));
+        self.takes(Shortcut::PanelLeavesAtOnce)
+            || match owner {
+                Nodes if self.takes(Shortcut::HalfAgreeToLeave) => is_half(agreed, old),
+                Nodes => is_majority(agreed, old),
+                Lenders => is_idle || self.can_witness(applied, owner, agreed, old),
+            }
     }
 
     /// What the primary may propose now, puts apart.
     fn proposals(&self, state: &State, applied: &Applied) -> Vec<Entry> {
         let mut entries = Vec::from_iter(applied.holder.map(|_| Entry::Drop));
-        let is_witnessed = |position| applied.panels().all(|panel| is_half(state.stored(position), panel));
+        let is_witnessed = |position| self.is_witnessed(state, applied, position);
         entries.extend(applied.unwitnessed.is_some_and(is_witnessed).then_some(Entry::Witnessed));
-        if let Some((old, since)) = applied.leaving {
-            let is_enough = if self.takes(Shortcut::HalfAgreeToLeave) { is_half } else { is_majority };
-            let may_leave = is_enough(state.stored(since), old) || self.takes(Shortcut::PanelLeavesAtOnce);
-            entries.extend(may_leave.then_some(Entry::Retire));
-        } else {
-            entries.extend(state.left.next_panel.map(Entry::Seat));
+        entries.extend((state.left.forgets != 0).then_some(Entry::Forget(state.left.forgets)));
+        let nodes_sit = applied.of(Nodes).sitting != 0;
+        let lenders_let_go = applied.of(Lenders).panels().next().is_none() || self.takes(Shortcut::CopyLeavesLenders);
+        let is_trusted = applied.holder.is_some() && !applied.is_holder_doubted();
+        let may_copy = nodes_sit && lenders_let_go && is_trusted && !applied.is_holder_on_a_node;
+        entries.extend(may_copy.then_some(Entry::CopyToNode));
+        for owner in [Nodes, Lenders] {
+            let seats = applied.of(owner);
+            if let Some((old, since)) = seats.leaving {
+                entries
+                    .extend(self.may_leave(applied, owner, state.stored(since), old).then_some(Entry::Retire(owner)));
+            } else if owner == Lenders && nodes_sit {
+                entries.extend((seats.sitting != 0).then_some(Entry::Seat(owner, 0)));
+            } else {
+                entries.extend(state.left.next_panel.filter(|it| it.0 == owner).map(|it| Entry::Seat(owner, it.1)));
+            }
+            if seats.called.is_empty() {
+                continue;
+            }
+            let called =
+                if self.takes(Shortcut::CallFollowsSeats) { vec![seats.sitting] } else { seats.called.clone() };
+            let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
+            let heard = state.heard | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
+            if called.iter().all(|&panel| is_enough(heard, panel)) {
+                entries.push(Entry::Heard(owner));
+            } else if !called.iter().all(|&panel| is_majority(heard | !applied.forgotten, panel)) {
+                entries.push(Entry::Abandoned(owner));
+            }
         }
-        let called =
-            if self.takes(Shortcut::CallFollowsSeats) { vec![applied.sitting] } else { applied.called.clone() };
-        let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
-        let is_heard = !applied.called.is_empty() && called.iter().all(|&panel| is_enough(state.heard, panel));
-        entries.extend(is_heard.then_some(Entry::Heard));
         entries
     }
 }
@@ -257,6 +388,7 @@ impl Model for Rules {
             given_up: Vec::new(),
             heard: 0,
             fenced: (1 << DISKS) - 1,
+            destroyed: 0,
             retired: 0,
             primary_knows_loss: false,
             puts: 1,
@@ -274,19 +406,23 @@ impl Model for Rules {
         actions.extend((!state.given_up.is_empty()).then_some(Action::Return));
         // Nothing more is served from this log, and no new value is taken.
         if applied.is_lost {
-            return;
+            return actions.extend((state.left.recoveries > 0).then_some(Action::Append(Entry::Recover)));
         }
         let is_last_history = state.left.rollbacks == 0 && state.given_up.is_empty();
-        let ever_seated = self.bounds.panel | self.bounds.next_panel.unwrap_or_default();
+        let ever_seated = (self.bounds.panel | self.bounds.next_panel.unwrap_or_default().1) & !state.destroyed;
         for disk in (0..DISKS).filter(|disk| ever_seated & 1 << disk != 0) {
             let is_fenced = state.fenced & 1 << disk != 0;
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
+            actions.extend(self.takes(Shortcut::RefusedCopyIsHeard).then_some(Action::OfferOlderCopy { disk }));
         }
         actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
-        // What a client learns there can't be taken back any more.
+        // In the last history, what a client learns can't be taken back any more.
+        let has_just_recovered = is_last_history && state.log.contains(&Entry::Recover);
+        actions.extend(
+            (state.puts < self.bounds.values && (!is_last_history || has_just_recovered)).then_some(Action::Put),
+        );
         if !is_last_history {
-            actions.extend((state.puts < VALUES).then_some(Action::Put));
-            let is_witnessed = applied.panels().all(|panel| is_half(state.stored(applied.mark().position), panel));
+            let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position);
             actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
         }
     }
@@ -300,9 +436,18 @@ impl Model for Rules {
                 state.puts += 1;
             }
             Action::Append(entry) => {
-                state.left.next_panel.take_if(|_| matches!(entry, Entry::Seat(_)));
                 state.log.push(entry);
+                match entry {
+                    Entry::Seat(_, 1..) => state.left.next_panel = None,
+                    Entry::Forget(disks) => (state.destroyed, state.left.forgets) = (disks, 0),
+                    Entry::Recover => {
+                        state.left.recoveries -= 1;
+                        self.promote(&mut state);
+                    }
+                    _ => {}
+                }
             }
+            Action::OfferOlderCopy { disk } => state.heard |= 1 << disk,
             Action::Store { disk } => state.marks[disk] = applied.mark(),
             Action::Answer => state.retired |= applied.ended,
             Action::Mount { disk } => {
@@ -312,13 +457,13 @@ impl Model for Rules {
                     state.fenced |= 1 << disk;
                 } else if self.takes(Shortcut::LossDiesWithPrimary) {
                     state.primary_knows_loss = true;
-                } else {
+                } else if self.bounds.owner == Nodes || !self.takes(Shortcut::LendersAreIgnored) {
                     state.log.push(Entry::HistoryLost);
                 }
             }
             Action::FailOver => {
                 state.left.failovers -= 1;
-                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::Heard));
+                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::Heard(Nodes)));
                 self.promote(&mut state);
             }
             Action::RollBack { keep } => {
@@ -344,24 +489,45 @@ impl Model for Rules {
                 rules.served(state, &rules.apply(&state.log)).is_none_or(|value| state.retired & 1 << value == 0)
             }),
             Property::sometimes(SERVES, |rules: &Self, state: &State| {
-                state.log.contains(&Entry::Heard) && rules.served(state, &rules.apply(&state.log)) == Some(VALUES - 1)
+                let ends_doubt =
+                    if rules.bounds.recoveries > 0 { Entry::Recover } else { Entry::Heard(rules.bounds.owner) };
+                state.log.contains(&ends_doubt)
+                    && rules.served(state, &rules.apply(&state.log)) == Some(rules.bounds.values - 1)
             }),
         ]
     }
 }
 
 const SAFE: &str = "no value returns";
-const SERVES: &str = "a replacement is served after a roll call";
+const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 6] = {
-    const ONCE: Bounds = Bounds { panel: 0b011, next_panel: None, failovers: 0, rollbacks: 1, returns: 0 };
+const SEARCHES: [Bounds; 13] = {
+    const ONCE: Bounds = Bounds {
+        owner: Nodes,
+        panel: 0b011,
+        next_panel: None,
+        forgets: 0,
+        recoveries: 0,
+        values: 2,
+        failovers: 0,
+        rollbacks: 1,
+        returns: 0,
+    };
+    const LENT: Bounds = Bounds { owner: Lenders, ..ONCE };
     [
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
-        Bounds { panel: 0b001, next_panel: Some(0b010), ..ONCE },
-        Bounds { next_panel: Some(0b110), ..ONCE },
-        Bounds { panel: 0b111, next_panel: Some(0b011), ..ONCE },
-        Bounds { next_panel: Some(0b001), returns: 1, ..ONCE },
+        Bounds { recoveries: 1, returns: 1, ..ONCE },
+        Bounds { forgets: 0b010, returns: 1, ..ONCE },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), ..ONCE },
+        Bounds { next_panel: Some((Nodes, 0b110)), ..ONCE },
+        Bounds { panel: 0b111, next_panel: Some((Nodes, 0b011)), ..ONCE },
+        Bounds { next_panel: Some((Nodes, 0b001)), returns: 1, ..ONCE },
+        Bounds { next_panel: Some((Nodes, 0b001)), forgets: 0b010, ..ONCE },
+        Bounds { next_panel: Some((Lenders, 0b110)), ..LENT },
+        Bounds { next_panel: Some((Lenders, 0b001)), returns: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), returns: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), returns: 1, values: 1, ..LENT },
     ]
 };
 
@@ -388,12 +554,29 @@ fn every_shortcut_of_the_witnesses_fails() {
         DoubtLengthensEpoch,
         DoubtDiesWithPrimary,
         LossDiesWithPrimary,
+        RefusedCopyIsHeard,
+        ForgottenAreHeard,
+        RecoveryKeepsRecords,
+        LendersAreIgnored,
+        HalfOfLendersActInDoubt,
+        EmptyLendersLeave,
+        CopyLeavesLenders,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
         let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join().discovery(SAFE);
         path.inspect(|path| println!("{shortcut:?}: {:?}", path.clone().into_actions())).is_some()
     };
-    let survivors = shortcuts.into_iter().filter(|&shortcut| !SEARCHES.into_iter().any(|it| fails(shortcut, it)));
+    // A search that finds nothing is the slow kind, so each shortcut gets those that could use it.
+    let could_use = |shortcut, bounds: &Bounds| match shortcut {
+        ForgottenAreHeard => bounds.forgets != 0,
+        RecoveryKeepsRecords => bounds.recoveries > 0,
+        LendersAreIgnored | EmptyLendersLeave => bounds.owner == Lenders,
+        HalfOfLendersActInDoubt => bounds.owner == Lenders && bounds.returns > 0,
+        CopyLeavesLenders => bounds.owner == Lenders && matches!(bounds.next_panel, Some((Nodes, _))),
+        _ => true,
+    };
+    let is_caught = |shortcut| SEARCHES.into_iter().any(|it| could_use(shortcut, &it) && fails(shortcut, it));
+    let survivors = shortcuts.into_iter().filter(|&shortcut| !is_caught(shortcut));
     assert_eq!(Vec::from_iter(survivors), []);
 }

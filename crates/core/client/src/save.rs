@@ -265,6 +265,7 @@ impl Save {
                     self.retry(cx.now, index, Cause::NoRoom(why));
                 }
                 Reserved::Refused(why) => self.settle(index, Cause::NoRoom(why)),
+                Reserved::Unwitnessed => self.settle(index, Cause::NoWitness),
             }
         }
         if is_cornered {

@@ -3,7 +3,7 @@
 use kvkeep_catalog::{CopyName, Frozen, Record};
 use kvkeep_namespace::{Rebuild, Rebuilt};
 use kvkeep_protocol::{
-    ExtentGeneration,
+    Epoch, ExtentGeneration,
     probe::{self, Guard},
 };
 
@@ -28,6 +28,7 @@ pub(crate) enum Filter {
     All,
     Dead,
     Replicated,
+    GrantedThrough(Epoch),
 }
 
 pub struct Finished {
@@ -65,6 +66,7 @@ impl Filter {
             Self::All => true,
             Self::Dead => frozen.is_dead(record),
             Self::Replicated => record.terms().copies > 1,
+            Self::GrantedThrough(epoch) => record.generation.epoch() <= epoch,
         }
     }
 }

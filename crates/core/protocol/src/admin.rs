@@ -27,6 +27,9 @@ pub enum AdminRequest {
     Dump,
     /// Drops a namespace and its records. Refused while its node is connected.
     Forget(NamespaceId),
+    /// The same, with the operator's word that the masters have lost no history. A roll call that awaits the disk then
+    /// gives back what it hides.
+    ForgetAndVouch(NamespaceId),
     /// Starts or stops moving a namespace's objects to others. It takes no puts meanwhile. Watch `objects` in the status.
     Drain {
         namespace: NamespaceId,

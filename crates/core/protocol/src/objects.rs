@@ -208,6 +208,8 @@ pub enum Reserved {
     Later,
     /// Waiting would not help.
     Refused(NoRoom),
+    /// Too many witnesses are out of service to confirm that the key's last value is gone.
+    Unwitnessed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -177,6 +177,9 @@ impl World {
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
+                if let FromMaster::Node(disk, NodeOrder::Fence { .. }) = message {
+                    self.oracle.accepted(disk);
+                }
                 self.send_by_route(connection, message);
             }
             Effect::SendToPeer { to, message } => self.post(host, host_at(&to), Frame::Message(message)),

@@ -7,6 +7,7 @@ use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply
 use super::{
     barriers::Barriers,
     purges::Purges,
+    roll_call::RollCall,
     witnesses::{Answer, Witnesses},
 };
 use crate::context::{Caller, Context};
@@ -31,13 +32,24 @@ fn refuse(cx: &mut Context, caller: Caller, reason: String) {
 }
 
 impl Admin {
-    pub fn forget(&mut self, cx: &mut Context, namespaces: &Namespaces, caller: Caller, namespace: NamespaceId) {
+    /// The roll call is given if the operator vouches for the log.
+    pub fn forget(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        roll_call: Option<&mut RollCall>,
+        caller: Caller,
+        namespace: NamespaceId,
+    ) {
         match cx.catalog.namespace_number(namespace) {
             None => refuse(cx, caller, format!("there is no namespace {namespace}")),
             Some(number) if !namespaces[number].silent => {
                 refuse(cx, caller, format!("namespace {namespace} is in use: stop its node first"));
             }
             Some(number) => {
+                if roll_call.is_some_and(|roll_call| !roll_call.waive(cx, namespace)) {
+                    return refuse(cx, caller, "the masters are still hearing the disks: try again in a lease".into());
+                }
                 cx.out.propose(&Command::Forget { namespace, mount: cx.catalog.namespace(number).mounted.mount });
                 self.in_log.push(cx, (caller, Until::Forgotten(namespace)));
             }

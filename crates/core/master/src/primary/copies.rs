@@ -282,6 +282,9 @@ impl Copies {
         if found.sources.is_empty() {
             return Ok(());
         }
+        if awaits_witnesses(catalog, name, &found) {
+            return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
+        }
         let room = self.gate.admit(cx, parts, name, &found)?;
         self.awaits_disks_since = None;
         self.order(cx, parts, name, found.sources, room);
@@ -307,7 +310,7 @@ impl Copies {
             && !self.is_being_copied(name)
             && !cx.out.is_backed_up()
             && !cx.catalog.doubts().concern_all()
-            && !cx.catalog.doubts().is_lost_for(name.tenant);
+            && !awaits_witnesses(cx.catalog, name, &found);
         if is_wanted
             && is_allowed
             && let Some(room) = admit_spare(cx, parts, name, &found, has_time)
@@ -407,6 +410,13 @@ impl Ordered {
         parts.namespaces.cancel(self.hold);
         parts.evictions.refund(self.room.charge);
     }
+}
+
+/// The log takes no copy of an object in doubt. And the lenders' roll call does not cover the nodes, so nothing moves
+/// there while lenders still witness for it.
+fn awaits_witnesses(catalog: &Catalog, name: Name, found: &Found) -> bool {
+    let is_handing_over = [None, Some(name.tenant)].iter().all(|owner| catalog.doubts().seats.contains_key(owner));
+    is_handing_over && !found.is_on_a_node || catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
 }
 
 fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {

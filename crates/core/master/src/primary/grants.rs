@@ -228,8 +228,11 @@ impl Granting<'_> {
         let own_disk = self.own_disk.clone()?;
         // Its value could not be read, and the hidden one would be lost for nothing.
         let needs_witnesses = block.replaces.is_some() || cx.catalog.doubts().unwitnessed.awaited_by(name).is_some();
-        if needs_witnesses && !(Seating { catalog: cx.catalog, namespaces: self.namespaces }).can_witness(name.tenant) {
-            return Err(NotGranted::Blocked);
+        let seating = Seating { catalog: cx.catalog, namespaces: self.namespaces };
+        if needs_witnesses && !seating.can_witness(name.tenant) {
+            return Err(
+                if seating.may_soon_witness(name.tenant) { Reserved::Later } else { Reserved::Unwitnessed }.into()
+            );
         }
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);

@@ -73,6 +73,6 @@ fn giving_up(cx: &Context, namespaces: &Namespaces, mounted: &Mounted, unheard: 
     let own_part = if cx.time.is_vouched_for { retention / 7 } else { retention };
     let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > own_part;
     // No length of silence shows that a witness is gone, so only an operator gives up on one that is needed.
-    let is_needed = || Seating { catalog: cx.catalog, namespaces }.is_missed(mounted);
+    let is_needed = || Seating { catalog: cx.catalog, namespaces }.is_needed(mounted);
     (!mounted.forgetting && has_run_out && !is_needed()).then_some(Command::Forget { namespace, mount })
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use kvkeep_catalog::{Call, CallOutcome, Catalog, Command};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Epoch, ExtentGeneration, NamespaceId, TenantId,
+    NamespaceId, TenantId,
     admin::Problem,
     limits::SILENT_AFTER,
     probe::{self, Guard},
@@ -18,7 +18,8 @@ use kvkeep_protocol::{
 use super::{
     ROUND,
     mounts::{self, MountRequest},
-    seating::{is_forgotten, list},
+    seating::list,
+    sweeps::Sweeps,
 };
 use crate::context::Context;
 
@@ -49,13 +50,25 @@ impl Calling {
         self.call.panels.iter().all(|panel| panel.has_majority(counts)) || probe::broken(Guard::MajorityHeard)
     }
 
-    fn propose(&self, cx: &mut Context, outcome: CallOutcome) {
-        cx.out.propose(&Command::Called { owner: self.call.owner, through: self.call.through, outcome });
+    fn is_listening(&self, waited: Duration, lease: Duration) -> bool {
+        self.unheard.values().any(|&spoke| waited - spoke <= lease)
+    }
+
+    fn command(&self, outcome: CallOutcome) -> Command {
+        Command::Called { owner: self.call.owner, through: self.call.through, outcome }
+    }
+
+    fn stall(&mut self, cx: &mut Context) {
+        if !mem::replace(&mut self.call.is_stalled, true) {
+            probe::reached("master: a roll call stalled");
+            tracing::warn!(disks = self.unheard.len(), "hiding restored records until more witnesses show their marks");
+            cx.out.propose(&self.command(CallOutcome::Stalled));
+        }
     }
 
     /// Returns whether the call has ended.
     fn finish(&mut self, cx: &mut Context, waited: Duration) -> bool {
-        if self.unheard.values().any(|&spoke| waited - spoke <= cx.config.lease) {
+        if self.is_listening(waited, cx.config.lease) {
             return false;
         }
         let is_heard = self.has_majorities(|_| false);
@@ -63,22 +76,21 @@ impl Calling {
             if !self.unheard.is_empty() {
                 probe::reached("master: a roll call ended without some disks");
             }
-            self.propose(cx, CallOutcome::Heard);
-        } else if !mem::replace(&mut self.call.is_stalled, true) {
-            probe::reached("master: a roll call stalled");
-            tracing::warn!(disks = self.unheard.len(), "hiding restored records until more witnesses show their marks");
-            self.propose(cx, CallOutcome::Stalled);
+            cx.out.propose(&self.command(CallOutcome::Heard));
+        } else {
+            self.stall(cx);
         }
         is_heard
     }
 
-    fn abandon(&self, cx: &mut Context, namespaces: &mut Namespaces) {
+    /// The records stay hidden until the last of them has gone.
+    fn abandon(&mut self, cx: &mut Context, sweeps: &mut Sweeps) {
+        self.stall(cx);
         probe::reached("master: a roll call was abandoned");
         tracing::warn!("dropping restored records, since the witnesses that could vouch for them have been forgotten");
-        let after_doubt = ExtentGeneration::new(Epoch(self.call.through.0 + 1), 0);
-        // Each purge's bound is above the last one's.
-        let below = if after_doubt > cx.catalog.last_purge_of_any() { after_doubt } else { namespaces.divide_grants() };
-        self.propose(cx, CallOutcome::Abandoned { below });
+        let disks = cx.catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+        let covered = disks.filter(|disk| self.call.covers(disk.owner)).map(|disk| disk.id);
+        sweeps.drop_restored(covered, self.call.through, self.command(CallOutcome::Emptied));
     }
 }
 
@@ -90,23 +102,49 @@ impl RollCall {
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
     pub fn shown(&mut self, cx: &mut Context, request: &MountRequest) {
-        // A mount that will be refused is no witness, for or against.
-        if mounts::check(cx.catalog, request).is_err() {
+        if mounts::check(cx.catalog, request).is_err() || !request.has_seen_lost_history(cx.catalog) {
             return;
         }
         let &MountRequest { owner, namespace, .. } = request;
-        if request.has_seen_lost_history(cx.catalog) {
-            // A tenant that the log does not know has no record to bring back.
-            let matters = owner.is_none_or(|tenant| cx.catalog.tenant_number(tenant).is_some());
-            let is_news = !cx.catalog.doubts().lost.contains_key(&owner);
-            if matters && is_news && !probe::broken(Guard::LostHistoryLogged) {
-                cx.out.propose(&Command::HistoryLost { owner, witness: namespace });
-            }
+        // A tenant that the log does not know has no record to bring back.
+        let matters = owner.is_none_or(|tenant| cx.catalog.tenant_number(tenant).is_some());
+        let is_news = !cx.catalog.doubts().lost.contains_key(&owner);
+        if matters && is_news && !probe::broken(Guard::LostHistoryLogged) {
+            cx.out.propose(&Command::HistoryLost { owner, witness: namespace });
         }
-        self.calls.retain_mut(|calling| {
-            let is_news = calling.call.owner == owner && calling.unheard.remove(&namespace).is_some();
-            !(is_news && calling.finish(cx, self.waited))
+        self.strike_off(cx, |disk_owner, disk| (disk_owner, disk) == (owner, namespace));
+    }
+
+    /// A mark that proves no loss counts only once its mount has been accepted. Until then it may be a copy's.
+    pub fn note_mounts(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        let catalog = cx.catalog;
+        self.strike_off(cx, |owner, disk| {
+            let number = catalog.namespace_number(disk);
+            number.is_some_and(|it| namespaces[it].link.is_some() && catalog.namespace(it).mounted.owner == owner)
         });
+    }
+
+    fn strike_off(&mut self, cx: &mut Context, is_heard: impl Fn(Option<TenantId>, NamespaceId) -> bool) {
+        self.calls.retain_mut(|calling| {
+            let before = calling.unheard.len();
+            calling.unheard.retain(|&disk, _| !is_heard(calling.call.owner, disk));
+            calling.unheard.len() == before || !calling.finish(cx, self.waited)
+        });
+    }
+
+    /// On an operator's word that no history was lost, ends the calls that wait for this disk. Does nothing, and returns
+    /// false, while one of them still gives other disks their lease to say otherwise.
+    pub fn waive(&mut self, cx: &mut Context, disk: NamespaceId) -> bool {
+        let (waited, lease) = (self.waited, cx.config.lease);
+        let awaits_it = |calling: &Calling| calling.call.names(disk) && calling.unheard.contains_key(&disk);
+        if self.calls.iter().any(|calling| awaits_it(calling) && calling.is_listening(waited, lease)) {
+            return false;
+        }
+        for calling in self.calls.extract_if(.., |calling| awaits_it(calling)) {
+            tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
+            cx.out.propose(&calling.command(CallOutcome::Waived));
+        }
+        true
     }
 
     /// A disk that has not heard of this primary may send it heartbeats and no mount. It is not silent.
@@ -117,13 +155,13 @@ impl RollCall {
     }
 
     /// `gap` is the time since the last round.
-    pub fn review(&mut self, cx: &mut Context, namespaces: &mut Namespaces, gap: Duration) {
+    pub fn review(&mut self, cx: &mut Context, sweeps: &mut Sweeps, gap: Duration) {
         self.waited += gap.min(2 * ROUND);
         self.calls.retain_mut(|calling| {
-            if calling.has_majorities(|disk| !is_forgotten(cx.catalog, disk)) {
+            if calling.has_majorities(|disk| cx.catalog.kept_disk(disk).is_some()) {
                 return !calling.finish(cx, self.waited);
             }
-            calling.abandon(cx, namespaces);
+            calling.abandon(cx, sweeps);
             false
         });
     }
@@ -132,11 +170,10 @@ impl RollCall {
         for Calling { call, unheard } in self.calls.iter().filter(|it| self.waited > SILENT_AFTER || it.call.is_stalled)
         {
             let Some(first) = unheard.keys().next() else { continue };
-            let is_witness = |disk: &NamespaceId| call.panels.iter().any(|panel| panel.0.contains(disk));
             let message = if call.is_stalled {
                 format!(
-                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, which drops those objects.",
-                    list(catalog, unheard.keys().copied().filter(is_witness))
+                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, which drops those objects. If no master's folder has been restored or damaged, `--masters-are-current` keeps them.",
+                    list(catalog, unheard.keys().copied().filter(|&disk| call.names(disk)))
                 )
             } else {
                 format!(

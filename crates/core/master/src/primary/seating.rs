@@ -1,6 +1,6 @@
 //! Keeps each panel of witnesses filled with disks that are up, and spread over hosts.
 //!
-//! The nodes' disks witness for every tenant. Only while there are none does a tenant have a panel of its lent disks.
+//! The nodes' disks witness for every tenant. Only while the log knows of none does a tenant have a panel of its lent disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,23 +16,26 @@ use kvkeep_protocol::{
 /// Any three of seven may be dead, and a removal waits for the quickest four.
 const MAX_SEATS: usize = 7;
 
+/// With fewer, the loss of one host would stall a roll call. So nodes that are away keep their seats down to this many.
+const LEAST_HOSTS: usize = 3;
+
 /// A disk's claim to a seat, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
+    /// A lender that has a seat and is sound. Those that came first tend to leave last.
     Serves,
+    /// Of these, the lowest ids sit. Ids are random, so the seats do not go to the rack that started first.
     Could,
-    /// It has a seat and is out of service, but not yet dormant.
+    /// It has a seat and is silent, but not yet dormant.
     MayReturn,
+    /// It has a seat and is dormant, or its drive takes no writes.
+    Away,
 }
 
 /// What the primary knows of the disks.
 pub(super) struct Seating<'a> {
     pub catalog: &'a Catalog,
     pub namespaces: &'a Namespaces,
-}
-
-pub(super) fn is_forgotten(catalog: &Catalog, disk: NamespaceId) -> bool {
-    catalog.namespace_number(disk).is_none_or(|number| catalog.namespace(number).mounted.forgetting)
 }
 
 /// Names, for an operator, those of the disks that the log still knows.
@@ -54,16 +57,29 @@ impl<'a> Seating<'a> {
         self.namespace(disk).is_some_and(can_write)
     }
 
-    /// Whether enough of the tenant's witnesses are up for a removal.
-    pub fn can_witness(&self, tenant: TenantId) -> bool {
-        let mut panels = self.catalog.doubts().panels_for(tenant).peekable();
-        panels.peek().is_some() && panels.all(|panel| panel.has_half(|disk| self.is_up(disk)))
+    /// Whether waiting for the disk is of little use.
+    fn is_away(&self, disk: NamespaceId) -> bool {
+        self.catalog.kept_disk(disk).is_none_or(Mounted::is_dormant)
+            || self.namespace(disk).is_some_and(|namespace| !namespace.silent && !can_write(namespace))
     }
 
-    /// Whether the disk's absence keeps its panel from witnessing. Forgetting it would give up what that protects.
-    pub fn is_missed(&self, disk: &Mounted) -> bool {
-        let mut panels = self.catalog.doubts().seats.get(&disk.owner).into_iter().flat_map(Seats::panels);
-        panels.any(|panel| panel.0.contains(&disk.id) && !panel.has_half(|disk| self.is_up(disk)))
+    /// Whether enough of the tenant's witnesses are up for a removal.
+    pub fn can_witness(&self, tenant: TenantId) -> bool {
+        let doubts = self.catalog.doubts();
+        doubts.panels_for(tenant).next().is_some() && doubts.can_witness_for(tenant, |disk| self.is_up(disk))
+    }
+
+    pub fn may_soon_witness(&self, tenant: TenantId) -> bool {
+        self.catalog.doubts().can_witness_for(tenant, |disk| !self.is_away(disk))
+    }
+
+    /// Whether a roll call names the disk, or its absence keeps its panel from witnessing. Forgetting it would give up
+    /// what those protect.
+    pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted) -> bool {
+        let doubts = self.catalog.doubts();
+        let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
+        doubts.calls.iter().any(|call| call.names(id))
+            || panels.any(|panel| panel.0.contains(&id) && !doubts.can_witness(owner, panel, |disk| self.is_up(disk)))
     }
 
     fn disks(&self) -> impl Iterator<Item = (&'a Mounted, &'a Namespace)> {
@@ -84,11 +100,39 @@ impl<'a> Seating<'a> {
         old.forgetting || self.namespaces[number].silent && self.disks().any(replaces_it)
     }
 
-    /// A disk that is gone counts only if the panel has no majority without it.
-    fn has_majority(&self, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        let is_short = !panel.has_majority(|disk| self.is_up(disk));
-        panel.has_majority(|disk| counts(disk) || is_short && self.is_gone(disk))
+    /// Whether these are lenders with nothing to witness: their tenant holds nothing, and they know of all that it has lost.
+    fn is_idle(&self, owner: Option<TenantId>) -> bool {
+        owner.is_some_and(|tenant| {
+            self.catalog.tenant_number(tenant).is_none_or(|number| self.catalog.tenant(number).records == 0)
+                && self.catalog.doubts().unwitnessed.tenants().all(|(other, _)| other != tenant)
+        })
+    }
+
+    /// Whether the panel may be replaced. A disk that is gone counts only if too few are up without it.
+    fn agrees(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        let doubts = self.catalog.doubts();
+        let is_short = !doubts.can_agree(owner, panel, |disk| self.is_up(disk));
+        doubts.can_agree(owner, panel, |disk| counts(disk) || is_short && self.is_gone(disk))
+            || self.is_idle(owner)
             || probe::broken(Guard::OldWitnessesAgree)
+    }
+
+    fn claim(&self, mounted: &Mounted, namespace: &Namespace, is_hung: bool) -> Option<Claim> {
+        let seats = self.catalog.doubts().seats.get(&mounted.owner);
+        let is_sound = can_write(namespace) && !is_hung && !mounted.is_dormant();
+        match (seats.is_some_and(|seats| seats.sitting.0.contains(&mounted.id)), is_sound) {
+            (false, true) => (namespace.link.is_some() && namespace.health == Health::Good).then_some(Claim::Could),
+            (false, false) => None,
+            (true, true) => Some(if mounted.owner.is_some() { Claim::Serves } else { Claim::Could }),
+            (true, false) if self.is_gone(mounted.id) => None,
+            (true, false) => {
+                Some(if self.is_away(mounted.id) || !namespace.silent { Claim::Away } else { Claim::MayReturn })
+            }
+        }
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = NamespaceId> {
+        self.disks().filter(|(it, _)| it.owner.is_none() && !it.forgetting).map(|(it, _)| it.id)
     }
 
     /// The next step for each owner's seats. A disk that `is_hung` has long owed a mark.
@@ -99,64 +143,61 @@ impl<'a> Seating<'a> {
     ) -> Vec<Command> {
         let all_seats = &self.catalog.doubts().seats;
         let nodes_sit = all_seats.get(&None).is_some_and(|seats| !seats.sitting.0.is_empty());
+        let has_nodes = self.nodes().next().is_some();
+        // Lenders that sit go on until nodes do.
+        let may_sit =
+            |owner: Option<TenantId>| owner.is_none() || !nodes_sit && (!has_nodes || all_seats.contains_key(&owner));
         let mut claims = BTreeMap::from_iter(all_seats.keys().map(|&owner| (owner, Vec::new())));
-        for (mounted, namespace) in
-            self.disks().filter(|(it, _)| !it.is_dormant() && (!nodes_sit || it.owner.is_none()))
-        {
-            let is_seated = all_seats.get(&mounted.owner).is_some_and(|seats| seats.sitting.0.contains(&mounted.id));
-            let is_sound = can_write(namespace) && !is_hung(mounted.id);
-            let claim = match (is_seated, is_sound) {
-                (true, true) => Claim::Serves,
-                (false, true) if namespace.link.is_some() && namespace.health == Health::Good => Claim::Could,
-                (true, false) if !self.is_gone(mounted.id) => Claim::MayReturn,
-                _ => continue,
-            };
-            claims.entry(mounted.owner).or_default().push((claim, mounted));
+        for (mounted, namespace) in self.disks().filter(|(it, _)| may_sit(it.owner)) {
+            if let Some(claim) = self.claim(mounted, namespace, is_hung(mounted.id)) {
+                claims.entry(mounted.owner).or_default().push((claim, mounted));
+            }
         }
 
         let change = |(owner, claims): (Option<TenantId>, Vec<_>)| {
-            let mut panel = choose(claims);
             let Some(Seats { sitting, leaving }) = all_seats.get(&owner) else {
-                return Some(Command::Seat { owner, panel });
+                return Some(Command::Seat { owner, panel: choose(owner, 0, claims) });
             };
             if let Some((old, since)) = leaving {
                 return self
-                    .has_majority(old, |disk| stored(disk) >= Some(*since))
+                    .agrees(owner, old, |disk| stored(disk) >= Some(*since))
                     .then_some(Command::Retire { owner });
             }
-            if panel.0.is_empty() && !(nodes_sit && owner.is_some()) {
-                panel.0.extend(sitting.0.iter().filter(|&&disk| !self.is_gone(disk)));
-            }
-            let is_due = panel != *sitting && self.has_majority(sitting, |disk| self.is_up(disk) && !is_hung(disk));
+            let panel = choose(owner, sitting.0.len(), claims);
+            let is_due = panel != *sitting && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
             is_due.then_some(Command::Seat { owner, panel })
         };
         claims.into_iter().filter_map(change).collect()
     }
 
     pub fn problems(&self, problems: &mut Vec<Problem>) {
-        let is_dormant = |disk: &NamespaceId| {
-            self.catalog.namespace_number(*disk).is_some_and(|it| self.catalog.namespace(it).mounted.is_dormant())
-        };
-        // A disk that has seen lost history is dormant because it was refused.
         let doubts = self.catalog.doubts();
-        for (&owner, seats) in doubts.seats.iter().filter(|(owner, _)| !doubts.lost.contains_key(owner)) {
-            let Some(panel) = seats.panels().find(|panel| !panel.has_majority(|disk| !is_dormant(&disk))) else {
-                continue;
-            };
+        let is_there = |disk| !self.is_away(disk);
+        let mut panels = Vec::new();
+        for (&owner, seats) in &doubts.seats {
+            panels
+                .extend(seats.panels().find(|it| !doubts.can_agree(owner, it, is_there)).map(|it| (owner, it.clone())));
+        }
+        // Nodes that have no seats yet keep lenders from taking any.
+        if doubts.seats.is_empty() && !self.nodes().any(is_there) {
+            panels.push((None, Panel(self.nodes().collect())));
+        }
+        // A disk that has seen lost history is dormant because it was refused.
+        for (owner, panel) in panels.into_iter().filter(|(owner, _)| !doubts.lost.contains_key(owner)) {
             // With no disk in service, the witnesses are not what is missing.
             if !self.disks().any(|(it, namespace)| {
-                !namespace.silent && (owner.is_none() || it.owner.is_none() || it.owner == owner)
+                can_write(namespace) && (owner.is_none() || it.owner.is_none() || it.owner == owner)
             }) {
                 continue;
             }
-            let harm = if panel.has_half(|disk| !is_dormant(&disk)) {
+            let harm = if doubts.can_witness(owner, &panel, is_there) {
                 "A restart of the masters would hide every object"
             } else {
                 "Removes are unavailable, and so are puts of keys that have had a value"
             };
-            let missing = BTreeSet::from_iter(panel.0.iter().copied().filter(is_dormant));
+            let missing = BTreeSet::from_iter(panel.0.iter().copied().filter(|&disk| !is_there(disk)));
             let message = format!(
-                "Too many witnesses are dormant for others to take their seats. {harm}. Start {}. If they are gone for good, `kvkeep forget` them.",
+                "Too many witnesses are dormant or take no writes for others to take their seats. {harm}. Start or mend {}. If they are gone for good, `kvkeep forget` them.",
                 list(self.catalog, missing.iter().copied())
             );
             problems.extend(missing.first().map(|first| Problem::new("witnesses_missing", first, message)));
@@ -164,22 +205,37 @@ impl<'a> Seating<'a> {
     }
 }
 
-/// Gives each host the same number of seats, so that no host holds more than half. On one host, each node.
-fn choose(mut claims: Vec<(Claim, &Mounted)>) -> Panel {
-    if claims.iter().any(|(claim, disk)| *claim != Claim::MayReturn && !disk.draining) {
+/// Disks that may return keep a panel of this many `seats` from shrinking, and those that are away keep it from its least.
+fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounted)>) -> Panel {
+    if claims.iter().any(|(claim, disk)| *claim <= Claim::Could && !disk.draining) {
         claims.retain(|(_, disk)| !disk.draining);
     }
     claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
+    let among = |worst| spread(&claims, worst);
+    let mut groups = among(Claim::Could);
+    if groups.concat().len() < seats {
+        groups = among(Claim::MayReturn);
+    }
+    if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
+        groups = among(Claim::Away);
+    }
+    Panel(groups.into_iter().flatten().collect())
+}
+
+/// Gives each host the same number of seats, so that no host holds more than half. On one host, each node, and on one
+/// node, each disk.
+fn spread(claims: &[(Claim, &Mounted)], worst: Claim) -> Vec<Vec<NamespaceId>> {
     let has_hosts = claims.iter().any(|(_, mounted)| mounted.disk.host != claims[0].1.disk.host);
+    let has_nodes = claims.iter().any(|(_, mounted)| mounted.disk.address != claims[0].1.disk.address);
     let mut groups: Vec<(&str, Vec<NamespaceId>)> = Vec::new();
-    for (_, Mounted { id, disk, .. }) in claims {
+    for (_, Mounted { id, disk, .. }) in claims.iter().filter(|(claim, _)| *claim <= worst) {
         let name = if has_hosts { disk.host.as_str() } else { disk.address.as_str() };
-        if let Some((_, disks)) = groups.iter_mut().find(|(other, _)| *other == name) {
+        if let Some((_, disks)) = groups.iter_mut().find(|(other, _)| *other == name && (has_hosts || has_nodes)) {
             disks.push(*id);
         } else if groups.len() < MAX_SEATS {
             groups.push((name, vec![*id]));
         }
     }
     let each = groups.iter().map(|(_, disks)| disks.len().min(MAX_SEATS / groups.len())).min().unwrap_or_default();
-    Panel(groups.iter().flat_map(|(_, disks)| &disks[..each]).copied().collect())
+    groups.iter().map(|(_, disks)| disks[..each].to_vec()).collect()
 }

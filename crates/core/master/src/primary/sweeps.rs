@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name};
-use kvkeep_protocol::{NamespaceId, Time};
+use kvkeep_protocol::{Epoch, NamespaceId, Time};
 
 use super::barriers::Barriers;
 use crate::{
@@ -26,12 +26,16 @@ const LEAST_EXPIRY_REST: Duration = Duration::from_millis(100);
 enum Purpose {
     Forget,
     RemoveDead,
+    /// Of the records that were granted in this epoch or before.
+    DropRestored(Epoch),
     Audit,
 }
 
 #[derive(Default)]
 pub(super) struct Sweeps {
     queue: VecDeque<(NamespaceId, Purpose)>,
+    /// These are logged once `queue` is done.
+    closing: Vec<Command>,
     /// These wait for `queue`, since an audit can take minutes.
     audits: VecDeque<NamespaceId>,
     scanning: Option<(JobId, NamespaceId, Purpose)>,
@@ -56,6 +60,12 @@ impl Sweeps {
 
     pub fn remove_dead(&mut self, namespace: NamespaceId) {
         self.queue.push_back((namespace, Purpose::RemoveDead));
+    }
+
+    /// Drops what these disks were granted through this epoch, and then logs a command.
+    pub fn drop_restored(&mut self, disks: impl Iterator<Item = NamespaceId>, through: Epoch, then: Command) {
+        self.queue.extend(disks.map(|disk| (disk, Purpose::DropRestored(through))));
+        self.closing.push(then);
     }
 
     /// Whether all that was asked for, audits aside, has been applied.
@@ -121,6 +131,9 @@ impl Sweeps {
         if self.in_log.iter().next().is_some() {
             return;
         }
+        if self.is_idle() {
+            self.backlog.extend(self.closing.drain(..));
+        }
         if !self.backlog.is_empty() {
             return self.propose_batch(cx);
         }
@@ -154,6 +167,7 @@ impl Sweeps {
             Purpose::Forget if !mounted.forgetting => return,
             Purpose::Forget => Filter::All,
             Purpose::RemoveDead => Filter::Dead,
+            Purpose::DropRestored(epoch) => Filter::GrantedThrough(epoch),
             Purpose::Audit if mounted.draining => Filter::All,
             Purpose::Audit => Filter::Replicated,
         };
@@ -164,7 +178,7 @@ impl Sweeps {
     pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnMut(Name)) {
         let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
         match purpose {
-            Purpose::Forget => self.drop(namespace, Cause::Forgotten, &found),
+            Purpose::Forget | Purpose::DropRestored(_) => self.drop(namespace, Cause::Forgotten, &found),
             Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),
             Purpose::Audit => found.into_iter().map(|named| named.name).for_each(check),
         }

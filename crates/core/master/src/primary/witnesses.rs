@@ -29,8 +29,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) enum Answer {
     Removed(Removed),
-    /// With those of its keys whose new values are withheld.
-    Committed(Vec<Committed>, Vec<Name>),
+    /// With those of its keys whose new values are withheld, each by its place.
+    Committed(Vec<Committed>, Vec<(usize, Name)>),
     Purged,
 }
 
@@ -143,14 +143,14 @@ impl Witnesses {
 
     /// How far the log has been witnessed for this tenant.
     fn position(&self, catalog: &Catalog, tenant: TenantId) -> Option<u64> {
-        catalog.doubts().panels_for(tenant).map(|panel| panel.witnessed(|disk| self.stored(disk))).min()?
+        catalog.doubts().witnessed(tenant, |disk| self.stored(disk))
     }
 
     /// Gives the answers that have been witnessed, and asks about the rest.
     fn advance(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, queue: &mut VecDeque<Held>) {
         let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog, tenant));
         let is_due = |held: &mut Held| match &held.answer {
-            Answer::Committed(_, names) => !names.iter().any(|&name| catalog.doubts().unwitnessed.withholds(name)),
+            Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().unwitnessed.withholds(name)),
             Answer::Removed(_) | Answer::Purged => Some(held.position) <= witnessed,
         };
         while let Some(held) = queue.pop_front_if(is_due) {
@@ -166,7 +166,7 @@ impl Witnesses {
     }
 
     fn ask_for(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, position: u64) {
-        for &disk in seating.catalog.doubts().panels_for(tenant).flat_map(|panel| &panel.0) {
+        for &disk in seating.catalog.doubts().panels_for(tenant).flat_map(|(_, panel)| &panel.0) {
             self.ask(cx, seating, disk, position);
         }
     }
@@ -217,9 +217,13 @@ impl Answer {
     fn give_unwitnessed(self, cx: &mut Context, caller: Caller) {
         match self {
             Self::Removed(_) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
-            Self::Committed(verdicts, _) => {
-                let withhold = |verdict| if verdict == Committed::Saved { Committed::Unwitnessed } else { verdict };
-                cx.out.reply(caller, Reply::Committed(verdicts.into_iter().map(withhold).collect()));
+            Self::Committed(mut verdicts, withheld) => {
+                for (at, name) in withheld {
+                    if verdicts[at] == Committed::Saved && cx.catalog.doubts().unwitnessed.withholds(name) {
+                        verdicts[at] = Committed::Unwitnessed;
+                    }
+                }
+                cx.out.reply(caller, Reply::Committed(verdicts));
             }
             Self::Purged => cx.out.answer(caller, AdminReply::Busy("too few witnesses are up for the purge".into())),
         }

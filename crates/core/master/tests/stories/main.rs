@@ -13,6 +13,7 @@ mod placement;
 mod puts;
 mod relief;
 mod scale;
+mod seats;
 mod shares;
 mod stage;
 mod upkeep;

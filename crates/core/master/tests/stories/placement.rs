@@ -313,6 +313,23 @@ fn an_empty_disk_that_two_tenants_cannot_reach_holds_back_no_eviction() {
 }
 
 #[test]
+fn an_empty_disk_whose_reports_were_withdrawn_holds_back_eviction_again() {
+    let (mut stage, stored) = one_empty_disk_beside_full_ones();
+    for report in [disk_0_is_unreachable(), Request::Unreachable(Vec::new())] {
+        [CLIENT, RIVAL].into_iter().for_each(|client| _ = stage.try_ask(client, report.clone()));
+    }
+    stage.pass_ms(100);
+    let puts = Vec::from_iter((200..230).map(|key| stage.wanted(key, SMALL)));
+    let grants = Vec::from_iter(puts.iter().map(|put| stage.reserve(CLIENT, put)));
+    for (put, granted) in puts.iter().zip(grants) {
+        let Reserved::Granted(grants) = granted else { panic!("{granted:?}") };
+        stage.commit(CLIENT, put, &grants);
+    }
+    stage.pass_ms(100);
+    assert_eq!(stage.hits(0..230), stored + 30);
+}
+
+#[test]
 fn a_block_may_follow_one_that_is_reserved_on_a_disk_since_forgotten() {
     for commit_is_in_log in [false, true] {
         let mut stage = fleet(3, 1, 64 << 30, |_| {});

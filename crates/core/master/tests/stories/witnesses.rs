@@ -8,22 +8,22 @@ use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
 
 use crate::stage::*;
 
-fn remove(stage: &mut Stage, key: u128) -> RequestId {
+pub fn remove(stage: &mut Stage, key: u128) -> RequestId {
     let object = if let Found::Hit(stored) = stage.find(key) { Some(stored.object) } else { None };
     let id = stage.post(CLIENT, Request::Remove { key: key.into(), object });
     stage.pass_ms(200);
     id
 }
 
-fn seated(stage: &Stage) -> Vec<u128> {
+pub fn seated(stage: &Stage) -> Vec<u128> {
     Vec::from_iter(stage.master.catalog().doubts().seats[&None].disks().map(|disk| u128::from_be_bytes(disk.0)))
 }
 
-fn holder(stage: &Stage, key: u128) -> ObjectId {
+pub fn holder(stage: &Stage, key: u128) -> ObjectId {
     stage.master.catalog().holder(Name { tenant: tenant(), key: key.into() }).unwrap().object
 }
 
-fn problem(stage: &Stage, kind: &str) -> String {
+pub fn problem(stage: &Stage, kind: &str) -> String {
     stage.master.status().problems.into_iter().find(|problem| problem.kind == kind).unwrap().message
 }
 
@@ -128,6 +128,7 @@ fn a_replacement_and_a_purge_wait_for_a_witness_and_a_plain_put_does_not() {
 
     let replacement = stage.wanted(0, SMALL);
     let Reserved::Granted(grants) = stage.reserve(CLIENT, &replacement) else { panic!() };
+    assert_eq!(grants[0].committed, stage.master.catalog().mark().position);
     assert_eq!(stage.commit(CLIENT, &replacement, &grants), None);
     assert_eq!(stage.commit(CLIENT, &replacement, &grants), None, "nor when it is sent again");
     assert_eq!(stage.find(0), Found::Later, "nor can it be read");
@@ -232,7 +233,7 @@ fn only_an_operator_or_a_new_disk_in_its_place_unseats_a_needed_witness() {
         stage.add_node(1.into());
         stage.pass_ms(30_000);
         let replacement = stage.wanted(0, SMALL);
-        assert_eq!((stage.reserve(CLIENT, &replacement), stage.find(0)), (Reserved::Later, Found::Hidden));
+        assert_eq!((stage.reserve(CLIENT, &replacement), stage.find(0)), (Reserved::Unwitnessed, Found::Hidden));
         assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(0).to_string()));
         stage.put(1);
 

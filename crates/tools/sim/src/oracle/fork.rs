@@ -1,11 +1,12 @@
 //! Judges hits after the masters have gone back in time. Their log can't be followed then, and any key may miss.
 //!
 //! A value must not return once a client was told that it is gone, or has read a later one. Silence is no excuse. The
-//! only one is that a witness has gone back in time too, and there is none once anyone has been told that history is lost.
+//! only one is that each of its witnesses that the masters have heard has gone back in time too, and there is none once
+//! anyone has been told that history is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, Name};
+use kvkeep_catalog::{Call, Catalog, CopyName, Name, Panel};
 use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, mount::Mark, probe};
 
 use super::{DiskAccount, Moment, Oracle, Promise};
@@ -15,8 +16,12 @@ pub(super) type Point = (Epoch, u64);
 
 #[derive(Default)]
 pub(super) struct Witnesses {
-    /// What each disk has said that it holds, or was granted with a write that it finished, and the tenant that lends it.
-    marks: BTreeMap<NamespaceId, (Point, Option<TenantId>)>,
+    /// What each disk has said that it holds, or was granted with a write that it finished.
+    marks: BTreeMap<NamespaceId, Point>,
+    /// Every panel that has sat, oldest first.
+    terms: Vec<Term>,
+    /// Each disk that has been forgotten, with where in the log.
+    forgotten: BTreeMap<NamespaceId, Point>,
     /// The values that a client has been told are gone: when it was told.
     retired: BTreeMap<ObjectId, Moment>,
     /// The disks at whose address another has been mounted.
@@ -26,10 +31,21 @@ pub(super) struct Witnesses {
     fork: Option<Fork>,
 }
 
+struct Term {
+    owner: Option<TenantId>,
+    panel: Panel,
+    seated: Moment,
+    seated_at: Point,
+    replaced_at: Option<Point>,
+    retired: Option<Moment>,
+}
+
 #[derive(Default)]
 struct Fork {
-    /// The disks that have since shown less than they had stored, each with the tenant that lends it.
-    rolled_back: BTreeMap<NamespaceId, Option<TenantId>>,
+    /// The earliest mark that each disk has since shown.
+    shown: BTreeMap<NamespaceId, Option<Point>>,
+    /// The disks whose mounts have since been accepted.
+    accepted: BTreeSet<NamespaceId>,
     /// When each owner's disk was first told that history is lost.
     alarms: BTreeMap<Option<TenantId>, Moment>,
     /// When a recovery let the log be followed again.
@@ -42,23 +58,68 @@ fn is_spoiled(disks: &BTreeMap<NamespaceId, DiskAccount>, disk: NamespaceId) -> 
 
 impl Oracle {
     pub fn witnessed(&mut self, disk: NamespaceId, point: Point) {
-        if let (Some(number), None) = (self.catalog.namespace_number(disk), &self.witnesses.fork) {
-            let owner = self.catalog.namespace(number).mounted.owner;
-            let (latest, _) = self.witnesses.marks.entry(disk).or_insert((point, owner));
+        if self.catalog.namespace_number(disk).is_some() && self.witnesses.fork.is_none() {
+            let latest = self.witnesses.marks.entry(disk).or_insert(point);
             *latest = point.max(*latest);
         }
     }
 
     /// A disk shows its mark in a mount.
     pub fn check_mark(&mut self, disk: NamespaceId, shown: Option<Point>) {
-        let Some(&(promised, owner)) = self.witnesses.marks.get(&disk).filter(|(point, _)| shown < Some(*point)) else {
-            return;
-        };
+        if let Some(fork) = &mut self.witnesses.fork {
+            let earliest = fork.shown.entry(disk).or_insert(shown);
+            *earliest = shown.min(*earliest);
+        }
+        let Some(&promised) = self.witnesses.marks.get(&disk).filter(|&&point| shown < Some(point)) else { return };
         let has_cause = is_spoiled(&self.disks, disk) || self.witnesses.written_off.contains(&disk);
         self.require(has_cause, Promise::OneHistory, || format!("{disk} had stored {promised:?}, and shows {shown:?}"));
-        if let Some(fork) = &mut self.witnesses.fork {
-            fork.rolled_back.insert(disk, owner);
-        }
+    }
+
+    pub fn accepted(&mut self, disk: NamespaceId) {
+        self.witnesses.fork.iter_mut().for_each(|fork| _ = fork.accepted.insert(disk));
+    }
+
+    /// The point of the entry that is being applied.
+    fn point(&self) -> Point {
+        (self.catalog.epoch(), *self.log.last_key_value().expect("an entry is being applied").0)
+    }
+
+    pub(super) fn note_seats(&mut self, owner: Option<TenantId>, panel: &Panel) {
+        let (seated, seated_at, terms) = (self.moment(), self.point(), &mut self.witnesses.terms);
+        terms
+            .iter_mut()
+            .filter(|term| term.owner == owner)
+            .for_each(|term| _ = term.replaced_at.get_or_insert(seated_at));
+        terms.push(Term { owner, panel: panel.clone(), seated, seated_at, replaced_at: None, retired: None });
+    }
+
+    pub(super) fn note_forgotten(&mut self, disk: NamespaceId) {
+        let point = self.point();
+        self.witnesses.forgotten.entry(disk).or_insert(point);
+    }
+
+    /// Only a forgotten disk's copies may go, and those that a roll call hides whose witnesses have been forgotten.
+    pub(super) fn check_forgetting(&mut self, disk: NamespaceId, copies: &[CopyName]) {
+        let Some(disk_owner) = self.catalog.kept_disk(disk).map(|it| it.owner) else { return };
+        let is_abandoned = |call: &&Call| {
+            let is_kept = |disk| !self.witnesses.forgotten.contains_key(&disk);
+            call.owner.is_none_or(|tenant| disk_owner == Some(tenant))
+                && !call.panels.iter().all(|panel| panel.has_majority(is_kept))
+        };
+        let through = self.catalog.doubts().calls.iter().filter(is_abandoned).map(|call| call.through).max();
+        let home = self.catalog.namespace_number(disk).expect("it is kept");
+        let mut held = copies.iter().filter(|&&named| self.catalog.find_copy(home, named).is_some());
+        let lost = held.find(|named| Some(named.copy.generation.epoch()) > through);
+        self.require(lost.is_none(), Promise::NoLoss, || format!("{lost:?} was forgotten, and its disk was not"));
+    }
+
+    pub(super) fn check_emptied(&mut self, owner: Option<TenantId>, through: Epoch) {
+        let is_covered = |disk| self.catalog.kept_disk(disk).is_some_and(|it| owner.is_none() || it.owner == owner);
+        let mut copies = self.copies.values().flatten();
+        let left =
+            copies.find(|&(&(disk, copy), &kept)| kept && is_covered(disk) && copy.generation.epoch() <= through);
+        let left = left.map(|(&place, _)| place);
+        self.require(left.is_none(), Promise::RightBytes, || format!("{left:?} outlived an abandoned roll call"));
     }
 
     pub(super) fn note_displaced(&mut self, by: NamespaceId, at: &Address) {
@@ -66,23 +127,41 @@ impl Oracle {
         self.witnesses.displaced.extend(disks.filter(|it| it.id != by && it.disk.address == *at).map(|it| it.id));
     }
 
-    /// A panel is about to leave. Where no majority knows of that, the rest must have been forgotten or replaced in place.
+    /// A panel is about to leave. Where too few know of that, the rest must have been forgotten or replaced in place.
+    /// That is a majority, or half of lenders who are not being called. Lenders with no value to answer for just go.
     pub(super) fn check_retirement(&mut self, owner: Option<TenantId>) {
+        let now = self.moment();
+        let replaced = self.witnesses.terms.iter_mut().filter(|term| term.owner == owner && term.replaced_at.is_some());
+        replaced.for_each(|term| _ = term.retired.get_or_insert(now));
         let Some((panel, since)) = self.catalog.doubts().seats.get(&owner).and_then(|it| it.leaving.clone()) else {
             return;
         };
         let point = (self.catalog.epoch(), since);
-        let knows = |disk| self.witnesses.marks.get(&disk).is_some_and(|(stored, _)| *stored >= point);
-        if self.has_lost_history() || panel.has_majority(knows) {
+        let has_stored = |disk, point| self.witnesses.marks.get(&disk).is_some_and(|&stored| stored >= point);
+        let is_called = self.catalog.doubts().calls.iter().any(|call| call.owner == owner);
+        let is_enough = |counts: &dyn Fn(NamespaceId) -> bool| {
+            if owner.is_none() || is_called { panel.has_majority(counts) } else { panel.has_half(counts) }
+        };
+        let knows = |disk| has_stored(disk, point);
+        if self.has_lost_history() || is_enough(&knows) || owner.is_some_and(|tenant| self.is_idle(tenant)) {
             return;
         }
-        let is_kept = |disk| self.catalog.namespaces().any(|(_, it)| it.mounted.id == disk && !it.mounted.forgetting);
-        let is_gone = |disk| !is_kept(disk) || self.witnesses.displaced.contains(&disk);
+        let is_gone = |disk| self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk);
         let gone = BTreeSet::from_iter(panel.0.iter().copied().filter(|&disk| !knows(disk) && is_gone(disk)));
-        let is_agreed = panel.has_majority(|disk| knows(disk) || gone.contains(&disk));
-        self.require(is_agreed, Promise::OneHistory, || format!("{panel:?} left, and no majority of it knows"));
-        self.witnesses.marks.extend(gone.iter().map(|&disk| (disk, (point, owner))));
+        let is_agreed = is_enough(&|disk| knows(disk) || gone.contains(&disk));
+        self.require(is_agreed, Promise::OneHistory, || format!("{panel:?} left, and too few of it know"));
+        self.witnesses.marks.extend(gone.iter().map(|&disk| (disk, point)));
         self.witnesses.written_off.extend(gone);
+    }
+
+    /// Whether each value that the tenant had before its lenders were last replaced has ended, and that has been witnessed.
+    fn is_idle(&self, tenant: TenantId) -> bool {
+        let latest = self.witnesses.terms.iter().rfind(|term| term.owner == Some(tenant));
+        let since = latest.expect("a panel has replaced them").seated;
+        let awaits = |name| self.catalog.doubts().unwitnessed.awaited_by(name).is_some();
+        self.tenures.iter().filter(|(name, _)| name.tenant == tenant).all(|(&name, tenures)| {
+            tenures.last().is_none_or(|last| last.from > since || last.until.is_some() && !awaits(name))
+        })
     }
 
     /// A client has read this object, and so knows that the key's earlier ones are gone.
@@ -141,6 +220,35 @@ impl Oracle {
         }
     }
 
+    /// A value's witnesses are the seated disks that stored a mark of its end, or of their own replacement before that.
+    /// Some must have been heard, and every one of those must have shown less. One that stored it after it was forgotten
+    /// counts as such.
+    fn have_witnesses_gone_back(&self, fork: &Fork, name: Name, object: ObjectId) -> bool {
+        let Witnesses { marks, terms, forgotten, .. } = &self.witnesses;
+        let tenure = self.tenures[&name].iter().find(|tenure| tenure.object == object).expect("it was retired");
+        let ended_at = tenure.ended_at.expect("it was retired");
+        let its_terms = terms.iter().filter(|term| {
+            term.owner.is_none_or(|owner| owner == name.tenant)
+                && term.seated_at <= ended_at
+                && term.retired.is_none_or(|retired| retired > tenure.from)
+        });
+        let mut has_one = false;
+        for term in its_terms {
+            let point = term.replaced_at.map_or(ended_at, |replaced_at| replaced_at.min(ended_at));
+            for disk in term.panel.0.iter().filter(|disk| marks.get(disk) >= Some(&point)) {
+                let shown = fork.shown.get(disk).filter(|_| fork.accepted.contains(disk));
+                if shown.is_some_and(|&shown| shown >= Some(ended_at)) {
+                    return false;
+                }
+                has_one |= shown.is_some_and(|&shown| shown < Some(point));
+                has_one |= forgotten
+                    .get(disk)
+                    .is_some_and(|&forgotten_at| forgotten_at < point && !self.witnesses.written_off.contains(disk));
+            }
+        }
+        has_one
+    }
+
     pub(super) fn check_hit_after_fork(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
         let Witnesses { retired, fork, .. } = &self.witnesses;
         let fork = fork.as_ref().expect("the call overlaps it");
@@ -149,7 +257,7 @@ impl Oracle {
         }
         let speaks_for_tenant = |owner: &Option<TenantId>| owner.is_none_or(|owner| owner == name.tenant);
         let is_known_lost = fork.alarms.iter().any(|(owner, told)| speaks_for_tenant(owner) && *told < began);
-        if !is_known_lost && fork.rolled_back.values().any(speaks_for_tenant) {
+        if !is_known_lost && object.is_some_and(|object| self.have_witnesses_gone_back(fork, name, object)) {
             return probe::reached("sim: a value returned, and a witness had gone back in time too");
         }
         self.violate(Promise::RightBytes, format!("{object:?} returned under {name:?}. Known lost: {is_known_lost}"));

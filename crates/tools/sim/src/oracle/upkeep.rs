@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{CallOutcome, Catalog, Command, Name, TenantNumber, run_in_turn};
+use kvkeep_catalog::{CallOutcome, Catalog, Cause, Command, Name, TenantNumber, run_in_turn};
 use kvkeep_master::Master;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
 
@@ -82,6 +82,13 @@ impl Oracle {
     pub(super) fn before(&mut self, command: &Command) {
         match *command {
             Command::Retire { owner } => self.check_retirement(owner),
+            Command::Seat { owner, ref panel } => self.note_seats(owner, panel),
+            Command::Drop { namespace, cause: Cause::Forgotten, ref copies } => {
+                self.check_forgetting(namespace, copies)
+            }
+            Command::Called { outcome: CallOutcome::Abandoned { .. } | CallOutcome::Waived, .. } => {
+                self.violate(Promise::NoLoss, format!("nobody asked for {command:?}"));
+            }
             Command::Save(_) => self.putting_for(Duration::ZERO),
             Command::Drain { .. } => self.upkeep.had_drain = true,
             _ => {}
@@ -121,12 +128,7 @@ impl Oracle {
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
-            Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => {
-                self.require(!self.upkeep.unwanted.is_empty(), Promise::NoLoss, || {
-                    "restored records were dropped, and no operator forgot a witness".into()
-                });
-                self.end_tenures(|oracle, name| oracle.catalog.live_holder(name).is_none());
-            }
+            Command::Called { owner, through, outcome: CallOutcome::Emptied } => self.check_emptied(owner, through),
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
             Command::Recover | Command::Forced { .. } => {
                 let catalog = &self.catalog;
@@ -139,6 +141,7 @@ impl Oracle {
                     format!("{namespace} was forgotten, and no operator asked for that")
                 });
                 self.upkeep.drained.remove(&namespace);
+                self.note_forgotten(namespace);
                 let is_kept =
                     |catalog: &Catalog, slot| !catalog.namespace(catalog.namespace_of(slot)).mounted.forgetting;
                 self.end_tenures(|Self { catalog, .. }, name| !catalog.copies(name).any(|slot| is_kept(catalog, slot)));

@@ -14,7 +14,10 @@ impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
         match request {
             AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
-            AdminRequest::Forget(namespace) => self.admin.forget(cx, &self.namespaces, caller, namespace),
+            AdminRequest::Forget(namespace) => self.admin.forget(cx, &self.namespaces, None, caller, namespace),
+            AdminRequest::ForgetAndVouch(namespace) => {
+                self.admin.forget(cx, &self.namespaces, Some(&mut self.roll_call), caller, namespace);
+            }
             AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
             AdminRequest::SetQuota { tenant, bytes } => {
                 self.admin.apply(cx, caller, &Command::SetQuota { tenant, bytes })

@@ -21,7 +21,7 @@ impl Primary {
             self.drives.review(cx.now);
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
-            self.roll_call.review(cx, &mut self.namespaces, gap);
+            self.roll_call.review(cx, &mut self.sweeps, gap);
             self.witnesses.review(cx, &self.namespaces);
             let being_written = self.placement.loads.being_written();
             self.cancel_reservations(|reservation| reservation.has_lapsed(cx, &being_written));
@@ -46,6 +46,7 @@ impl Primary {
             self.witnesses.disks_changed();
             self.copies.audit_soon();
         }
+        self.roll_call.note_mounts(cx, &self.namespaces);
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);
             self.namespaces.unlink(&closed);

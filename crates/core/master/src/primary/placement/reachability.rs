@@ -72,9 +72,14 @@ impl Reachability {
         self.reported.get(&disk).is_some_and(|reported| now >= reported.proven_until)
     }
 
+    /// Whether some client still says that it can't reach the disk.
+    fn is_reported(&self, disk: NamespaceNumber) -> bool {
+        self.reports.values().any(|(disks, _)| disks.binary_search(&disk).is_ok())
+    }
+
     /// Whether the other disks may evict as if this one had no room.
     pub fn is_written_off(&self, now: Time, catalog: &Catalog, disk: NamespaceNumber) -> bool {
-        if !self.is_in_doubt(now, disk) {
+        if !self.is_in_doubt(now, disk) || !self.is_reported(disk) {
             return false;
         }
         let reporters = &self.reported[&disk].tenants;
@@ -110,8 +115,7 @@ impl Reachability {
     }
 
     pub fn problems(&self, catalog: &Catalog) -> impl Iterator<Item = Problem> {
-        let is_reported = |disk| self.reports.values().any(|(disks, _)| disks.binary_search(disk).is_ok());
-        self.reported.keys().filter(move |&disk| is_reported(disk)).map(|&disk| {
+        self.reported.keys().filter(|&&disk| self.is_reported(disk)).map(|&disk| {
             let mounted = &catalog.namespace(disk).mounted;
             let message = format!(
                 "Disk {} is unreachable for some clients at {}, so their saves avoid it. Check the node's --advertise \

@@ -1,0 +1,315 @@
+//! What the witnesses cost when disks leave, hang or are forgotten.
+
+use std::time::Duration;
+
+use kvkeep_consensus::MemoryFolder;
+use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
+
+use crate::{
+    stage::*,
+    witnesses::{holder, problem, remove, seated},
+};
+
+const LEASE_MS: u64 = 10_500;
+
+fn stop(stage: &mut Stage, disk: u128) -> FakeNode {
+    let node = stage.nodes.remove(&disk.into()).unwrap();
+    stage.master.closed(node.link);
+    stage.pass_ms(100);
+    node
+}
+
+fn start(stage: &mut Stage, disk: u128, node: FakeNode) {
+    stage.nodes.insert(disk.into(), node);
+    stage.restart_node(disk.into());
+    stage.pass_ms(100);
+}
+
+fn lend(stage: &mut Stage, disk: u128) {
+    stage.lent.push(disk.into());
+    stage.add_node(disk.into());
+    stage.pass_ms(100);
+}
+
+fn put_on(stage: &mut Stage, disk: u128, key: u128) {
+    let reserve = Reserve { own_disk: Some(disk.into()), ..stage.wanted(key, SMALL) };
+    assert_eq!(stage.save(CLIENT, &reserve)[0].namespace, disk.into());
+}
+
+fn put_copies(stage: &mut Stage, key: u128, copies: u8) {
+    let reserve = Reserve { copies, ..stage.wanted(key, SMALL) };
+    stage.save(CLIENT, &reserve);
+}
+
+fn removed(stage: &mut Stage, key: u128) -> Option<Reply> {
+    let id = remove(stage, key);
+    stage.reply(id)
+}
+
+const DONE: Option<Reply> = Some(Reply::Removed(Removed::Done));
+const UNWITNESSED: Option<Reply> = Some(Reply::Removed(Removed::Unwitnessed));
+
+/// Heartbeats of a drive that takes no writes, for longer than a lease.
+fn hang(stage: &mut Stage, disks: &[u128]) {
+    disks.iter().for_each(|&disk| (stage.node(disk).beating, stage.node(disk).witnesses) = (false, false));
+    for _ in 0..LEASE_MS / 200 {
+        for &disk in disks {
+            let (link, beat) = (stage.node(disk).link, NodeMessage::Heartbeat(Health::ReadOnly, Load::default()));
+            stage.send(link, ToMaster::Node(disk.into(), beat));
+        }
+        stage.pass_ms(200);
+    }
+}
+
+/// Keys 0 to 3 have a copy on each of two nodes. The masters have restarted, and wait for node 1.
+fn with_a_stalled_roll_call(configure: fn(&mut kvkeep_master::Config)) -> (Stage, FakeNode) {
+    let mut stage = Stage::new(2, configure);
+    (0..4).for_each(|key| put_copies(&mut stage, key, 2));
+    let away = stop(&mut stage, 1);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.find(0), Found::Hidden);
+    (stage, away)
+}
+
+#[test]
+fn an_older_copy_that_is_refused_does_not_speak_for_its_witness() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.add_node(1.into());
+    let mut copy = stage.node(1).mount.clone();
+    (copy.instance, copy.disk.address, copy.disk.host) = (u128::MAX.into(), "other:1".into(), "other".into());
+    put_copies(&mut stage, 1, 2);
+    let backup = stage.folder.files();
+    let holder = stop(&mut stage, 0);
+    assert_eq!(removed(&mut stage, 1), DONE);
+    let witness = stop(&mut stage, 1);
+
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    start(&mut stage, 0, holder);
+    stage.master.connected(ConnectionId(3), Principal::Node);
+    stage.send(ConnectionId(3), ToMaster::Node(1.into(), NodeMessage::Mount(copy)));
+    stage.pass_ms(LEASE_MS);
+    assert!(stage.unobeyed.contains(&(1.into(), NodeOrder::Refused(MountRefusal::OlderCopy))));
+    assert_eq!(stage.find(1), Found::Hidden);
+    start(&mut stage, 1, witness);
+    assert_eq!(stage.node(1).refusal, Some(MountRefusal::HistoryLost));
+}
+
+#[test]
+fn after_a_slow_shutdown_any_one_host_may_stay_dead() {
+    for (hosts, disks_each) in [(3, 1), (5, 1), (3, 2)] {
+        for dead in 0..hosts {
+            let mut stage = Stage::with_nodes(hosts * disks_each);
+            for disk in 0..hosts * disks_each {
+                stage.node(disk).mount.disk.host = format!("host-{}", disk / disks_each);
+                stage.restart_node(disk.into());
+            }
+            (0..9).for_each(|key| put_copies(&mut stage, key, 2));
+            let mut stopped = Vec::new();
+            for disk in 0..hosts * disks_each {
+                stopped.push((disk, stop(&mut stage, disk)));
+                stage.pass_ms(LEASE_MS);
+            }
+            stage.restart();
+            stopped.retain(|(disk, _)| disk / disks_each != dead);
+            stopped.into_iter().for_each(|(disk, node)| start(&mut stage, disk, node));
+            stage.pass_ms(LEASE_MS);
+            assert_eq!(stage.hits(0..9), 9, "host {dead} of {hosts}, with {disks_each} disks each");
+        }
+    }
+}
+
+#[test]
+fn an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides() {
+    let (mut stage, _) = with_a_stalled_roll_call(|_| {});
+    stage.restart();
+    stage.pass_ms(2000);
+    assert!(matches!(stage.admin(AdminRequest::ForgetAndVouch(1.into())), AdminReply::Refused(_)));
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(1.into())), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert_eq!((stage.hits(0..4), seated(&stage)), (4, vec![0]));
+}
+
+#[test]
+fn forgetting_a_witness_after_a_purge_drops_only_what_is_hidden() {
+    let (mut stage, _) = with_a_stalled_roll_call(|_| {});
+    stage.put(4);
+    assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
+    stage.put(5);
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert_eq!((stage.find(0), stage.hits(4..6), stage.master.catalog().records()), (Found::Miss, 2, 2));
+}
+
+#[test]
+fn a_restart_while_hidden_objects_are_being_dropped_brings_none_back() {
+    let (mut stage, _) = with_a_stalled_roll_call(|_| {});
+    stage.hold_jobs = true;
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Forget(1.into())));
+    stage.pass_ms(1000);
+    assert_eq!(stage.find(0), Found::Hidden);
+    stage.held.clear();
+    stage.hold_jobs = false;
+    stage.restart();
+    stage.pass_ms(1000);
+    assert_eq!((stage.master.catalog().records(), stage.master.status().problems), (0, vec![]));
+}
+
+#[test]
+fn the_retention_spares_a_witness_that_a_roll_call_awaits() {
+    let (mut stage, away) = with_a_stalled_roll_call(|config| config.retention = Duration::from_secs(5));
+    stage.pass_ms(30_000);
+    start(&mut stage, 1, away);
+    assert_eq!(stage.hits(0..4), 4);
+}
+
+#[test]
+fn a_witness_that_was_forgotten_before_a_restart_is_not_awaited() {
+    let mut stage = Stage::with_nodes(2);
+    (0..4).for_each(|key| put_copies(&mut stage, key, 2));
+    let good = stop(&mut stage, 0);
+    stop(&mut stage, 1);
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.find(0), Found::Hidden);
+    start(&mut stage, 0, good);
+    assert_eq!(stage.hits(0..4), 4);
+}
+
+#[test]
+fn hidden_objects_are_not_copied_until_they_are_back_in_sight() {
+    let (mut stage, away) = with_a_stalled_roll_call(|_| {});
+    stage.add_node(2.into());
+    let position = stage.master.catalog().mark().position;
+    stage.pass_ms(20_000);
+    assert_eq!(stage.master.catalog().mark().position, position, "no copy was offered to the log");
+    assert!(problem(&stage, "copies_stuck").contains("witnesses"));
+
+    start(&mut stage, 1, away);
+    stop(&mut stage, 1);
+    stage.pass_ms(2 * LEASE_MS);
+    assert_eq!(stage.node(2).copies.len(), 4);
+}
+
+#[test]
+fn a_hung_drive_gives_up_its_seat_as_a_dead_one_does() {
+    let mut stage = Stage::with_nodes(5);
+    hang(&mut stage, &[0]);
+    assert_eq!(seated(&stage), [1, 2, 3, 4]);
+    stage.put(0);
+    (1..3).for_each(|disk| _ = stop(&mut stage, disk));
+    let id = stage.post(CLIENT, Request::Remove { key: 0.into(), object: Some(holder(&stage, 0)) });
+    stage.pass_ms(200);
+    assert_eq!(stage.reply(id), DONE);
+}
+
+#[test]
+fn status_and_puts_say_when_a_hung_drive_and_a_dead_node_leave_too_few_witnesses() {
+    let mut stage = Stage::with_nodes(3);
+    put_copies(&mut stage, 0, 3);
+    stop(&mut stage, 1);
+    hang(&mut stage, &[0]);
+    let named = problem(&stage, "witnesses_missing");
+    assert!([0, 1].iter().all(|&disk| named.contains(&NamespaceId::from(disk).to_string())), "{named}");
+    assert_eq!(removed(&mut stage, 0), UNWITNESSED);
+    let again = stage.wanted(0, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &again), Reserved::Unwitnessed);
+
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.pass_ms(200);
+    stage.put(0);
+}
+
+#[test]
+fn the_seats_do_not_stay_with_the_nodes_that_started_first() {
+    let mut stage = Stage::with_nodes(0);
+    (0..14).rev().for_each(|node| stage.add_node(node.into()));
+    stage.pass_ms(200);
+    assert_eq!(seated(&stage), Vec::from_iter(0..7));
+}
+
+#[test]
+fn a_lender_that_saved_nothing_before_the_first_node_leaves_no_trace() {
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    stop(&mut stage, 9);
+    stage.add_node(0.into());
+    (0..2).for_each(|key| _ = stage.put(key));
+    assert_eq!(removed(&mut stage, 0), DONE);
+    stage.restart();
+    stage.pass_ms(200);
+    assert_eq!(stage.hits(0..2), 1);
+}
+
+#[test]
+fn a_lender_that_left_before_the_first_node_costs_nothing_that_the_nodes_hold() {
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    put_on(&mut stage, 9, 0);
+    stop(&mut stage, 9);
+    stage.add_node(0.into());
+    stage.put(1);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!((stage.find(0), stage.hits(1..2)), (Found::Hidden, 1));
+    assert_eq!(stage.admin(AdminRequest::Forget(9.into())), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert_eq!(removed(&mut stage, 1), DONE);
+}
+
+#[test]
+fn lenders_may_be_replaced_one_at_a_time_however_quickly() {
+    for gap_ms in [0, LEASE_MS] {
+        let mut stage = Stage::with_nodes(0);
+        (0..2).for_each(|disk| lend(&mut stage, disk));
+        put_on(&mut stage, 0, 0);
+        for disk in 0..4 {
+            stop(&mut stage, disk);
+            stage.pass_ms(gap_ms);
+            lend(&mut stage, disk + 2);
+        }
+        put_on(&mut stage, 5, 0);
+        put_on(&mut stage, 5, 1);
+        assert_eq!(removed(&mut stage, 1), DONE);
+        stage.restart();
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.hits(0..2), 1);
+    }
+}
+
+#[test]
+fn half_of_the_lenders_neither_witness_nor_reseat_during_their_roll_call() {
+    let mut stage = Stage::with_nodes(0);
+    (0..2).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 0, 0);
+    let away = stop(&mut stage, 1);
+    stage.restart();
+    stage.pass_ms(2 * LEASE_MS);
+    lend(&mut stage, 2);
+    assert_eq!(removed(&mut stage, 1), UNWITNESSED);
+    start(&mut stage, 1, away);
+    assert_eq!(removed(&mut stage, 0), DONE);
+}
+
+#[test]
+fn a_withheld_value_fails_alone_and_its_gets_do_not_wait_for_dormant_witnesses() {
+    let mut stage = Stage::with_nodes(3);
+    stage.put(0);
+    (0..3).for_each(|disk| stage.node(disk).witnesses = false);
+    remove(&mut stage, 0);
+    let mut written = Vec::new();
+    for key in 0..2 {
+        let reserve = Reserve { avoid: vec![1.into(), 2.into()], ..stage.wanted(key, SMALL) };
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &reserve) else { panic!() };
+        written.push(Written::new(reserve.objects[0].identity, &grants[0]));
+    }
+    let commit = stage.post(CLIENT, Request::Commit(written));
+    (1..3).for_each(|disk| _ = stop(&mut stage, disk));
+    assert_eq!(stage.reply(commit), Some(Reply::Committed(vec![Committed::Unwitnessed, Committed::Saved])));
+    stage.pass_ms(LEASE_MS);
+    assert_eq!((stage.find(0), stage.hits(1..2)), (Found::Hidden, 1));
+}
