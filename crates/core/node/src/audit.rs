@@ -27,7 +27,7 @@ impl Audit {
 /// Reads the index and every body. No node may have the disk open.
 pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
     let superblock = Superblock::read(disk)?;
-    let copies = Copies::load(disk, &superblock)?;
+    let copies = Copies::load(disk, &superblock);
     let mut buffer = vec![0; BUFFER_BYTES];
     let damaged = copies.durable_from(0).filter(|entry| !is_intact(disk, entry, &mut buffer));
     Ok(Audit {

@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    io,
     ops::Range,
 };
 
@@ -52,10 +51,10 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub fn load(disk: &impl Disk, superblock: &Superblock) -> io::Result<Self> {
+    pub fn load(disk: &impl Disk, superblock: &Superblock) -> Self {
         let mut found = Vec::new();
         let keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
-        let scan = index::scan(disk, superblock, keep)?;
+        let scan = index::scan(disk, superblock, keep);
         found.sort_unstable_by_key(|copy| (Reverse(copy.entry.generation), copy.entry.identity.object));
         let mut held = FxHashMap::with_capacity_and_hasher(found.len(), Default::default());
         let (mut owners, mut slot_owners) = (Ranges::default(), vec![NOBODY; scan.used_slots as usize]);
@@ -75,7 +74,7 @@ impl Copies {
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
         let (namespace, unread, not_durable) = (superblock.namespace, scan.unread, BTreeSet::new());
         let damaged_at_start = scan.damaged.len() + unread.slots().count();
-        Ok(Self { namespace, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start })
+        Self { namespace, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start }
     }
 
     /// The first slot of each block of the index that has not been read yet.

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io, mem,
+    mem,
     sync::Arc,
 };
 
@@ -194,16 +194,13 @@ impl Unread {
 
 /// Gives each whole entry to `found`, with its slots. Only the few that take several slots are gathered here first:
 /// touching new memory can cost a start more than all the rest.
-pub(crate) fn scan(
-    disk: &impl Disk,
-    superblock: &Superblock,
-    mut found: impl FnMut(Entry, Box<[u32]>),
-) -> io::Result<Scan> {
+pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock, mut found: impl FnMut(Entry, Box<[u32]>)) -> Scan {
     let (mut scan, index_offset) = (Scan::default(), superblock.index_offset());
     let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
     for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
         let segment = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
-        let unread = salvage::read(disk, index_offset + slot_offset(first), segment)?;
+        let unread =
+            salvage::read(disk, index_offset + slot_offset(first), segment).err().map_or(Vec::new(), |it| it.0);
         scan.unread.blocks.extend(unread.iter().map(|offset| ((offset - index_offset) / SLOT_BYTES as u64) as u32));
         let mut is_untouched = true;
         for (bytes, number) in segment.as_chunks().0.iter().zip(first..) {
@@ -226,7 +223,7 @@ pub(crate) fn scan(
         }
     }
     scan.damaged.extend(scan.unread.join_parts(superblock, &mut found));
-    Ok(scan)
+    scan
 }
 
 /// Hands out slots, lowest first, so that a start reads only the front of a large index.

@@ -90,7 +90,7 @@ impl Node {
     /// Reads the superblock and the index, and no bodies. Writes nothing.
     pub fn open(disk: &impl Disk, config: Config) -> Result<Self, OpenError> {
         let superblock = Superblock::read(disk)?;
-        let copies = Copies::load(disk, &superblock)?;
+        let copies = Copies::load(disk, &superblock);
         if copies.damaged_at_start > 0 {
             kvkeep_protocol::probe::reached("node: damaged index slots");
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);

@@ -13,7 +13,10 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{Disk, salvage};
+use crate::{
+    Disk,
+    salvage::{self, Unreadable},
+};
 
 pub const FORMAT_VERSION: u32 = 3;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
@@ -135,7 +138,12 @@ impl Superblock {
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
         let actual = disk.size()?;
         let mut blocks = vec![0; 2 * BLOCK];
-        salvage::read(disk, 0, &mut blocks[..actual.min(SUPERBLOCKS_BYTES) as usize])?;
+        let length = actual.min(SUPERBLOCKS_BYTES);
+        if let Err(Unreadable(unread, error)) = salvage::read(disk, 0, &mut blocks[..length as usize])
+            && unread.len() as u64 == length.div_ceil(BLOCK_BYTES)
+        {
+            return Err(error.into());
+        }
         // A crash can extend a file without landing the write that did it.
         if (actual == 0 || actual == BLOCK_BYTES) && blocks.iter().all(|byte| *byte == 0) {
             return Err(OpenError::Unformatted);
@@ -231,7 +239,7 @@ pub fn grow(disk: &impl Disk, size: u64) -> Result<(), OpenError> {
         segment.truncate((new.index_bytes() - at) as usize);
         let kept = segment.len().min(old.index_bytes().saturating_sub(at) as usize);
         segment[kept..].fill(0);
-        if kept > 0 && !salvage::read(disk, old.index_offset() + at, &mut segment[..kept])?.is_empty() {
+        if kept > 0 && salvage::read(disk, old.index_offset() + at, &mut segment[..kept]).is_err() {
             return Err(OpenError::IndexUnreadable);
         }
         disk.write_at(new.index_offset() + at, &segment)?;

@@ -260,9 +260,18 @@ fn an_unreadable_sector_costs_only_the_entries_in_its_block() {
 
 #[test]
 fn an_index_that_cannot_be_read_at_all_is_not_taken_for_an_empty_one() {
-    let rig = hundred_objects();
-    rig.disk.set_unreadable_range(INDEX as u64..u64::MAX);
+    let mut rig = hundred_objects();
+    rig.disk.set_unreadable(true);
     assert!(matches!(Node::open(&rig.disk, config()), Err(OpenError::Io(_))));
+
+    rig.disk.set_unreadable_range(INDEX as u64..rig.node.geometry().data.offset);
+    assert!(!audit(&rig.disk).unwrap().is_clean());
+    rig.restart();
+    crate::durability::wait(&mut rig, 60);
+    assert!(rig.sent().contains(&kvkeep_protocol::mount::NodeMessage::IndexUnreadable { mount: rig.mount }));
+    rig.disk.set_unreadable(false);
+    crate::durability::wait(&mut rig, 2);
+    assert_eq!(rig.report().len(), 100);
 }
 
 #[test]
