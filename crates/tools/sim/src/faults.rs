@@ -190,6 +190,16 @@ impl World {
                 let back = self.plan.lease - Duration::from_millis(200) + self.up_to(Duration::from_millis(250));
                 self.later(back, move |world| world.start(host));
             }
+            Fault::FailingDisk if self.rng.random() => {
+                // A part of the drive is away, half of the time from the index on, and perhaps over a restart.
+                let from = if self.rng.random() { 8192 } else { self.rng.random_range(8192..self.plan.disk_bytes) };
+                disk.memory.set_unreadable_range(from..from + self.rng.random_range(1..self.plan.disk_bytes / 2));
+                self.for_a_while(move |_| disk.memory.set_unreadable(false));
+                if self.rng.random() {
+                    self.kill(host, false);
+                    self.start(host);
+                }
+            }
             Fault::FailingDisk => {
                 disk.memory.set_failing(true);
                 let bodies = self.nodes[&host].node.as_ref()?.geometry().data.offset;

@@ -98,7 +98,9 @@ impl World {
         let size = if self.plan.roomy && host == self.node_hosts().start { ROOMY_BYTES } else { self.plan.disk_bytes };
         let state = self.nodes.entry(host).or_default();
         state.disk.memory.set_failing(false);
-        state.disk.memory.set_unreadable(false);
+        if kvkeep_node::inspect(&*state.disk).is_err() {
+            state.disk.memory.set_unreadable(false);
+        }
         state.disk.misdirect_to.set(None);
         let node = Node::open(&*state.disk, config.clone()).unwrap_or_else(|_| {
             // The file is new, or so damaged that an operator deletes it.
