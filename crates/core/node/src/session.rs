@@ -249,7 +249,7 @@ impl Node {
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),
-            NodeOrder::Erase { below, purges } => self.erase(below, purges),
+            NodeOrder::Erase { below, purges, spared } => self.erase(below, purges, &spared),
             NodeOrder::Copy { tenant, identity, sources, grant } => {
                 let order = CopyOrder { tenant, sources, write: Write { identity, grant } };
                 self.session.copying += 1;

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, ClusterId, Epoch, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest,
+    Address, ClusterId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest,
     MountGeneration, ObjectId, TenantId,
     data::{Grant, GrantKey},
     objects::CopyAt,
@@ -134,6 +134,8 @@ pub enum NodeOrder {
     Erase {
         below: ExtentGeneration,
         purges: Vec<(TenantId, ExtentGeneration)>,
+        /// Not to be zeroed, in order: the ranges of copies that the disk may be unable to list.
+        spared: Vec<Extent>,
     },
     /// Make this mark durable now. The answer to a removal waits for it.
     Witness(Mark),

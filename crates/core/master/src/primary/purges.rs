@@ -3,14 +3,14 @@
 //! A purge takes effect with its one log entry, which kills the tenant's records. What is left is to sweep those records
 //! away, and then to have each disk erase its free space. The catalog says which disks have, so any primary carries on.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber};
+use kvkeep_catalog::{Absence, Catalog, Command, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{
-    ExtentGeneration, Time,
+    Extent, ExtentGeneration, MountGeneration, Time,
     admin::Problem,
-    limits::LEASE,
+    limits::{LEASE, MAX_EXTENTS},
     mount::{Health, NodeOrder},
 };
 
@@ -19,6 +19,8 @@ use crate::context::Context;
 
 /// How often a disk that has not finished is told again.
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
+/// 256 KB of an order. A disk with more that can't be read is in an outage, and erases when that ends.
+const MAX_SPARED: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Purges {
@@ -27,12 +29,26 @@ pub(super) struct Purges {
     /// The latest whose records are all gone.
     swept: ExtentGeneration,
     next_orders: Time,
+    /// For each erasure under way, what [`unreadable_ranges`] gave.
+    spared: BTreeMap<(MountGeneration, ExtentGeneration), Option<Vec<Extent>>>,
 }
 
 /// The namespaces that have yet to erase some purged tenant's bytes.
 fn unerased(catalog: &Catalog) -> impl Iterator<Item = (NamespaceNumber, &Mounted)> {
     let all = catalog.namespaces().map(|(number, namespace)| (number, &namespace.mounted));
     all.filter(|(_, mounted)| mounted.erased_below < catalog.last_purge(mounted) && !mounted.forgetting)
+}
+
+/// If their index entries can't be read, the disk would take these for free space. `None` if there are too many.
+fn unreadable_ranges(catalog: &Catalog, number: NamespaceNumber) -> Option<Vec<Extent>> {
+    let mut ranges = Vec::new();
+    if catalog.count_absent(catalog.namespace(number).mounted.id, Absence::Unreadable) > 0 {
+        let frozen = catalog.freeze(number);
+        let unreadable = frozen.extents().filter(|&(slot, _)| catalog.absence(slot) == Some(Absence::Unreadable));
+        ranges.extend(unreadable.map(|(_, range)| range).take(MAX_SPARED + 1));
+        ranges.sort_unstable();
+    }
+    (ranges.len() <= MAX_SPARED).then_some(ranges)
 }
 
 fn cannot_erase(disk: &Namespace) -> bool {
@@ -53,14 +69,21 @@ impl Purges {
             return;
         }
         self.next_orders = cx.now + REPEAT_EVERY;
+        let mut earlier = mem::take(&mut self.spared);
         for (number, mounted) in unerased(catalog) {
             let (namespace, below) = (&namespaces[number], catalog.last_purge(mounted));
             if let Some(link) = namespace.link.filter(|_| namespace.serving().is_some()) {
+                let erasure = (mounted.mount, below);
+                let is_few = catalog.count_absent(mounted.id, Absence::Unreadable) <= (MAX_SPARED / MAX_EXTENTS) as u64;
+                let known = earlier.remove(&erasure).filter(|ranges| ranges.is_some() || !is_few);
+                let spared =
+                    self.spared.entry(erasure).or_insert(known.unwrap_or_else(|| unreadable_ranges(catalog, number)));
+                let Some(spared) = spared.clone() else { continue };
                 let purged = catalog.tenants().iter().filter(|tenant| {
                     tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
                 });
                 let purges = purged.map(|tenant| (tenant.id, tenant.purged_below)).collect();
-                cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges });
+                cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges, spared });
             }
         }
     }

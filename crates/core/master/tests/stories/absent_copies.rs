@@ -94,6 +94,22 @@ fn what_an_unread_index_may_name_is_unavailable_and_no_miss() {
 }
 
 #[test]
+fn a_purge_of_another_tenant_spares_the_ranges_of_unreadable_copies() {
+    let mut stage = Stage::with_nodes(1);
+    let grants = [0, 1].map(|key| stage.put(key));
+    let copy = stage.node(0).copies[1];
+    tried(&mut stage, 0, 1, copy, false);
+    // Its orders are now only noted.
+    stage.nodes.clear();
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(TenantId::of("other"))));
+    stage.pass_ms(700);
+    let spared = |(_, order): &(_, NodeOrder)| {
+        if let NodeOrder::Erase { spared, .. } = order { Some(spared.clone()) } else { None }
+    };
+    assert_eq!(stage.unobeyed.iter().find_map(spared), Some(grants[1].extents.to_vec()));
+}
+
+#[test]
 fn an_absent_copy_of_two_is_made_again_even_if_only_its_own_disk_can_take_it() {
     for (nodes, is_lacking) in [(2, false), (2, true), (3, false), (3, true)] {
         let mut stage = Stage::with_nodes(nodes);

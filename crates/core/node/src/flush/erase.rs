@@ -41,8 +41,23 @@ fn is_purged(purges: &BTreeMap<TenantId, ExtentGeneration>, entry: &Entry) -> bo
     purges.get(&entry.tenant).is_some_and(|&below| entry.generation < below)
 }
 
+/// The parts of `whole` that lie between these ranges.
+fn around(whole: Extent, ranges: &[Extent]) -> VecDeque<Extent> {
+    let (mut parts, mut from) = (VecDeque::new(), whole.offset);
+    for range in ranges.iter().filter(|range| range.fits(whole)).chain([&Extent { offset: whole.end(), length: 0 }]) {
+        parts.extend((range.offset > from).then(|| Extent { offset: from, length: range.offset - from }));
+        from = from.max(range.end());
+    }
+    parts
+}
+
 impl Node {
-    pub(crate) fn erase(&mut self, below: ExtentGeneration, purges: Vec<(TenantId, ExtentGeneration)>) {
+    pub(crate) fn erase(
+        &mut self,
+        below: ExtentGeneration,
+        purges: Vec<(TenantId, ExtentGeneration)>,
+        spared: &[Extent],
+    ) {
         let Some(fence) = self.fence.as_mut().filter(|fence| fence.open) else { return };
         fence.purged_below.extend(purges.iter().copied());
         let purges = BTreeMap::from_iter(purges);
@@ -53,10 +68,8 @@ impl Node {
         }
         if below == self.eraser.done_below {
             self.send(NodeMessage::Erased(below));
-        } else if self.copies.unread_blocks().next().is_some() {
-            // The copies that those blocks name would pass for free space.
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
-            self.eraser.walk = Some(Walk { below, purges, left: [self.geometry().data].into() });
+            self.eraser.walk = Some(Walk { below, purges, left: around(self.geometry().data, spared) });
         } else if !self.can_erase() {
             self.stop_writes_in_the_way();
         }

@@ -176,7 +176,7 @@ fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
     let mut writer = rig.begin(&unfinished).unwrap();
     rig.write_chunk(&mut writer, &unfinished, 0).unwrap();
     let erase = |rig: &mut Rig, tenant, below| {
-        rig.order(NodeOrder::Erase { below, purges: vec![(tenant, below)] });
+        rig.order(NodeOrder::Erase { below, purges: vec![(tenant, below)], spared: Vec::new() });
         rig.flush();
         assert_eq!(rig.sent(), [NodeMessage::Erased(below)]);
     };
@@ -205,7 +205,7 @@ fn an_erasure_passes_over_writes_under_way_and_comes_back_for_those_that_are_giv
     let (stalled_writer, mut writer) = (rig.begin(&given_up).unwrap(), rig.begin(&finished).unwrap());
 
     let below = given_up.grant.generation;
-    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)] });
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
     rig.flush();
     assert_eq!(removed.each_ref().map(|write| is_zero(&rig, write)), [false, false, true]);
     rig.write_chunk(&mut writer, &finished, 0).unwrap();
@@ -227,7 +227,7 @@ fn an_erasure_stops_a_write_that_is_all_that_it_still_waits_for() {
     let stalled = rig.grant(0, 100);
     let mut stalled_writer = rig.begin(&stalled).unwrap();
     let below = stalled.grant.generation;
-    let erase = NodeOrder::Erase { below, purges: vec![(TENANT, below)] };
+    let erase = NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() };
     rig.order(erase.clone());
     rig.flush();
     assert_eq!(rig.sent(), []);

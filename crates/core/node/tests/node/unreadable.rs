@@ -141,8 +141,13 @@ fn entries_that_a_start_cannot_read_are_left_alone_and_return() {
         saved[40] = rig.put(40, 100);
         saved.extend((300..400).map(|block| rig.put(block, 100)));
         let below = ExtentGeneration::new(rig.epoch, 0);
-        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId([2; 16]), below)] });
+        let spared = Vec::from_iter(saved[32..64].iter().flat_map(|write| write.grant.extents.iter().copied()));
+        let free = rig.node.geometry().data.offset + 201 * 4096;
+        rig.disk.write_at(free, b"purged").unwrap();
+        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId([2; 16]), below)], spared });
         wait(&mut rig, 600);
+        assert!(rig.sent().contains(&NodeMessage::Erased(below)));
+        assert_eq!(rig.disk.image()[free as usize..][..6], [0; 6]);
         assert!(!asks_to_report(&mut rig));
 
         rig.disk.set_unreadable(false);
