@@ -8,11 +8,12 @@
 
 **Fix.** A mount names the highest generation that its disk has ever held. The primary refuses it, before anything is logged, if a live record lies above that.
 The exception is a copy in the original's own place, since restoring a backup there is promised to work.
+No report drops a record either. What it lacks is marked absent in the log, misses, and keeps its range, so it returns with the original unless it was removed, replaced or evicted.
 
-**Test.** `an_older_copy_is_refused_unless_it_stands_in_the_originals_place`, and `an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forgotten`.
-`a_clone_takes_over_from_a_frozen_original_which_then_stays_out` asserted the loss. It now uses a copy that is up to date, and asserts that nothing is lost.
+**Test.** `an_older_copy_is_refused_unless_it_stands_in_the_originals_place`, and `an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forgotten`,
+`what_an_older_copy_lacks_returns_with_the_original`.
+`a_clone_takes_over_from_a_frozen_original_which_then_stays_out` asserted the loss. It now takes over under load with a copy that is up to date, and asserts that nothing is lost.
 
 **Cost.** A backup can no longer be started at another path or on another machine and keep its objects. The primary reads all of a disk's records when it has moved.
-
-**Left.** A restore in place still drops what was saved since, so putting the original back afterwards does not return it. Keeping those records hidden would also have
-to keep their space, for as long as the original might return. A copy taken while a put was under way passes for current if nothing later has been saved.
+After a restore, the lost objects keep their room until they are replaced or evicted, and each snapshot and increment has 8 bytes for each.
+One that has a readable copy elsewhere, or is on a draining disk, is dropped as before.

@@ -8,13 +8,14 @@ refused a disk at every start. On a running disk such a sector failed every put.
 **Cause.** Damage was expected as bad bytes, never as an error. The three tries of a suspect copy came back to back. The drive's samples were spread over its size, so on a nearly
 empty disk they were all the same two objects. The index was changed by reading a block first. The version was believed before the checksum.
 
-**Fix.** One reader of metadata retries by the block, and gives what stays unreadable as damage. After a failed flush, whole blocks are written from memory, which mends the sector.
-A copy goes only after nine failed tries over two minutes. The samples are spread over the stored objects, and four bad ones mark the drive, which drops nothing.
+**Fix.** One reader of metadata retries by the block. After a failed flush, whole blocks are written from memory, which mends the sector.
+No read error drops anything: the log marks the copy as absent, so its key is `UNAVAILABLE` and a put replaces it. The node tries the read again for as long as it holds the copy,
+and the mark goes when that works. A repair may put the new copy on the same disk.
 
 **Test.** `an_unreadable_sector_costs_only_the_entries_in_its_block`, `a_flush_after_a_failed_one_writes_whole_blocks_and_keeps_their_other_entries`,
-`half_of_a_drive_that_is_away_for_an_hour_marks_the_drive_and_loses_nothing`, `a_small_part_of_a_drive_that_is_away_for_a_minute_loses_nothing`,
-`a_bad_patch_under_the_first_objects_costs_only_those`. Two older tests of bad sectors now wait two minutes of simulated time for the drop.
+`whatever_part_of_a_drive_is_away_for_an_hour_just_that_is_hidden_and_it_returns`, the stories in `absent_copies.rs`, and on real processes
+`objects_that_cannot_be_read_are_hidden_and_named_until_they_return_or_are_replaced`. Two tests that asserted the drop are gone. `repeated_outages_lose_no_copy` now has 100 outages.
 
-**Cost.** The key of an only copy on a bad sector is `UNAVAILABLE` for two minutes before it can be saved again.
+**Cost.** Log format 5, and a look at the marks in each lookup while there are any. An only copy on a bad sector keeps its room until it is replaced or evicted, and holds up a drain.
 
-**Left.** An outage of under a quarter of a disk's objects that lasts over two minutes can't be told from a bad patch, and costs those that were read meanwhile.
+**Went wrong.** The first fix dropped a copy after nine failed tries in two minutes, unless samples showed a wide outage. Any threshold lost some outage's objects (B91, B92).

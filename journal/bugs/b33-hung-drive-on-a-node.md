@@ -14,4 +14,6 @@ The scheduler learns nothing from a transfer that a pause of its drive overlappe
 **Test.** `as_root_a_drive_that_hangs_at_a_start_is_named_keeps_no_other_out_and_joins_later`, `a_flush_that_stands_still_counts_as_failed_until_it_ends`,
 `a_load_that_has_waited_out_a_pause_of_its_drive_is_not_cut_short`, `a_read_that_outlasts_a_stop_keeps_only_its_own_disk_locked`.
 
-**Left.** By reading, a process that is killed outright while a thread hangs in the kernel keeps all its descriptors, and so its locks and its port, until that thread returns.
+**Left.** A process that is killed outright while a thread hangs in the kernel keeps all its descriptors, and so its locks and its port, until that thread returns.
+Threads share their descriptors, so a fix would take a process, or a table of descriptors, for each drive. None was tried. A successor that has any free disk takes the others as they come free.
+Script: `killed_node_keeps_its_disks.py`.

@@ -12,4 +12,5 @@
 
 **Test.** `an_audit_finds_a_zeroed_block_of_the_index_and_not_a_write_under_way`, `a_growth_that_fails_binds_no_later_start`, `a_full_node_answers_probes_of_its_health`.
 
-**Left.** A disk of an earlier format shows zeroed slots only once a node has served it.
+**Left.** A disk of an earlier format shows zeroed slots only once a node has served it. Those formats left such slots at any ordinary stop, so the file holds nothing that tells the two apart.
+Script: `old_format_hides_zeroed_slots.py`.

@@ -1,11 +1,14 @@
-# B92: with one of four legs away for 150 s, the drive passes for good and its objects are dropped
+# B92: with one of four legs away for 150 s, the drive passed for good and its objects were dropped
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-- **Effect.** The journal leaves only outages "of under a quarter of a disk's objects". Here none of 40 can be read, all 40 are dropped,
-  and `status` lists no problem a minute into the outage.
-- **Cause.** `read_drive` (`flush/trial_read.rs`) counts a sample as good if its first or its last block can be read. With one leg of four away,
-  about one sample in 16 fails, and it takes four.
-- **Proposal.** Count the suspects too: many unreadable copies at once are an outage. Or read whole samples.
-- **Script:** `striped_outage_drops_objects.py` (3 minutes).
+**How it showed.** None of 40 objects could be read, `status` listed no problem, and all 40 were dropped.
+
+**Cause.** Samples had to tell an outage from a bad patch, since only the second allowed a drop. With one leg of four away, about one sample in 16 failed, and it took four.
+
+**Fix.** The rule of B12: nothing is dropped for a read error, so the two need not be told apart. `status` says `objects_unreadable`. A disk is down only if no sample can be read,
+nor its last block. That also ends a lead: a bad patch under four samples kept a disk down for good.
+
+**Test.** `whatever_part_of_a_drive_is_away_for_an_hour_just_that_is_hidden_and_it_returns`, which replaces three tests of the threshold.
+
+**Cost.** A disk with part of its volume away stays in service. Each of its objects is hidden, and repaired, only once a read of it has failed.

@@ -1,12 +1,15 @@
-# B93: B11 remains for a cloned machine
+# B93: a cloned machine cost the objects that the original had saved since
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-- **Breaks** B11's rule that the original's "process must have gone". docs/recovery.md does call the same path and `--host` a restore.
-- **It takes** a clone with the same label and path, as a cloned VM has by default, and an original that pauses for 15 s, or for 5 s across a handover.
-  All 20 objects saved since the copy miss, also with the intact original back.
-- **Cause.** `stands_in_its_place` (`master/src/primary/mounts.rs`) takes `holder.link.is_none()` for the process's end. It also holds after a lease
-  and on a new primary.
-- **Proposal.** Let an operator say that it is a restore, where the address and the lock both differ.
-- **Script:** `cloned_machine_displaces_original.py`, and `--lease`.
+**How it showed.** A clone with the same label and path started while the original paused for 15 s, or for 5 s across a handover. All 20 later objects missed, also with the original back.
+
+**Cause.** A missing link passed for the end of the original's process, so the clone passed for a restore, which dropped the records that it lacked.
+
+**Fix.** No report drops a record any more (B11), so the objects return with the original. An older copy at a new address also waits until the original's lease has run out.
+
+**Test.** `an_older_copy_is_refused_unless_it_stands_in_the_originals_place` and `what_an_older_copy_lacks_returns_with_the_original`.
+
+**Cost.** A restore at a new address waits up to a lease. After a longer pause the clone still takes over, and the later objects miss until an operator stops it and starts the original.
+
+**Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.

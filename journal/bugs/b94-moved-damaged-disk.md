@@ -1,11 +1,13 @@
-# B94: one flipped bit gets a moved disk refused whole, as an older copy
+# B94: one flipped bit got a moved disk refused whole, as an older copy
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-- **Effect.** c63b927 serves 99 of 100 objects, and b60ccc5 none. That is the rescue of a failing drive to a new path.
-- **It takes** a stop, even by SIGTERM, within 2 s of a batch of puts, damage to the newest entry, and a move.
-- **Cause.** `begin_flush` (`flush.rs`) does not write the superblock for a raised `newest`, and nor does a stop. So only the index knows it.
-  By reading, a format 2 disk that is moved as it is upgraded needs no timing, since its `newest` is zero.
-- **Proposal.** Write the superblock whenever a flush raises `newest`, and allow for `damaged_at_start` on older formats.
-- **Script:** `moved_damaged_disk_is_refused.py`. `--intact` passes too.
+**How it showed.** A node was stopped within 2 s of a batch of puts, its newest index entry was damaged, and the file was moved. None of its 100 objects was served.
+
+**Cause.** The superblock's highest generation was written lazily, so only the index knew it.
+
+**Fix.** A flush that covers a write also writes the superblock if that has changed. A damaged disk of an earlier format, which has no such field, counts as current up to the end of its last epoch.
+
+**Test.** `damage_to_the_newest_entry_does_not_make_a_disk_look_older`. The earlier formats' case has no test.
+
+**Cost.** One more write of 4 KiB in those flushes whose grants carried no new mark.

@@ -1,8 +1,14 @@
-# B96: a disk that opens late loses to its older copy, and the node exits
+# B96: a disk that opened late lost to its older copy, and the node exited
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-- **Breaks** docs/disks.md: "Given a disk and a copy of it, a node serves the one that was written last." B57 remains when the disk opens 3 s after the copy.
-- **Cause.** `Stage::add` (`io/node/src/disks.rs`) refuses the disk as a duplicate of a copy that the primary has already refused.
-- **Script:** `late_disk_loses_to_its_copy.py`.
+**How it showed.** A node was given a disk and an older copy. The disk opened 3 s after the copy, which the primary had refused by then, and neither was served.
+
+**Cause.** A late disk was refused as a duplicate of whichever had opened first.
+
+**Fix.** The one that was written last is served, whenever it opens. A disk that is locked at the start is now tried again too, which ends a lead: a successor
+never took back a disk whose drive had hung at SIGTERM.
+
+**Test.** `a_disk_that_is_locked_at_the_start_joins_once_it_is_free_and_displaces_its_older_copy`.
+
+**Cost.** If two nodes are given one file by mistake, the second takes it when the first stops.

@@ -1,7 +1,13 @@
-# B98: another cluster's sparse disk is filled
+# B98: another cluster's sparse disk was filled
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-It has all its space allocated, and its time changed, before it is refused. `prepare_file` calls `reserve_holes` before any master is asked.
-c63b927 left the file alone.
+**How it showed.** It had all its space allocated, and its time changed, before it was refused.
+
+**Cause.** Holes were reserved as the file was opened, before any master was asked.
+
+**Fix.** They are reserved once a primary has accepted the disk.
+
+**Test.** `a_file_that_was_restored_with_holes_is_reserved_again` now also checks that a start alone changes nothing.
+
+**Cost.** The first puts may come a moment before the space is reserved.

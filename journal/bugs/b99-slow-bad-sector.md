@@ -1,10 +1,15 @@
-# B99: one get of a slow bad sector stops the disk's puts for 7 s in every 22
+# B99: one get of a slow bad sector stopped the disk's puts for 7 s in every 22
 
-Open. Found by an independent test of the fixes of the disks (model-run). The cause is from reading, and no fix has been tried.
-Scripts are in [tests/known_bugs](../../tests/known_bugs/open.txt).
+**Found by** an independent test of the fixes of the disks (model-run).
 
-- **Effect.** Puts with a 1 s deadline were still failing after 120 s. On c63b927 they failed in the first 18 s only.
-- **Cause.** The nine tries run inside the flush (`Flush::write`), and a drive can take seconds to give up on a sector. By reading, three such objects
-  keep the flush busy all the time.
-- **Proposal.** Try suspects on a disk thread.
-- **Script:** `slow_bad_sector_stops_puts.py` (2 minutes).
+**How it showed.** Puts with a deadline of 1 s were still failing after 120 s.
+
+**Cause.** The read was tried again inside the flush, and a drive can take seconds to give up on a sector.
+
+**Fix.** Trials have a thread of their own. After one fails, the drive rests twenty times as long as that took.
+
+**Test.** `a_slow_bad_sector_holds_up_no_write_and_takes_little_of_the_drives_time`. In the first script, puts now fail only in the first 12 s, while the get's own read and one trial hold the drive.
+
+**Cost.** One thread for each disk. A drive that serves nothing else during a retry still pauses for it, every few minutes, until the object is replaced or evicted.
+
+**Went wrong.** The first version no longer retried a failed flush unless something else was waiting, since the trial had been what asked for it.
