@@ -19,13 +19,13 @@
 | D9 | Who answers a lookup? | One master, after polling a majority. The Python page was out of date | Settled |
 | D10 | Does a put replace a value? | Only one whose every copy is hidden. Otherwise it is `EXISTS` | Settled |
 | D11 | Does `read_into` look its key up? | Only in a client with a local cache | Settled |
-| D12 | Statuses and exceptions | `DECLINED` is a status. It and `BUSY` exit with 4. A refused version counts as the caller's mistake. A late `BufferSizeError` may follow writes to other buffers | **Partly** |
+| D12 | Statuses and exceptions | `DECLINED` is a status. It and `BUSY` exit with 4. A refused version counts as the caller's mistake. A mistake changes nothing, since [B101](b101-late-size-error.md) | Code fixed |
 | D13 | When does a purge empty a local cache? | At once for a running client, and otherwise as one starts | Settled |
 | D14 | Is the cache warm after an upgrade? | Objects are kept, and engines start cold because their keys change. The Kubernetes page has the steps, which have not been run | Settled |
 | D15 | How far may records pass `--max-records`? | By 4,096 at most, since [B7](b07-failed-puts-evict.md) | Code fixed |
 | D16 | How much may pins hold? | A quarter of the nodes' disks together, of a lent disk, and of a quota | Settled |
 | D17 | Does routine work lose objects? | Only what no longer fits once a node is retired. A drain evicts nothing beside room, since [B6](b06-drain-evicts.md) | Code fixed |
-| D18 | Can a tenant push others out? | Not within a quota, since [B15](b15-quota-pushes-others-out.md). None is set by default | **Open** |
+| D18 | Can a tenant push others out? | Not within a quota, since [B15](b15-quota-pushes-others-out.md). None is set by default. The promise always named the quota as its condition | Settled |
 | D19 | What are a disk's states? | Three. `silent` and `ahead` are flags beside the state, and `unknown` is only the page's word | Settled |
 
 **Tests.** None can show that prose agrees. A one-off script checked that every link and anchor leads somewhere, and that every test which the docs name exists.
@@ -39,5 +39,3 @@
 - D2 and D4: a partition or a stopped node that outlasts `--retention` loses that disk's objects, though the disk is intact. [B11](b11-older-copy-displaces-a-disk.md) and
   [B12](b12-drive-faults-on-nodes.md) each leave another such loss.
 - D4 and D5: `recover` from a minority empties the cache even if the master that is left had every commit. Nobody has tried to let the witnesses prove that it had.
-- D12: a mistake should change nothing. The buffers that were filled hold their own objects.
-- D18: with the defaults, one tenant can evict all of another's objects. Both deployment guides now say to set quotas, which is advice and no fix.

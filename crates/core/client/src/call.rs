@@ -235,6 +235,8 @@ pub enum Cause {
     NoWitness,
     #[error("the key was given another value during the read")]
     Replaced,
+    #[error("its buffer has the wrong size, which was learned only after other buffers had been written")]
+    DoesNotFit,
     #[error("the buffer changed while it was being saved")]
     Changed,
     #[error("the call was cancelled")]

@@ -57,6 +57,8 @@ pub(crate) struct Load {
     /// The first slot that no lookup has named. Reads wait until there is none, so that a wrong buffer size changes
     /// nothing.
     unasked_from: usize,
+    /// A buffer may have been written, so the call can no longer fail as a mistake.
+    has_begun_reading: bool,
     /// The slots to ask about again, after the backoff.
     to_look_up: BTreeSet<usize>,
     /// The slots that the lookup in flight is about.
@@ -91,6 +93,7 @@ impl Load {
             asked: open,
             open,
             unasked_from: 0,
+            has_begun_reading: false,
             to_look_up,
             lookup,
             backoff,
@@ -187,7 +190,10 @@ impl Load {
         if !matches!(self.goal, Goal::Bytes | Goal::Prefetch) {
             self.settle(cx, index, Answer::hit(size));
         } else if slot.capacity < size || self.prefix && slot.capacity != size {
-            return Err(CallError::BufferSize { index, buffer: slot.capacity, object: size });
+            if !self.has_begun_reading {
+                return Err(CallError::BufferSize { index, buffer: slot.capacity, object: size });
+            }
+            self.settle(cx, index, Cause::DoesNotFit.into());
         } else if slot.best_copy(cx, 0).is_some() {
             self.to_read.insert(index);
         } else {
@@ -314,6 +320,7 @@ impl Task for Load {
             && self.reading.len() < MAX_BATCH
             && let Some(index) = self.to_read.pop_first()
         {
+            self.has_begun_reading = true;
             let slot = &mut self.slots[index];
             if cx.has_local_cache && !mem::replace(&mut slot.asked_locally, true) {
                 to_try_locally.push((index, slot.location.as_ref().expect("it was found").identity()));

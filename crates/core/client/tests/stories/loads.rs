@@ -58,6 +58,23 @@ fn a_small_buffer_in_a_later_batch_fails_the_call_before_any_read() {
 }
 
 #[test]
+fn a_size_that_is_learned_late_fails_the_call_only_if_no_buffer_has_been_touched() {
+    let mut stage = Stage::new();
+    let call = stage.get(&[10, 10], false);
+    stage.answer(Reply::Found(vec![hit(1, 10, &[1]), Found::Later]));
+    stage.end(0, Ok(()));
+    stage.wait_ms(20);
+    stage.answer(Reply::Found(vec![hit(2, 11, &[1])]));
+    assert_eq!(stage.answers(call), [Answer::hit(10), Cause::DoesNotFit.into()]);
+
+    let call = stage.get(&[10, 10], false);
+    stage.answer(Reply::Found(vec![Found::Miss, Found::Later]));
+    stage.wait_ms(20);
+    stage.answer(Reply::Found(vec![hit(2, 11, &[1])]));
+    assert_eq!(stage.result(call), Some(&Err(CallError::BufferSize { index: 1, buffer: 10, object: 11 })));
+}
+
+#[test]
 fn a_failed_or_slow_copy_gives_way_to_another() {
     let mut stage = Stage::new();
     let call = stage.get(&[100], false);
