@@ -31,13 +31,9 @@ pub use policy::{End, Policy, Victims};
 pub use table::LoadedQueues;
 pub use view::View;
 
-/// The master's dense number, below [`Queue::LIMIT`], for a set of copies that compete for the same space.
+/// The master's dense number for a set of copies that compete for the same space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Queue(pub u32);
-
-impl Queue {
-    pub const LIMIT: u32 = 1 << (32 - history::History::BITS);
-}
 
 /// Consecutive blocks of one chain that a client asks to save. A lone put is a chain of one.
 #[derive(Clone, Copy, Debug)]

@@ -161,7 +161,7 @@ impl Policy {
         let mut queues = LoadedQueues::default();
         records.for_each(|(slot, queue, bytes, rank)| {
             let entry = Entry::live(queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
-            self.table.load(&mut queues, slot, entry);
+            self.table.load(&mut queues, slot, queue, entry);
         });
         queues
     }
@@ -257,7 +257,7 @@ impl Policy {
 
     /// The slot's queue, if nothing else is in it.
     pub fn sole_queue(&self, slot: Slot) -> Option<Queue> {
-        Some(Queue(self.table.stored(slot)?.queue() as u32)).filter(|&queue| self.table.records_in(queue) == 1)
+        Some(self.table.queue_of(slot, self.table.stored(slot)?)).filter(|&queue| self.table.records_in(queue) == 1)
     }
 
     /// Moves all that is known of a slot to another, which must be vacant.

@@ -20,6 +20,8 @@ const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
 const POSITION: u32 = (1 << POSITION_BITS) - 1;
+/// An entry has room for the numbers of the queues below this, some two million. The table keeps any other's apart.
+const FAR_QUEUE: u32 = u32::MAX >> History::BITS;
 const STATE_SHIFT: u32 = POSITION_BITS + Size::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +56,7 @@ impl Entry {
         Self { used: 0, queue_and_history: 0, state_size_position: u32::MAX, before: NO_SLOT, child: NO_SLOT };
 
     pub fn live(queue: Queue, size: Size, history: History, used: u32) -> Self {
-        assert!(queue.0 < Queue::LIMIT, "{queue:?} is out of range");
-        let queue_and_history = queue.0 << History::BITS | history.pack();
+        let queue_and_history = queue.0.min(FAR_QUEUE) << History::BITS | history.pack();
         let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
         Self { used, queue_and_history, state_size_position, ..Self::VACANT }
     }
@@ -73,8 +74,8 @@ impl Entry {
         Size::unpack(self.state_size_position >> POSITION_BITS)
     }
 
-    pub fn queue(self) -> usize {
-        (self.queue_and_history >> History::BITS) as usize
+    fn queue_bits(self) -> u32 {
+        self.queue_and_history >> History::BITS
     }
 
     pub fn list(self) -> Option<List> {
@@ -94,6 +95,8 @@ impl Entry {
 pub struct Table {
     entries: Entries,
     queues: Vec<Members>,
+    /// The queues of the slots whose entries say [`FAR_QUEUE`].
+    far_queues: FxHashMap<Slot, Queue>,
     vacant_fork: Option<u32>,
     records: usize,
     pinned_bytes: u64,
@@ -148,6 +151,22 @@ impl Table {
         self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes)
     }
 
+    /// Of a stored slot.
+    #[inline]
+    pub fn queue_of(&self, slot: Slot, entry: Entry) -> Queue {
+        if entry.queue_bits() == FAR_QUEUE { self.far_queues[&slot] } else { Queue(entry.queue_bits()) }
+    }
+
+    #[inline]
+    fn members(&mut self, slot: Slot, entry: Entry) -> (&mut Members, &Entries) {
+        let queue = self.queue_of(slot, entry);
+        (&mut self.queues[queue.0 as usize], &self.entries)
+    }
+
+    fn take_far_queue(&mut self, slot: Slot, entry: Entry) -> Option<Queue> {
+        (entry.queue_bits() == FAR_QUEUE).then(|| self.far_queues.remove(&slot)).flatten()
+    }
+
     pub fn records_in(&self, queue: Queue) -> usize {
         self.queues[queue.0 as usize].records
     }
@@ -164,9 +183,9 @@ impl Table {
     /// Reads ahead for taking these slots out of their lists, so that the cache misses overlap.
     pub fn prefetch_removals(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.prefetch(slot));
-        for entry in slots.iter().map(|&slot| self.get(slot)) {
+        for (slot, entry) in slots.iter().map(|&slot| (slot, self.get(slot))) {
             let Some(list) = entry.list() else { continue };
-            let members = &self.queues[entry.queue()].lists[list as usize];
+            let members = self.list(self.queue_of(slot, entry), list);
             prefetch(&members[entry.position()]);
             self.prefetch(members[members.len() - 1]);
         }
@@ -184,6 +203,7 @@ impl Table {
         if self.queues.len() <= queue.0 as usize {
             self.queues.resize_with(queue.0 as usize + 1, Members::default);
         }
+        self.far_queues.extend((queue.0 >= FAR_QUEUE).then_some((slot, queue)));
         self.records += 1;
         self.queues[queue.0 as usize].records += 1;
         self.replace(slot, entry);
@@ -196,10 +216,10 @@ impl Table {
     }
 
     /// Fills a vacant slot, whose queue is then added by [`Self::add_queues`]. Threads may do so side by side.
-    pub fn load(&self, queues: &mut LoadedQueues, slot: Slot, entry: Entry) {
+    pub fn load(&self, queues: &mut LoadedQueues, slot: Slot, queue: Queue, entry: Entry) {
         self.cell(slot).replace(entry);
         let list = entry.list().expect("a loaded entry is live");
-        queues.0.entry(entry.queue()).or_default().enlist(&self.entries, slot, entry, list);
+        queues.0.entry(queue.0 as usize).or_default().enlist(&self.entries, slot, entry, list);
     }
 
     /// They must be new to the table.
@@ -207,6 +227,9 @@ impl Table {
         for (queue, mut members) in queues.0 {
             self.queues.resize_with(self.queues.len().max(queue + 1), Members::default);
             members.records = members.lists.iter().map(Vec::len).sum();
+            if queue >= FAR_QUEUE as usize {
+                self.far_queues.extend(members.lists.iter().flatten().map(|&slot| (slot, Queue(queue as u32))));
+            }
             self.records += members.records;
             self.pinned_bytes += members.pinned_bytes;
             self.queues[queue] = members;
@@ -224,17 +247,21 @@ impl Table {
         self.grow_to(to);
         self.relink(from, to);
         if let Some(list) = entry.list() {
-            self.queues[entry.queue()].lists[list as usize][entry.position()] = to;
+            self.members(from, entry).0.lists[list as usize][entry.position()] = to;
+        }
+        if let Some(queue) = self.take_far_queue(from, entry) {
+            self.far_queues.insert(to, queue);
         }
         self.cell(to).replace(self.cell(from).replace(Entry::VACANT));
     }
 
     pub fn remove(&mut self, slot: Slot) {
         if let Some(entry) = self.stored(slot) {
-            self.queues[entry.queue()].records -= 1;
+            self.members(slot, entry).0.records -= 1;
             self.leave_siblings(slot);
             self.leave_children(slot);
             self.replace(slot, Entry::VACANT);
+            self.take_far_queue(slot, entry);
             self.records -= 1;
         }
     }
@@ -242,7 +269,7 @@ impl Table {
     /// The slot must be stored, as for all the calls below.
     pub fn update(&mut self, slot: Slot, history: History, used: u32) {
         let old = self.get(slot);
-        let queue_and_history = (old.queue() as u32) << History::BITS | history.pack();
+        let queue_and_history = old.queue_bits() << History::BITS | history.pack();
         self.replace(slot, Entry { used, queue_and_history, ..old });
     }
 
@@ -257,7 +284,7 @@ impl Table {
     fn replace(&mut self, slot: Slot, new: Entry) {
         let old = self.cell(slot).replace(new);
         if old.list() != new.list() {
-            old.list().into_iter().for_each(|list| self.unlist(old, list));
+            old.list().into_iter().for_each(|list| self.unlist(slot, old, list));
             new.list().into_iter().for_each(|list| self.enlist(slot, new, list));
         }
     }
@@ -266,11 +293,13 @@ impl Table {
         if list == List::Pinned {
             self.pinned_bytes += entry.size().bytes();
         }
-        self.queues[entry.queue()].enlist(&self.entries, slot, entry, list);
+        let (members, entries) = self.members(slot, entry);
+        members.enlist(entries, slot, entry, list);
     }
 
-    fn unlist(&mut self, entry: Entry, list: List) {
-        let members = &mut self.queues[entry.queue()];
+    fn unlist(&mut self, slot: Slot, entry: Entry, list: List) {
+        let queue = self.queue_of(slot, entry);
+        let members = &mut self.queues[queue.0 as usize];
         if list == List::Pinned {
             members.pinned_bytes -= entry.size().bytes();
             self.pinned_bytes -= entry.size().bytes();

@@ -214,7 +214,7 @@ impl Policy {
         while let Some((slot, used)) = shortlist.blocks.pop().filter(|_| shortlist.victims_left > 0) {
             let entry = self.table.get(slot);
             if (entry.used, entry.list()) == (used, Some(List::Unpinned))
-                && queues.contains(&Queue(entry.queue() as u32))
+                && queues.contains(&self.table.queue_of(slot, entry))
             {
                 return Some(slot);
             }

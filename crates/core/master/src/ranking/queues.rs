@@ -1,6 +1,6 @@
 //! The policy has one queue for each tenant on each disk, so that either can be made to give up space.
 
-use kvkeep_catalog::{MAX_NAMESPACES, NamespaceNumber, TenantNumber};
+use kvkeep_catalog::{NamespaceNumber, TenantNumber};
 use kvkeep_eviction::Queue;
 use rustc_hash::FxHashMap;
 
@@ -12,11 +12,10 @@ pub(crate) enum Scope {
     TenantOn(NamespaceNumber, TenantNumber),
 }
 
-/// With no tenant, it is the disk's overflow queue.
-type Pair = (NamespaceNumber, Option<TenantNumber>);
+type Pair = (NamespaceNumber, TenantNumber);
 
 fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
-    tenant.map(Scope::Tenant).into_iter().chain([Scope::Namespace(namespace)])
+    [Scope::Tenant(tenant), Scope::Namespace(namespace)].into_iter()
 }
 
 #[derive(Default)]
@@ -30,11 +29,7 @@ pub(crate) struct Queues {
 
 impl Queues {
     pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber) -> Queue {
-        if let Some(&queue) = self.by_pair.get(&(namespace, Some(tenant))) {
-            return queue;
-        }
-        // Once the policy's queues are nearly used up, new pairs share their disk's overflow queue.
-        let pair = (namespace, (self.by_pair.len() < Queue::LIMIT as usize - MAX_NAMESPACES).then_some(tenant));
+        let pair = (namespace, tenant);
         *self.by_pair.entry(pair).or_insert_with(|| {
             let queue = self.unused.pop().unwrap_or_else(|| {
                 self.pairs.push(pair);
@@ -58,7 +53,7 @@ impl Queues {
 
     pub fn within(&self, scope: Scope) -> &[Queue] {
         match scope {
-            Scope::TenantOn(disk, tenant) => self.by_pair.get(&(disk, Some(tenant))).map_or(&[], std::slice::from_ref),
+            Scope::TenantOn(disk, tenant) => self.by_pair.get(&(disk, tenant)).map_or(&[], std::slice::from_ref),
             _ => self.by_scope.get(&scope).map_or(&[], Vec::as_slice),
         }
     }

@@ -235,7 +235,9 @@ fn limit_pins(policy: &mut Policy, now: Time, queues: &[Queue], limit: PinLimit)
 
 #[cfg(test)]
 mod tests {
-    use kvkeep_catalog::{NamespaceNumber, TenantNumber};
+    use std::collections::BTreeSet;
+
+    use kvkeep_catalog::{Move, NamespaceNumber, TenantNumber};
 
     use super::{super::notes::NewCopy, *};
 
@@ -255,5 +257,26 @@ mod tests {
         notes.all.push(copied(0, 6000));
         ranker.take_in(Time::default(), &mut notes);
         assert_eq!(Vec::from_iter(ranker.victims(Scope::Tenant(TenantNumber(6000)), Effort::Usual)), [slot]);
+    }
+
+    #[test]
+    fn a_quota_finds_its_victims_among_millions_of_pairs_of_disk_and_tenant() {
+        const DISKS: u32 = 400;
+        const TENANTS: u16 = 5300;
+        let (mut ranker, mut notes) = (Ranker::new(0), Notes::default());
+        for tenant in 0..TENANTS {
+            notes.all.extend((0..DISKS).map(|disk| {
+                let (slot, home) = (Slot(u32::from(tenant) * DISKS + disk), NamespaceNumber(disk));
+                let copy = NewCopy { slot, home, tenant: TenantNumber(tenant), footprint: 4096 };
+                Note::Copied { copy, original: None }
+            }));
+            ranker.take_in(Time::default(), &mut notes);
+        }
+        let end = u32::from(TENANTS) * DISKS;
+        notes.all.push(Note::Removed { slot: Slot(end - DISKS), key: 0.into(), heir: None, was_evicted: true });
+        notes.all.push(Note::Moved(Move { from: Slot(end - 1), to: Slot(end - DISKS) }));
+        ranker.take_in(Time::default(), &mut notes);
+        let victims = BTreeSet::from_iter(ranker.victims(Scope::Tenant(TenantNumber(TENANTS - 1)), Effort::Usual));
+        assert_eq!(victims, (end - DISKS..end - 1).map(Slot).collect());
     }
 }
