@@ -4,7 +4,7 @@
 //! commit may have taken effect, starting over could bring back a value that someone has since removed.
 //!
 //! A block of a chain is of no use without those before it. So its commit waits for theirs, unless they wait for room,
-//! which it may be holding.
+//! which it may be holding. A block that others have so passed is never given up, and asks again if it is declined.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -250,8 +250,8 @@ impl Save {
                 Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
-                Reserved::Declined => self.decline(cx, index),
-                Reserved::Later => {
+                Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
+                Reserved::Later | Reserved::Declined => {
                     self.unwritten.remove(&index);
                     self.retry(cx.now, index, Cause::NotReady);
                 }

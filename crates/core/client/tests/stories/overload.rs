@@ -295,6 +295,22 @@ fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
 }
 
 #[test]
+fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+    stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1]), Reserved::Later]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved]));
+    stage.wait_ms(32);
+    stage.answer(Reply::Reserved(vec![Reserved::Declined; 2]));
+    stage.wait_ms(32);
+    stage.answer(Reply::Reserved(vec![granted(1, &[1])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved]));
+    assert_eq!(stage.statuses(call), [Saved, Saved, Declined]);
+}
+
+#[test]
 fn the_primary_hears_once_of_all_that_a_chain_left_unsaved() {
     let put = || Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() };
     let unsaved = |stage: &Stage| {
