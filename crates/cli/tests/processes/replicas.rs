@@ -2,12 +2,13 @@
 
 use std::{
     collections::BTreeSet,
-    io::{BufRead, BufReader},
-    process::Stdio,
+    fs::{self, File},
+    path::PathBuf,
+    process::Child,
 };
 
 use kvkeep::{Client, PutOptions};
-use kvkeep_cluster::damage;
+use kvkeep_cluster::{damage, eventually, spawn_tied};
 use kvkeep_protocol::admin::NamespaceState;
 
 use crate::support::*;
@@ -35,7 +36,13 @@ fn saved_means_that_every_copy_is_on_its_own_host() -> Result<()> {
     // Of two nodes, both must show their marks first. A copy that was missing then would count as lost.
     rig.revive()?;
     rig.all_hit(&objects)?;
-    assert_eq!(rig.status()?.totals.lost, 0);
+    // One that was never recorded would be made now.
+    assert_eq!(
+        rig.dump()?.iter().map(|it| (it.object, it.namespace)).collect::<BTreeSet<_>>().len(),
+        2 * objects.len()
+    );
+    let totals = rig.status()?.totals;
+    assert_eq!((totals.lost, totals.copied), (0, 0));
     rig.nodes.iter_mut().for_each(|node| node.kill());
     for node in 0..2 {
         rig.nodes[node].start()?;
@@ -175,6 +182,31 @@ fn a_drain_by_address_fails_for_a_dormant_disk_once_the_others_are_empty() -> Re
     rig.finish()
 }
 
+/// A `kvkeep drain` of node 0. It would wait for ever, so a test must not.
+struct Drain {
+    child: Child,
+    stderr: PathBuf,
+}
+
+impl Drain {
+    fn start(rig: &Rig) -> Result<Self> {
+        let stderr = rig.nodes[0].data.with_extension("drain");
+        let mut drain =
+            command(["drain", rig.nodes[0].address.as_str(), "--masters", &rig.masters_flag(), "--timeout", "60s"]);
+        drain.stderr(File::create(&stderr)?);
+        Ok(Self { child: spawn_tied(drain)?, stderr })
+    }
+
+    fn says(&self, words: &str) -> Result<()> {
+        eventually(&format!("the drain to say {words:?}"), || Ok(fs::read_to_string(&self.stderr)?.contains(words)))
+    }
+
+    fn exit_code(&mut self) -> Result<Option<i32>> {
+        eventually("the drain to end", || Ok(self.child.try_wait()?.is_some()))?;
+        Ok(self.child.wait()?.code())
+    }
+}
+
 #[test]
 fn a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns() -> Result<()> {
     let mut rig = Rig::new(3)?;
@@ -184,12 +216,10 @@ fn a_drain_with_too_few_hosts_says_so_and_ends_when_one_returns() -> Result<()> 
     let objects = Objects::new("twice", 6, &SIZES);
     objects.put(&with_copies(&rig, 2)?)?;
 
-    let arguments = ["drain", rig.nodes[0].address.as_str(), "--masters", &rig.masters_flag(), "--timeout", "60s"];
-    let mut drain = command(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-    let mut said = BufReader::new(drain.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
-    assert!(said.any(|line| line.contains("too few hosts")));
+    let mut drain = Drain::start(&rig)?;
+    drain.says("too few hosts")?;
     rig.nodes[2].start()?;
-    assert!(drain.wait()?.success() && rig.disk_of(0)?.is_empty());
+    assert!(drain.exit_code()? == Some(0) && rig.disk_of(0)?.is_empty());
     rig.all_hit(&objects)?;
     rig.finish()
 }
@@ -200,7 +230,9 @@ fn a_drain_fails_if_too_few_hosts_are_left_and_none_is_away() -> Result<()> {
     let objects = Objects::new("twice", 6, &SIZES);
     objects.put(&with_copies(&rig, 2)?)?;
     let disk = rig.disk_of(0)?.id.to_string();
-    rig.run(&["drain", &disk]).fails(1, "too few hosts");
+    let mut drain = Drain::start(&rig)?;
+    assert_eq!(drain.exit_code()?, Some(1));
+    drain.says("too few hosts are left for the copies")?;
     rig.run(&["drain", &disk, "--cancel"]).succeeds();
     rig.all_hit(&objects)?;
     rig.finish()
