@@ -74,6 +74,14 @@ pub struct Removal {
     pub heir: Option<Slot>,
 }
 
+impl Removal {
+    /// Whether an object that should have several copies has lost this one for good, and still has another.
+    pub fn bereaves(&self) -> bool {
+        let is_for_good = matches!(self.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten);
+        is_for_good && self.heir.is_some() && self.record.copies_asked() > 1
+    }
+}
+
 impl Usage {
     pub(crate) fn add(&mut self, more: &Self) {
         self.records += more.records;
@@ -123,6 +131,7 @@ impl Catalog {
             Command::Reported { namespace, mount } => {
                 if let Some((number, mounted)) = self.mounted_mut(namespace, Some(mount)) {
                     mounted.reported = true;
+                    self.namespace_mut(number).given_up_bytes = 0;
                     self.namespace_mut(number).occupied.share();
                     changes.push(Change::Reported(Confirmed { namespace: number, records: self.taken(number) }));
                 }
@@ -208,7 +217,7 @@ impl Catalog {
             }
             Command::Pin { tenant, ref keys } | Command::Used { tenant, chain: ref keys, pin: true } => {
                 let slots = Vec::from_iter(keys.iter().flat_map(|&key| self.copies(Name { tenant, key })));
-                slots.iter().for_each(|&slot| self.pages.pin(slot));
+                slots.iter().for_each(|&slot| self.pages.flag(slot, Record::pinned));
                 changes.extend(slots.into_iter().map(Change::Pinned));
             }
             Command::Used { .. } | Command::NotReplaced(_) => {}
@@ -295,8 +304,8 @@ impl Catalog {
         });
         self.namespace_numbers.insert(mounted.id, NamespaceNumber(at as u32));
         self.namespaces_by_id.insert(mounted.id, NamespaceNumber(at as u32));
-        let (usage, occupied, list) = Default::default();
-        self.namespaces[at] = Some(Namespace { mounted, usage, occupied, list });
+        let (usage, given_up_bytes, occupied, list) = Default::default();
+        self.namespaces[at] = Some(Namespace { mounted, usage, given_up_bytes, occupied, list });
         NamespaceNumber(at as u32)
     }
 
@@ -434,6 +443,7 @@ impl Catalog {
         let slot = self.pages.insert(&mut namespace.list, home, record, extents);
         let record = self.pages.record(slot);
         namespace.usage.count(record, |sum, more| sum + more);
+        namespace.given_up_bytes = 0;
         self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
         self.records += 1;
         slot
@@ -481,6 +491,9 @@ impl Catalog {
         }
         extents.iter().for_each(|&extent| namespace.occupied.subtract(extent));
         namespace.usage.count(&record, |sum, less| sum - less);
+        if cause == Cause::Evicted || namespace.mounted.is_dormant() {
+            namespace.given_up_bytes = namespace.given_up_bytes.saturating_add(record.footprint());
+        }
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
         if heir.is_none() {
@@ -490,7 +503,12 @@ impl Catalog {
             self.count_extra(&record);
         }
         self.evicted = self.evicted.saturating_add((cause == Cause::Evicted).into());
-        changes.push(Change::Removed(Removal { slot, namespace: home, record, extents, cause, heir }));
+        let removal = Removal { slot, namespace: home, record, extents, cause, heir };
+        if removal.bereaves() {
+            let others = Vec::from_iter(self.copies_in(record.tenant, record.key));
+            others.into_iter().for_each(|other| self.pages.flag(other, Record::bereft));
+        }
+        changes.push(Change::Removed(removal));
         self.finish_forgetting(home, changes);
     }
 }

@@ -15,7 +15,7 @@ use crate::{Absence, CallOutcome, Panel};
 
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
-/// Version 3 has fewer commands. Version 4 has no absent copies.
+/// Version 3 has fewer commands. Version 4 has no absent copies, and keeps no trace of how copies went.
 pub const FORMAT_VERSION: u8 = 5;
 
 /// A key, with the tenant that it was asked for by.

@@ -1,7 +1,8 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
-//! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] since version 4, and for each namespace its
+//! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] and what each namespace has
+//! [given up](crate::Namespace::given_up_bytes) since version 4, and for each namespace its
 //! [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
@@ -92,6 +93,7 @@ pub struct Image {
     evicted: u64,
     clock_leads: ClockLeads,
     absences: Absences,
+    given_up: Vec<u64>,
     pub(crate) namespaces: Vec<Frozen>,
 }
 
@@ -148,7 +150,7 @@ impl Image {
     /// All that comes before the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        self.absences.0.serialize(out)
+        (&self.absences.0, &self.given_up).serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -206,6 +208,7 @@ impl Catalog {
             evicted: self.evicted,
             clock_leads: self.clock_leads,
             absences: self.absences.clone(),
+            given_up: self.namespaces().map(|(_, namespace)| namespace.given_up_bytes).collect(),
             namespaces,
         }
     }

@@ -5,8 +5,8 @@
 //!
 //! Its contents are all that a [snapshot](crate::image) has before its first namespace, a list of every [`Mounted`], how
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
-//! that left it, since version 4 those of the records that were pinned, and [sections](crate::section) of the records
-//! that came, ended by a count of zero.
+//! that left it, since version 4 those of the records that were pinned, since version 5 those that became
+//! [bereft](Record::is_bereft), and [sections](crate::section) of the records that came, ended by a count of zero.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left.
 
@@ -33,6 +33,7 @@ pub struct Recorder {
     added: Paged<Added>,
     removed: Paged<(NamespaceId, ExtentGeneration)>,
     pinned: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
+    bereft: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
 }
 
 struct Added {
@@ -53,7 +54,13 @@ impl Recorder {
     /// It must see every change to this catalog from now on.
     pub fn new(catalog: &Catalog) -> Self {
         let ids = catalog.namespaces.iter().map(|it| it.as_ref().map(|it| it.mounted.id).unwrap_or_default());
-        Self { ids: ids.collect(), added: Paged::default(), removed: Paged::default(), pinned: BTreeMap::new() }
+        Self {
+            ids: ids.collect(),
+            added: Paged::default(),
+            removed: Paged::default(),
+            pinned: BTreeMap::new(),
+            bereft: BTreeMap::new(),
+        }
     }
 
     /// Call before the next command is applied.
@@ -67,7 +74,17 @@ impl Recorder {
                 record: *catalog.record(slot),
                 extents: catalog.extents(slot).collect(),
             }),
-            Change::Removed(ref removal) => self.removed.push((id(removal.namespace), removal.record.generation)),
+            Change::Removed(ref removal) => {
+                self.removed.push((id(removal.namespace), removal.record.generation));
+                if removal.bereaves() {
+                    for slot in catalog.copies_in(removal.record.tenant, removal.record.key) {
+                        self.bereft
+                            .entry(id(catalog.namespace_of(slot)))
+                            .or_default()
+                            .insert(catalog.record(slot).generation);
+                    }
+                }
+            }
             Change::Pinned(slot) => {
                 self.pinned.entry(id(catalog.namespace_of(slot))).or_default().insert(catalog.record(slot).generation);
             }
@@ -88,7 +105,9 @@ impl Increment {
     /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
     pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
         let mut disks = BTreeMap::<NamespaceId, (FxHashSet<ExtentGeneration>, Vec<&Added>)>::new();
-        disks.extend(self.changes.pinned.keys().map(|&home| (home, Default::default())));
+        disks.extend(
+            self.changes.pinned.keys().chain(self.changes.bereft.keys()).map(|&home| (home, Default::default())),
+        );
         for &(home, generation) in self.changes.removed.iter() {
             disks.entry(home).or_default().0.insert(generation);
         }
@@ -104,7 +123,8 @@ impl Increment {
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {
             let pinned = Vec::from_iter(self.changes.pinned.get(&id).into_iter().flatten());
-            (id, Vec::from_iter(removed), pinned).serialize(out)?;
+            let bereft = Vec::from_iter(self.changes.bereft.get(&id).into_iter().flatten());
+            (id, Vec::from_iter(removed), pinned, bereft).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(rows.len(), records))?;
@@ -127,6 +147,7 @@ pub(crate) struct DiskChanges {
     pub id: NamespaceId,
     pub removed: Vec<ExtentGeneration>,
     pub pinned: Vec<ExtentGeneration>,
+    pub bereft: Vec<ExtentGeneration>,
     pub added: Vec<Section>,
 }
 
@@ -138,11 +159,12 @@ impl StoredIncrement {
         for _ in 0..count {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
             let pinned = if preamble.version >= 4 { Vec::deserialize_reader(input)? } else { Vec::new() };
+            let bereft = if preamble.version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let mut added = Vec::new();
             while let Some(section) = Section::read(input, preamble.version)? {
                 added.push(section);
             }
-            disks.push(DiskChanges { id, removed, pinned, added });
+            disks.push(DiskChanges { id, removed, pinned, bereft, added });
         }
         Ok(Self { preamble, mounts, ticks, disks })
     }

@@ -132,6 +132,9 @@ pub struct Usage {
 pub struct Namespace {
     pub mounted: Mounted,
     pub usage: Usage,
+    /// What it has lost to evictions, or for any cause while it was dormant, since it last took a copy or was reported. If it
+    /// is away, that is room which it may have gained only by being away.
+    pub given_up_bytes: u64,
     occupied: Occupied,
     list: PageList,
 }

@@ -28,6 +28,7 @@ use crate::{
     increment::DiskChanges,
     index::{Index, IndexPart},
     pages::{FilledPage, PageFiller},
+    record::BEREFT,
     rows::PAGE_RECORDS,
     section::{Row, Section},
 };
@@ -68,6 +69,8 @@ pub(crate) struct Preamble {
     evicted: u64,
     clock_leads: ClockLeads,
     absences: Absences,
+    /// In the order of the namespaces.
+    given_up: Vec<u64>,
 }
 
 /// The part of a snapshot that follows its preamble.
@@ -86,8 +89,9 @@ struct Decoder {
     tenants: usize,
     /// By namespace number, the generations of the records that the increments removed.
     removed: Vec<FxHashSet<ExtentGeneration>>,
-    /// The same for those that they pinned.
+    /// The same for those that they pinned, and that became bereft.
     pinned: Vec<FxHashSet<ExtentGeneration>>,
+    bereft: Vec<FxHashSet<ExtentGeneration>>,
     age_rank: AgeRank,
 }
 
@@ -99,6 +103,7 @@ type Aged = (Section, u32);
 struct ByDisk {
     removed: Vec<Vec<Vec<ExtentGeneration>>>,
     pinned: Vec<FxHashSet<ExtentGeneration>>,
+    bereft: Vec<FxHashSet<ExtentGeneration>>,
     added: Vec<Vec<Aged>>,
     ticks: u32,
 }
@@ -126,7 +131,8 @@ impl Preamble {
         };
         let absences =
             Absences(if version >= 5 { BTreeMap::deserialize_reader(input)?.into() } else { Arc::default() });
-        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences })
+        let given_up = if version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
+        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up })
     }
 
     /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
@@ -189,14 +195,15 @@ impl Catalog {
             mounts = increment.mounts;
             changes.push((increment.ticks, increment.disks));
         }
+        let given_up = std::mem::take(&mut preamble.given_up);
         let (mut catalog, additions) = preamble.into_catalog(hash_seed)?;
         for mounted in mounts {
             catalog.add_stored_namespace(mounted)?;
         }
 
-        let ByDisk { removed, pinned, added, ticks } = catalog.sort_by_disk(changes);
+        let ByDisk { removed, pinned, bereft, added, ticks } = catalog.sort_by_disk(changes);
         let removed = map_all(run_all, removed, |lists| lists.into_iter().flatten().collect());
-        let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, age_rank };
+        let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, bereft, age_rank };
         let mut ranks = catalog.read_records(sections, &decoder, ticks, run_all)?;
         let added = (0..).map(NamespaceNumber).zip(added);
         for decoded in map_all(run_all, added, |(home, sections)| decoder.decode(home, sections)) {
@@ -207,6 +214,7 @@ impl Catalog {
         for (Namespace { mounted, .. }, added) in catalog.namespaces.iter_mut().flatten().zip(additions.namespaces) {
             (mounted.path, _, mounted.erased_below) = added;
         }
+        catalog.namespaces.iter_mut().flatten().zip(given_up).for_each(|(it, bytes)| it.given_up_bytes = bytes);
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }
@@ -227,12 +235,14 @@ impl Catalog {
         let mut sorted = ByDisk::default();
         sorted.removed.resize_with(self.namespaces.len(), Vec::new);
         sorted.pinned.resize_with(self.namespaces.len(), FxHashSet::default);
+        sorted.bereft.resize_with(self.namespaces.len(), FxHashSet::default);
         sorted.added.resize_with(self.namespaces.len(), Vec::new);
         for (ticks, disks) in changes.into_iter().rev() {
-            for DiskChanges { id, removed, pinned, added } in disks {
+            for DiskChanges { id, removed, pinned, bereft, added } in disks {
                 let Some(number) = self.namespace_number(id) else { continue };
                 sorted.removed[number.0 as usize].push(removed);
                 sorted.pinned[number.0 as usize].extend(pinned);
+                sorted.bereft[number.0 as usize].extend(bereft);
                 sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, sorted.ticks)));
             }
             sorted.ticks = sorted.ticks.saturating_add(ticks);
@@ -333,6 +343,7 @@ impl Decoder {
     /// The sections share pages, since each may have only a few records.
     fn decode(&self, home: NamespaceNumber, sections: Vec<Aged>) -> io::Result<Decoded> {
         let (removed, pinned) = (self.removed.get(home.0 as usize), self.pinned.get(home.0 as usize));
+        let bereft = self.bereft.get(home.0 as usize);
         let mut filler = PageFiller::default();
         let mut ranks = Vec::new();
         let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
@@ -344,7 +355,9 @@ impl Decoder {
                 let Row { tenant, identity, generation, mut terms, rank, extents } = row;
                 terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
                 if !removed.is_some_and(|removed| removed.contains(&generation)) {
-                    let record = filler.push(Record::new(TenantNumber(tenant), identity, generation, terms), &extents);
+                    let record = Record::new(TenantNumber(tenant), identity, generation, terms);
+                    let is_bereft = terms.copies & BEREFT != 0 || bereft.is_some_and(|it| it.contains(&generation));
+                    let record = filler.push(if is_bereft { record.bereft() } else { record }, &extents);
                     usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
                     ranks.push((self.age_rank)(rank, ticks));
                 }

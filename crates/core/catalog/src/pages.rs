@@ -316,15 +316,15 @@ impl Pages {
         list.vacancies += 1;
     }
 
-    pub fn pin(&mut self, slot: Slot) {
-        let record = *self.record(slot);
-        if !record.terms().pinned {
+    pub fn flag(&mut self, slot: Slot, flagged: fn(Record) -> Record) {
+        let record = flagged(*self.record(slot));
+        if !record.has_flags_of(self.record(slot)) {
             self.before_change(slot.page());
             let rows = &mut self.pages[slot.page()].rows;
             if rows.is_viewed() {
                 rows.unshare();
             }
-            rows.set(slot.row(), record.pinned());
+            rows.set(slot.row(), record);
         }
     }
 

@@ -29,11 +29,14 @@ pub struct Record {
     expires_unix_s: u32,
     pub tenant: TenantNumber,
     pub(crate) extent_count: u8,
-    copies_and_pin: u8,
+    copies_and_flags: u8,
 }
 
 const _: () = assert!(size_of::<Record>() == 64);
 const PINNED: u8 = 0x80;
+/// A snapshot holds this one in the count of copies too, since version 5.
+pub(crate) const BEREFT: u8 = 0x40;
+const COPIES: u8 = BEREFT - 1;
 
 impl Record {
     pub(crate) fn new(
@@ -52,7 +55,7 @@ impl Record {
             expires_unix_s: terms.expires_unix_s,
             tenant,
             extent_count: 0,
-            copies_and_pin: terms.copies & !PINNED | if terms.pinned { PINNED } else { 0 },
+            copies_and_flags: terms.copies & COPIES | if terms.pinned { PINNED } else { 0 },
         }
     }
 
@@ -80,8 +83,8 @@ impl Record {
     pub fn terms(&self) -> StorageOptions {
         StorageOptions {
             expires_unix_s: self.expires_unix_s,
-            copies: self.copies_and_pin & !PINNED,
-            pinned: self.copies_and_pin & PINNED != 0,
+            copies: self.copies_and_flags & COPIES,
+            pinned: self.copies_and_flags & PINNED != 0,
         }
     }
 
@@ -91,7 +94,25 @@ impl Record {
     }
 
     pub(crate) fn pinned(self) -> Self {
-        Self { copies_and_pin: self.copies_and_pin | PINNED, ..self }
+        Self { copies_and_flags: self.copies_and_flags | PINNED, ..self }
+    }
+
+    /// Whether its object has ever lost a copy for good. One that is short of copies and has not, had them evicted.
+    pub fn is_bereft(&self) -> bool {
+        self.copies_and_flags & BEREFT != 0
+    }
+
+    pub(crate) fn bereft(self) -> Self {
+        Self { copies_and_flags: self.copies_and_flags | BEREFT, ..self }
+    }
+
+    pub(crate) fn has_flags_of(&self, other: &Self) -> bool {
+        self.copies_and_flags == other.copies_and_flags
+    }
+
+    /// As a snapshot holds them.
+    pub(crate) fn stored_terms(&self) -> StorageOptions {
+        StorageOptions { copies: self.copies_and_flags & !PINNED, ..self.terms() }
     }
 
     #[inline]

@@ -104,7 +104,7 @@ pub(crate) fn encode<'a>(
         let flags_at = out.len();
         let mut row = Encoder { out: &mut out, flags: 0 };
         row.put((0u8, record.key, record.object));
-        row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.terms()));
+        row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.stored_terms()));
         row.put_if_new(NEW_SIZE, &mut previous.size, record.size() as u32);
         row.put_if_new(NEW_RANK, &mut previous.rank, rank);
         row.put_if_new(NEW_EPOCH, &mut previous.epoch, (record.generation.0 >> 32) as u32);

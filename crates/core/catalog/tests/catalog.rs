@@ -133,6 +133,33 @@ fn a_copy_beyond_those_asked_for_counts_toward_no_limit_in_a_snapshot_either() {
 }
 
 #[test]
+fn how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments() {
+    for (cause, expected) in [(Cause::Corrupt, (true, 0)), (Cause::Evicted, (false, 4096))] {
+        let mut twice = save(2, &[9]);
+        twice.terms.copies = 2;
+        twice.places.push(Allocation { namespace: 2.into(), mount: MountGeneration(2), ..twice.places[0].clone() });
+        let copy =
+            kvkeep_protocol::mount::CopyId { generation: twice.places[0].generation, object: twice.identity.object };
+        let mut catalog = with_second_copy([Command::Save(twice)]);
+        let (base, mut recorder, mut changes) = (snapshot(&catalog), Recorder::new(&catalog), Vec::new());
+        let copies = vec![CopyName { name: name(2), copy }];
+        catalog.apply(99, &Command::Drop { namespace: 2.into(), cause, copies }, &mut changes);
+        changes.iter().for_each(|change| recorder.observe(&catalog, change));
+        let mut increment = Vec::new();
+        recorder.finish(&catalog).write(&mut increment, 0, |_| 0).unwrap();
+
+        let increments = vec![StoredIncrement::read(&mut &increment[..]).unwrap()];
+        let merged = Catalog::read_with(&mut &base[..], increments, 2, |rank, _| rank, run_in_turn).unwrap().0;
+        let read = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+        for catalog in [catalog, merged, read] {
+            let (record, disk) = (catalog.holder(name(2)).unwrap(), catalog.namespace_number(2.into()).unwrap());
+            assert_eq!((record.is_bereft(), catalog.namespace(disk).given_up_bytes), expected);
+            assert_eq!(record.copies_asked(), 2);
+        }
+    }
+}
+
+#[test]
 fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
     let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), 1), object: 1001.into() };
     let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };

@@ -25,7 +25,7 @@ use kvkeep_protocol::{
 
 pub(super) use self::gate::Parts;
 use self::{
-    found::{Found, cannot_open, disk_of},
+    found::{Found, cannot_open, disk_of, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
 };
 use super::{grants::allocate, loads::DiskLoad};
@@ -131,13 +131,12 @@ impl Copies {
     }
 
     /// A record has gone, for any cause.
-    pub fn removed(&mut self, catalog: &Catalog, Removal { record, cause, heir, .. }: &Removal) {
+    pub fn removed(&mut self, catalog: &Catalog, removal @ Removal { record, heir, .. }: &Removal) {
         if record.copies_asked() > 1 {
             let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
             if heir.is_none() {
                 self.gate.forget(name);
-            } else if matches!(cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten) {
-                self.gate.lost_for_good(name);
+            } else if removal.bereaves() {
                 self.check(name);
             }
         }
@@ -274,6 +273,7 @@ impl Copies {
                 .for_each(|&slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount)));
             return Ok(());
         }
+        move_pin(cx, parts.namespaces, record);
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
         if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
             self.gate.forget(name);
@@ -378,6 +378,7 @@ impl Copies {
         }
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
+        cx.catalog.holder(name).into_iter().for_each(|record| move_pin(cx, parts.namespaces, record));
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {

@@ -10,6 +10,7 @@ mod contiguous;
 mod crowds;
 mod growing;
 mod limits;
+mod line;
 mod shares;
 mod surplus;
 
@@ -56,6 +57,8 @@ pub(super) struct Evictions {
     stalled: FxHashMap<Crowd, Stalled>,
     /// Copies that are granted, and not yet records.
     reserved_records: u64,
+    /// Whether the record limit has kept a put waiting in this round.
+    awaits_records: bool,
     accounts: FxHashMap<TenantNumber, limits::Account>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
@@ -80,6 +83,7 @@ impl Evictions {
             over_share: OverShare::default(),
             stalled: FxHashMap::default(),
             reserved_records: 0,
+            awaits_records: false,
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             found_no_victim: false,

@@ -258,7 +258,7 @@ impl Granting<'_> {
                 homes.push(self.placement.foresee(cx, self.namespaces, self.evictions, &first.after(&homes))?);
             }
         }
-        match self.evictions.make_room_within_limits(cx, name, charge) {
+        match self.evictions.make_room_within_limits(cx, name, charge, Duration::from_millis(request.hold_ms.into())) {
             Err(Reserved::Later) => return Err(NotGranted::RoomIsComing),
             other => other?,
         }

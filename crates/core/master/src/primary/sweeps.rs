@@ -16,11 +16,9 @@ use crate::{
 
 const RECORDS_PER_DROP: usize = 1024;
 const RECORDS_PER_BATCH: usize = 4096;
-/// An expired object is a miss at once, but takes room until it is swept away. Sweeps follow each second of the clock, as
-/// far as a rest of this long for each record that they scan allows.
-const EXPIRY_REST_PER_RECORD: Duration = Duration::from_nanos(100);
-/// Audits and purges have their turn in between.
-const LEAST_EXPIRY_REST: Duration = Duration::from_millis(100);
+/// An expired object is a miss at once, but takes room until it is swept away. So a sweep follows each second of the
+/// clock, whatever that costs the job thread. Audits and purges have their turn in a rest of this long.
+const EXPIRY_REST: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Purpose {
@@ -42,7 +40,6 @@ pub(super) struct Sweeps {
     backlog: VecDeque<Command>,
     in_log: Barriers<()>,
     last_busy: Time,
-    expiry_rest: Duration,
     reviewed_unix_s: u32,
     logged_unix_s: u32,
     swept_unix_s: u32,
@@ -119,10 +116,8 @@ impl Sweeps {
         }
         if !self.is_idle() {
             self.last_busy = cx.now;
-        } else if self.swept_unix_s != catalog.clock_unix_s() && cx.now >= self.last_busy + self.expiry_rest {
+        } else if self.swept_unix_s != catalog.clock_unix_s() && cx.now >= self.last_busy + EXPIRY_REST {
             self.swept_unix_s = catalog.clock_unix_s();
-            let records: u64 = expiring().map(|namespace| namespace.usage.records).sum();
-            self.expiry_rest = LEAST_EXPIRY_REST + EXPIRY_REST_PER_RECORD.mul_f64(records as f64);
             expiring().for_each(|namespace| self.remove_dead(namespace.mounted.id));
         }
     }

@@ -151,12 +151,7 @@ impl Ranking {
                 let others = || catalog.copies_in(record.tenant, record.key).filter(|&other| other != slot);
                 let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
                 self.note(Note::Copied { copy, original: others().next() });
-                for other in others().filter(|_| record.terms().pinned) {
-                    self.pass_pin(catalog, other, record);
-                    if !pins::covers(catalog, other, catalog.record(other)) {
-                        self.note(Note::Unpinned(other));
-                    }
-                }
+                self.move_pin(catalog, record, |_| false);
             }
             Change::Pinned(slot) if pins::covers(catalog, slot, catalog.record(slot)) => self.note(Note::Pinned(slot)),
             Change::Removed(ref removal) => {
@@ -174,6 +169,19 @@ impl Ranking {
             }
             _ => {}
         }
+    }
+
+    /// If the object is pinned, puts its pin on just the copies that it should cover.
+    pub fn move_pin(&mut self, catalog: &Catalog, record: &Record, is_hidden: impl Fn(Slot) -> bool) {
+        if !record.terms().pinned {
+            return;
+        }
+        let copies = || catalog.copies_in(record.tenant, record.key);
+        let is_covered = |&copy: &Slot| pins::covers_beside(catalog, copy, record, &is_hidden);
+        for to in copies().filter(is_covered) {
+            copies().filter(|&from| from != to).for_each(|from| self.note(Note::PinPassed { from, to }));
+        }
+        copies().filter(|copy| !is_covered(copy)).for_each(|copy| self.note(Note::Unpinned(copy)));
     }
 
     /// If this copy is pinned, so are all of its object's that a pin covers.

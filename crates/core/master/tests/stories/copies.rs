@@ -506,3 +506,164 @@ fn pinned_objects_outlast_victims_that_were_chosen_as_a_node_returned() {
         assert!(stage.master.status().tenants[0].used <= 270 * 4096);
     }
 }
+
+#[test]
+fn the_stand_ins_for_a_disk_that_cannot_open_hold_its_pins() {
+    for fails_over in [false, true] {
+        let mut stage = Stage::new(0, |_| {});
+        (0..2u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+        set_quota(&mut stage, 300);
+        for key in 0..30 {
+            let pinned = Reserve { copies: 2, pin: true, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+        // Its node answers no fence.
+        let node = stage.nodes.remove(&0.into()).unwrap();
+        let restart_and_pass = |stage: &mut Stage| {
+            stage.restart();
+            stage.master.connected(node.link, Principal::Node);
+            stage.send(node.link, ToMaster::Node(0.into(), NodeMessage::Mount(node.mount.clone())));
+            for _ in 0..25 {
+                let beat = NodeMessage::Heartbeat(Health::ReadOnly, Load::default());
+                stage.send(node.link, ToMaster::Node(0.into(), beat));
+                stage.pass_ms(200);
+            }
+        };
+        (2..4u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+        stage.pass_ms(1000);
+        restart_and_pass(&mut stage);
+        if fails_over {
+            restart_and_pass(&mut stage);
+        }
+        assert_eq!((stage.namespace(0).state, with_copies(&mut stage, 0..30, 2)), (NamespaceState::Quarantined, 30));
+        for key in 1000..3000 {
+            // A try that evicts a hidden copy frees nothing that the quota counts.
+            let put = stage.wanted(key, SMALL);
+            let answer = (0..40).map(|_| stage.reserve(CLIENT, &put)).find(|answer| *answer != Reserved::Later);
+            let Some(Reserved::Granted(grants)) = answer else { panic!("{answer:?}") };
+            stage.commit(CLIENT, &put, &grants);
+        }
+        assert_eq!(with_copies(&mut stage, 0..30, 2), 30, "{fails_over}");
+    }
+}
+
+#[test]
+fn a_pin_stays_with_the_nodes_copy_when_a_lent_disk_gets_a_spare() {
+    let mut stage = Stage::with_nodes(1);
+    (100..110).for_each(|key| _ = stage.put(key));
+    let pinned = Reserve { pin: true, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &pinned);
+    lend(&mut stage);
+    read_hard(&mut stage, 0..1);
+    assert_eq!(stage.namespace(LENT).objects, 1);
+    (1000..1500).for_each(|key| _ = stage.put(key));
+    stop(&mut stage, LENT);
+    stage.pass_ms(15_000);
+    assert_eq!(stage.hits(0..1), 1);
+}
+
+/// Keys 0 to 19 have a copy on each of disks 0 and 1, and a third on the lent disk, as the spares of earlier releases do.
+/// Disk 1 is dormant.
+fn with_lent_third_copies() -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    lend(&mut stage);
+    for key in 0..20 {
+        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    stage.add_node(1.into());
+    stop(&mut stage, LENT);
+    stage.pass_ms(15_000);
+    stop(&mut stage, 1);
+    stage.pass_ms(15_000);
+    start(&mut stage, LENT);
+    assert_eq!([0, 1, LENT].map(|disk| stage.namespace(disk).objects), [20; 3]);
+    stage
+}
+
+#[test]
+fn a_lent_spare_does_not_stand_in_for_a_nodes_hidden_copy() {
+    let mut stage = with_lent_third_copies();
+    stage.add_node(2.into());
+    stage.pass_ms(2000);
+    assert_eq!(stage.namespace(2).objects, 20);
+}
+
+/// A known issue: nothing then tells these from objects whose put placed a copy on the lent disk.
+#[test]
+#[should_panic = "the lent spare counts"]
+fn a_lent_spare_does_not_stand_in_for_a_nodes_forgotten_copy() {
+    let mut stage = with_lent_third_copies();
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.pass_ms(2000);
+    stage.add_node(2.into());
+    stage.pass_ms(2000);
+    assert_eq!(stage.namespace(2).objects, 20, "the lent spare counts");
+}
+
+#[test]
+fn repair_finishes_on_full_idle_disks_across_a_restart_of_the_master() {
+    let savings: [fn(&mut Stage); 2] = [|_| {}, |stage| stage.master.snapshot_now()];
+    for save in savings {
+        let mut stage = full_with_one_away();
+        // Nothing is repaired by this primary.
+        let mut others = std::mem::take(&mut stage.nodes);
+        assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+        stage.pass_ms(200);
+        save(&mut stage);
+        stage.pass_ms(100);
+        others.remove(&0.into());
+        stage.nodes = others;
+        stage.restart();
+        stage.pass_ms(20_000);
+        let hits = stage.hits(0..115);
+        assert!(hits >= 88 && with_copies(&mut stage, 0..115, 2) == hits, "{hits}");
+    }
+}
+
+#[test]
+fn what_a_lent_disk_has_evicted_is_worth_no_eviction_to_a_new_primary() {
+    let mut stage = Stage::with_nodes(2);
+    (1000..1200).for_each(|key| _ = stage.put(key));
+    lend(&mut stage);
+    for key in 0..20 {
+        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    flood_lent_disk(&mut stage);
+    let before = evicted(&stage);
+    stage.restart();
+    stage.pass_ms(20_000);
+    assert_eq!((stage.hits(0..20), evicted(&stage)), (20, before));
+}
+
+#[test]
+fn a_new_primary_does_not_wait_for_room_that_evictions_freed_on_a_stopped_node() {
+    for snapshots in [false, true] {
+        let mut stage = busy_with_one_stopped();
+        if snapshots {
+            stage.master.snapshot_now();
+            stage.pass_ms(100);
+        }
+        stage.nodes.remove(&0.into());
+        stage.restart();
+        stage.pass_ms(1000);
+        put_twice(&mut stage, 3000..3100);
+        stage.pass_ms(20_000);
+        drain(&mut stage, 1);
+        stage.pass_ms(20_000);
+        assert_eq!(stage.namespace(1).objects, 0);
+    }
+}
+
+#[test]
+fn a_new_primary_waits_for_the_node_that_has_the_room() {
+    let mut stage = nearly_full_beside_an_empty_disk();
+    stage.pass_ms(1000);
+    stage.nodes.remove(&3.into());
+    stage.restart();
+    stage.pass_ms(1000);
+    (177..192).for_each(|key| _ = stage.put(key));
+    let waiting = stage.wanted(192, SMALL);
+    assert_eq!((stage.reserve(CLIENT, &waiting), evicted(&stage)), (Reserved::Later, 0));
+}

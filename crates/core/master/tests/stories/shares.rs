@@ -157,3 +157,30 @@ fn a_restart_of_its_node_does_not_refill_a_write_budget() {
     }
     assert!((3..=13).contains(&stage.hits(0..200)), "{}", stage.hits(0..200));
 }
+
+#[test]
+fn expired_objects_are_swept_as_soon_among_many_records_as_among_few() {
+    let next_sweep_ms = |requests: u128| {
+        let mut stage = one_disk(1 << 20, 1 << 20, |_| {});
+        for request in 0..requests {
+            let objects = (0..1000).map(|key| stage.wanted(1000 * request + key, SMALL).objects[0]).collect();
+            let reserve = Reserve { ttl_s: 3600, ..Reserve::new(objects, 1000) };
+            let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(reserve.clone())) else {
+                panic!()
+            };
+            let written = reserve.objects.iter().zip(answers).map(|(wanted, answer)| match answer {
+                Reserved::Granted(grants) => Written::new(wanted.identity, &grants[0]),
+                other => panic!("{other:?}"),
+            });
+            stage.try_ask(CLIENT, Request::Commit(written.collect()));
+        }
+        stage.pass_ms(2000);
+        // A sweep is slow, so the next is due as it ends.
+        stage.hold_jobs = true;
+        stage.pass_ms(3000);
+        stage.release_jobs();
+        stage.hold_jobs = true;
+        (0..).step_by(10).find(|_| (stage.pass_ms(10), !stage.held.is_empty()).1)
+    };
+    assert_eq!(next_sweep_ms(300), next_sweep_ms(1));
+}

@@ -190,3 +190,58 @@ fn small_puts_at_a_quota_do_not_wait_behind_large_ones() {
         stage.put(key);
     }
 }
+
+#[test]
+fn a_frozen_writer_holds_up_no_put_at_the_record_limit_and_costs_no_object() {
+    let [.., mut stage] = full_in_each_way();
+    let frozen = (2000..2100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+    let frozen = Reserve::new(frozen, 600_000);
+    let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(frozen.clone())) else { panic!() };
+    stage.pass_ms(11_000);
+    let waiting = stage.wanted(3000, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Later);
+    stage.pass_ms(100);
+    assert_eq!(stage.hits(0..1000) as u64, ROOM);
+    (3000..3100).for_each(|key| _ = stage.put(key));
+
+    // It was only slow. Some of its writes count, so that it comes to an end.
+    let mut saved = 0;
+    for (&wanted, answer) in frozen.objects.iter().zip(answers) {
+        let Reserved::Granted(grants) = answer else { continue };
+        saved += u64::from(stage.commit(CLIENT, &Reserve::new(vec![wanted], 0), &grants) == Some(Committed::Saved));
+    }
+    assert_eq!(saved, ROOM / 32);
+}
+
+#[test]
+fn large_puts_at_a_quota_are_served_in_order() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    let mut waiting = Vec::from_iter((9000..9005).map(|key| stage.wanted(key, 60 * SMALL)));
+    waiting.iter().for_each(|put| assert_eq!(stage.reserve(CLIENT, put), Reserved::Later));
+    let mut served = Vec::new();
+    // Those that have waited least ask again soonest.
+    waiting.reverse();
+    for _ in 0..20 {
+        waiting.retain(|put| {
+            let Reserved::Granted(grants) = stage.reserve(CLIENT, put) else { return true };
+            served.push(put.objects[0].identity.key);
+            stage.commit(CLIENT, put, &grants) != Some(Committed::Saved)
+        });
+    }
+    assert_eq!(served, Vec::from_iter((9000..9005u128).map(Into::into)));
+}
+
+#[test]
+fn large_puts_that_have_given_up_keep_no_place_at_a_quota() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    let first = stage.wanted(9000, 60 * SMALL);
+    assert_eq!(stage.reserve(CLIENT, &first), Reserved::Later);
+    for key in 9001..9005 {
+        let hasty = Reserve { hold_ms: 100, ..stage.wanted(key, 60 * SMALL) };
+        assert_eq!(stage.reserve(CLIENT, &hasty), Reserved::Later);
+    }
+    stage.save(CLIENT, &first);
+    stage.pass_ms(100);
+    let next = stage.wanted(9005, 60 * SMALL);
+    stage.save(CLIENT, &next);
+}

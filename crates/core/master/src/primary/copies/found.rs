@@ -1,6 +1,6 @@
 //! Which of an object's copies count, and which it can do without.
 
-use kvkeep_catalog::{Absence, Catalog, Mounted, Name, NamespaceNumber, Slot};
+use kvkeep_catalog::{Absence, Catalog, Mounted, Name, NamespaceNumber, Record, Slot};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{mount::Health, objects::CopyAt};
 
@@ -13,7 +13,8 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Found {
     /// The disks of those that count toward what was asked for: one for each host, and none that is absent, dormant,
-    /// draining or unable to open. If a node has any copy, lent disks can't make up the whole number.
+    /// draining or unable to open. If a node has any copy, lent disks can't make up the whole number, and
+    /// if the nodes have that number in any state, none of it.
     pub lasting: Vec<NamespaceNumber>,
     /// Where those can be read that can.
     pub sources: Vec<CopyAt>,
@@ -35,12 +36,22 @@ pub(super) fn cannot_open(namespace: &Namespace) -> bool {
     namespace.serving().is_none() && namespace.health == Health::ReadOnly
 }
 
+/// The log does not say which disks can't open, so the primary alone can pass their pins to the stand-ins.
+pub(super) fn move_pin(cx: &mut Context, namespaces: &Namespaces, record: &Record) {
+    let catalog = cx.catalog;
+    if catalog.has_extra_copies(record) {
+        cx.ranking.move_pin(catalog, record, |slot| cannot_open(&namespaces[catalog.namespace_of(slot)]));
+    }
+}
+
 impl Found {
     pub fn of(catalog: &Catalog, namespaces: &Namespaces, name: Name) -> Self {
         let mut found = Self::default();
         let mut slots = Vec::from_iter(catalog.copies(name));
         slots.sort_by_key(|&slot| disk_of(catalog, slot).owner.is_some());
         let mut lasts_on_a_node = false;
+        let disks = slots.iter().map(|&slot| disk_of(catalog, slot));
+        let on_nodes = disks.filter(|disk| disk.owner.is_none() && !disk.draining).count();
         for slot in slots {
             let (home, mounted, record) = (catalog.namespace_of(slot), disk_of(catalog, slot), catalog.record(slot));
             let is_node = mounted.owner.is_none();
@@ -54,7 +65,8 @@ impl Found {
             let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
             let takes_a_nodes_place =
                 !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
-            if !is_out && !takes_a_nodes_place && !found.lasting.iter().any(has_same_host) {
+            let is_lent_spare = !is_node && on_nodes >= record.copies_asked();
+            if !is_out && !takes_a_nodes_place && !is_lent_spare && !found.lasting.iter().any(has_same_host) {
                 found.lasting.push(home);
                 lasts_on_a_node |= is_node;
             }

@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::objects::{NoRoom, Reserved};
+use kvkeep_protocol::{
+    limits::MAX_RESERVATION,
+    objects::{NoRoom, Reserved},
+};
 
 use super::{MAX_UNCHECKED, found::Found};
 use crate::{
@@ -55,8 +58,6 @@ impl From<Reserved> for NotAdmitted {
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// Keys that have lost a copy for good.
-    bereft: BTreeSet<Name>,
     /// Keys whose repair waits for puts.
     starved: BTreeSet<Name>,
     /// Those that puts have paid for.
@@ -66,15 +67,8 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    pub fn lost_for_good(&mut self, name: Name) {
-        if self.bereft.len() < MAX_UNCHECKED {
-            self.bereft.insert(name);
-        }
-    }
-
     /// The key needs no repair.
     pub fn forget(&mut self, name: Name) {
-        self.bereft.remove(&name);
         self.paid.remove(&name);
         self.forget_starved(name);
     }
@@ -114,7 +108,7 @@ impl Gate {
         let need = Need { needs_reach: is_move, ..need(name, bytes, found) };
         // One that stands in for a hidden or draining copy counts once with that.
         let is_counted = cx.catalog.copies(name).count() < record.copies_asked();
-        let is_bereft = is_counted && self.bereft.contains(&name);
+        let is_bereft = is_counted && record.is_bereft();
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = !is_counted || evictions.has_free_room(cx, charge);
 
@@ -149,7 +143,7 @@ impl Gate {
             return Err(NotAdmitted::Stuck(why.into()));
         }
         if is_counted {
-            evictions.make_room_within_limits(cx, name, charge)?;
+            evictions.make_room_within_limits(cx, name, charge, MAX_RESERVATION)?;
         }
         let Placed::Now(home, debt) = placement.place(cx, namespaces, evictions, &need)? else {
             return Err(NotAdmitted::RoomIsComing);

@@ -30,7 +30,10 @@ impl Primary {
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
-            self.evictions.review_stalls(cx, self.reservations.iter());
+            let ended = self.evictions.review_stalls(cx, self.reservations.iter());
+            if !ended.is_empty() {
+                self.cancel_reservations(|reservation| ended.contains(&reservation.name()));
+            }
             let (copies, mut parts) = self.copying();
             copies.review(cx, &mut parts);
             self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);

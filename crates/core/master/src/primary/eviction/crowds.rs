@@ -1,11 +1,11 @@
 //! How many puts may be under way where room is short. Those that have stalled keep the others waiting only for a while.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{NamespaceNumber, TenantNumber};
+use kvkeep_catalog::{Name, NamespaceNumber, TenantNumber};
 use kvkeep_space::is_crowded;
 
-use super::Evictions;
+use super::{Evictions, limits::records_in_hand};
 use crate::{context::Context, primary::reservations::Reservation};
 
 /// Longer than nearly all calls' deadlines, so that an overload's timeouts never count as stalls.
@@ -28,13 +28,28 @@ impl Evictions {
         is_crowded(capacity, under_way.saturating_sub(excused), more)
     }
 
-    pub fn review_stalls<'a>(&mut self, cx: &Context, puts: impl Iterator<Item = &'a Reservation>) {
+    /// Gives the puts that must start over. The record limit is a bound on memory, so it excuses no stalled put. While it keeps
+    /// others waiting, the stalled ones keep half of what may be under way, the oldest first, so that slow ones still end.
+    pub fn review_stalls<'a>(&mut self, cx: &Context, puts: impl Iterator<Item = &'a Reservation>) -> BTreeSet<Name> {
         self.stalled.clear();
-        for put in puts.filter(|put| put.granted + STALL <= cx.now) {
+        let mut stalled = Vec::from_iter(puts.filter(|put| put.granted + STALL <= cx.now));
+        let mut ended = BTreeSet::new();
+        if mem::take(&mut self.awaits_records) {
+            stalled.sort_unstable_by_key(|put| (put.granted, put.name()));
+            let (mut records, most) = (0, records_in_hand(cx) / 2);
+            let is_past = |put: &&&Reservation| {
+                records += put.charge.records;
+                records > most
+            };
+            ended.extend(stalled.iter().filter(is_past).map(|put| put.name()));
+            stalled.first().map(|oldest| ended.remove(&oldest.name()));
+        }
+        for put in stalled {
             let on_disk = |home| [(Crowd::Disk(home), put.footprint()), (Crowd::Index(home), 1)];
             for (crowd, amount) in put.homes(cx.catalog).flat_map(on_disk).chain(put.charge.in_quota()) {
                 self.stalled.entry(crowd).or_default().add(amount);
             }
         }
+        ended
     }
 }

@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use super::{Amount, Crowd, Effort, Evictions, PINNED_PART};
+use super::{Amount, Crowd, Effort, Evictions, PINNED_PART, line::Line};
 use crate::{
     context::Context,
     ranking::{Goal, Order, PinLimit, Scope},
@@ -46,6 +46,8 @@ pub(super) struct Account {
     waiting: u64,
     /// Room that is kept for the one large put that is evicting, so that smaller ones can't starve it.
     claim: Option<(Name, u64, Time)>,
+    /// The large puts that wait for the claim.
+    line: Line,
 }
 
 /// What the copies of one grant count against until they are records.
@@ -54,7 +56,7 @@ pub(in crate::primary) struct Charge {
     /// If it has a quota.
     tenant: Option<TenantNumber>,
     bytes: u64,
-    records: u64,
+    pub(super) records: u64,
     /// Whether it takes more than the quota's headroom.
     is_large: bool,
 }
@@ -91,6 +93,16 @@ fn quota_line(quota: u64) -> u64 {
     quota - quota / QUOTA_HEADROOM
 }
 
+/// What the records and the copies under way may come to.
+fn most_records(cx: &Context) -> u64 {
+    cx.config.max_records.saturating_add(MAX_OVERDRAFT.min(cx.config.max_records / RECORD_OVERDRAFT))
+}
+
+/// How many copies can be under way at the record limit.
+pub(super) fn records_in_hand(cx: &Context) -> u64 {
+    most_records(cx) - record_line(cx)
+}
+
 fn record_line(cx: &Context) -> u64 {
     cx.config.max_records - cx.config.max_records / RECORD_HEADROOM
 }
@@ -112,8 +124,7 @@ impl Evictions {
     }
 
     fn fits_record_limit(&self, cx: &Context, charge: Charge) -> bool {
-        let (limit, counted) = (cx.config.max_records, cx.catalog.counted_records());
-        let most = limit.saturating_add(MAX_OVERDRAFT.min(limit / RECORD_OVERDRAFT));
+        let (limit, most, counted) = (cx.config.max_records, most_records(cx), cx.catalog.counted_records());
         counted + self.reserved_records + charge.records <= most || self.reserved_records == 0 && counted <= limit
     }
 
@@ -136,17 +147,28 @@ impl Evictions {
     }
 
     /// If the tenant's quota is full, its own objects start to make way. At the record limit, commits make the room.
-    pub fn make_room_within_limits(&mut self, cx: &mut Context, name: Name, charge: Charge) -> Result<(), Reserved> {
+    pub fn make_room_within_limits(
+        &mut self,
+        cx: &mut Context,
+        name: Name,
+        charge: Charge,
+        time_left: Duration,
+    ) -> Result<(), Reserved> {
         if self.is_within_limits(cx, name, charge) {
             return Ok(());
         }
+        self.awaits_records |= !self.fits_record_limit(cx, charge);
         let Some(number) = charge.tenant else { return Err(Reserved::Later) };
         let (scope, quota, bytes) = (Scope::Tenant(number), quota(cx.catalog, number), charge.bytes);
         if bytes > quota {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
         }
         let claimed = self.claimed(cx.now, number, name);
-        if charge.is_large && claimed > 0 || self.fits_quota(cx.catalog, charge, claimed) {
+        let account = self.accounts.entry(number).or_default();
+        let has_claim = account.claim.is_some_and(|(holder, _, until)| holder == name && cx.now < until);
+        let is_behind =
+            charge.is_large && !has_claim && (!account.line.is_next(cx.now, name, time_left) || claimed > 0);
+        if is_behind || self.fits_quota(cx.catalog, charge, claimed) {
             return Err(Reserved::Later);
         }
         self.tenants_due.insert(number);
@@ -159,6 +181,7 @@ impl Evictions {
         }
         let (account, under_way) = (self.accounts.entry(number).or_default(), reserved + waiting + claimed);
         if charge.is_large {
+            account.line.leave(name);
             account.claim = Some((name, bytes, cx.now + CLAIM_LIFETIME));
         } else {
             account.waiting += bytes;
@@ -183,6 +206,7 @@ impl Evictions {
             account.reserved += charge.bytes;
             account.reserved_large += charge.large_bytes();
             account.claim.take_if(|&mut (holder, ..)| holder == name);
+            account.line.leave(name);
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
     ops::{Index, IndexMut},
 };
 
-use kvkeep_catalog::NamespaceNumber;
+use kvkeep_catalog::{Namespace, NamespaceNumber};
 use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{NamespaceId, TenantId, Time, mount::Health};
@@ -64,9 +64,10 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// How much of these free bytes is worth waiting for, while it can't be written.
-    pub fn awaited_room(&self, free: u64) -> u64 {
-        free.min(self.free_before_away.unwrap_or(free))
+    /// How much of these free bytes is worth waiting for, while it can't be written. If this primary has never seen it
+    /// writable, only the log can tell.
+    pub fn awaited_room(&self, logged: &Namespace, free: u64) -> u64 {
+        free.min(self.free_before_away.unwrap_or(free.saturating_sub(logged.given_up_bytes)))
     }
 
     pub fn is_within_budget(&self, now: Time, need: &Need) -> bool {
@@ -251,7 +252,7 @@ impl Pools {
             if serving.is_some() {
                 self[number].free_before_away = Some(free + self[number].claimed);
             }
-            let free = self[number].awaited_room(free);
+            let free = self[number].awaited_room(logged, free);
             let busy = loads.of(number).busy();
 
             let survey = surveys.entry(mounted.owner).or_default();

@@ -130,7 +130,7 @@ impl<'a> Search<'a> {
             // Its headroom alone is not worth the wait for a node that may be dead.
             let is_awaited = is_held_up
                 && logged.mounted.owner == owner
-                && !is_full(capacity, self.pools[number].awaited_room(free));
+                && !is_full(capacity, self.pools[number].awaited_room(logged, free));
             (is_awaited || !is_held_up && matches!(namespace.visibility(), Visibility::Soon))
                 && self.allows(&logged.mounted)
                 && self.need.bytes <= free
@@ -154,7 +154,7 @@ impl<'a> Search<'a> {
         self.namespaces.iter().any(|(number, namespace)| {
             let logged = self.catalog.namespace(number);
             let geometry = logged.mounted.disk.geometry;
-            let free = self.pools[number].awaited_room(geometry.data.length.saturating_sub(logged.usage.bytes));
+            let free = self.pools[number].awaited_room(logged, geometry.data.length.saturating_sub(logged.usage.bytes));
             self.allows(&logged.mounted)
                 && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
                 && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
