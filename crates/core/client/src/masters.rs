@@ -304,7 +304,7 @@ impl Masters {
                 queue.backoff = Backoff::default();
             }
             if ask.queue() == NEW_PUTS {
-                let queueing = self.pace.answered(now - ask.sent, &mut self.last_reserve);
+                let queueing = self.pace.answered(now, now - ask.sent, &mut self.last_reserve);
                 self.puts_rest_until = now + pace::NEW_PUTS.after(queueing);
                 if self.puts_rest_until > now {
                     queue.shut = REQUEST_WINDOW;

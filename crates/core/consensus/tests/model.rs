@@ -28,6 +28,8 @@ enum Shortcut {
     MembershipOnApply,
     /// One of two voters, with the votes of a majority of all members, makes every member a voter in one step.
     LearnerReplacesVoter,
+    /// The same, but an election that needs every voter needs every learner too.
+    ReplacesButAwaitsLearners,
     /// The winner of an every-voter election proposes its doubt once it leads, like any other entry.
     DoubtComesLater,
 }
@@ -165,8 +167,8 @@ impl Rule {
         let (new, old) = self.voters(&state.masters[master]);
         let knows_history = !state.masters[master].recovering;
         let is_in_pair = old == 0 && new.count_ones() == 2 && new & 1 << master != 0;
-        (self.takes(Shortcut::LearnerReplacesVoter) && is_in_pair && knows_history)
-            .then(|| (new ^ 1 << master).trailing_zeros() as usize)
+        let replaces = self.takes(Shortcut::LearnerReplacesVoter) || self.takes(Shortcut::ReplacesButAwaitsLearners);
+        (replaces && is_in_pair && knows_history).then(|| (new ^ 1 << master).trailing_zeros() as usize)
     }
 
     fn outcome(&self, state: &State, ballot: &Ballot) -> Option<Won> {
@@ -179,7 +181,8 @@ impl Rule {
         }
         let (new, old) = self.voters(candidate);
         let late = if self.takes(Shortcut::LateBootsVote) { 0 } else { ballot.late_boots };
-        let every_voter = (new | old) & !(ballot.votes & !late) == 0;
+        let learners = if self.takes(Shortcut::ReplacesButAwaitsLearners) { (1 << self.masters) - 1 } else { 0 };
+        let every_voter = (new | old | learners) & !(ballot.votes & !late) == 0;
         let majority = match self.takes(Shortcut::ColdMajority) {
             true => is_quorum(ballot.votes, (new, old)),
             false => !candidate.recovering && is_quorum(ballot.recovered_votes, (new, old)),
@@ -519,6 +522,7 @@ fn every_shortcut_fails() {
         (Shortcut::RepeatVotes, THREE, [2, 1, 0, 0]),
         (Shortcut::MembershipOnApply, TWO_AND_A_LEARNER, [1, 1, 1, 1]),
         (Shortcut::LearnerReplacesVoter, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
+        (Shortcut::ReplacesButAwaitsLearners, TWO_AND_A_LEARNER, [2, 1, 0, 0]),
     ];
     let survivors: Vec<_> =
         cases.iter().filter(|(it, start, budget)| search(3, *start, *budget, Some(*it)).is_none()).collect();

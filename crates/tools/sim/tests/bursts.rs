@@ -65,6 +65,17 @@ fn goodput_holds_when_it_is_the_masters_links_that_are_full() {
     });
 }
 
+/// Clients that took its queue for a longer path would stop resting, and it would grow until nothing was on time.
+#[test]
+fn goodput_holds_however_long_the_masters_links_are_full() {
+    let (roomy, burst) = (crowd(8), 4.0);
+    let plan = Plan { shared_link_time: roomy.lookup_time, lookup_time: Duration::from_micros(10), ..roomy };
+    let spells = [spell(0.4, SECOND)].into_iter().chain([(); 4].map(|()| spell(burst, 4 * SECOND)));
+    let figures = run_spells(plan, &Vec::from_iter(spells)).unwrap();
+    let useful = Vec::from_iter(figures[1..].iter().map(|&figure| share(figure) * burst));
+    assert!(useful.iter().all(|&useful| useful > 0.7), "{useful:?} of the best");
+}
+
 /// A late put is still of use. So they are prompt again only after the backlog's 3 s, and rests of up to 2 s while it drains.
 #[test]
 fn a_core_thread_with_too_many_puts_goes_on_saving_and_is_prompt_again_after_them() {

@@ -163,7 +163,7 @@ impl Master {
     /// Gives the queueing that it shows.
     fn answered(&mut self, now: Time, batch: &Batch, pace: &mut Pace) -> Duration {
         let took = now - batch.sent;
-        let queueing = pace.answered(took, &mut self.last_answer);
+        let queueing = pace.answered(now, took, &mut self.last_answer);
         let allowed = &mut self.allowed[batch.urgency as usize];
         // A backlog of late lookups must drain without making a queue.
         let is_backlog = pace.is_crowded && batch.urgency == Urgency::Yielding;

@@ -5,15 +5,20 @@
 //! cluster rests after slow answers, in proportion to how slow they were. The queue then settles at the length whose rests
 //! leave the link just full. One quick answer ends a rest, so nothing of an overload outlasts it.
 //!
-//! A path that has grown longer looks just like a queue. Time alone can't tell them apart: a client that came to accept a
-//! lasting delay would accept a lasting overload too. So it measures afresh only when the primary says that all is calm.
+//! A path that has grown longer looks just like a queue, but only a queue grows when the clients stop resting. So a client
+//! accepts a lasting delay, and takes that back if it grows. When the primary says that all is calm, it need not wait for that.
 
 use std::{mem, time::Duration};
+
+use kvkeep_protocol::Time;
 
 /// A master is late after this long, and two of the quickest round trips. Another can then still answer on time.
 const CROWDED_PATIENCE: Duration = Duration::from_millis(40);
 /// With few clients, asking a second master costs nothing that matters.
 const PATIENCE: Duration = Duration::from_millis(20);
+
+/// A delay that has brought rests for this long is put to the test.
+const LASTING: Duration = Duration::from_secs(4);
 
 /// How a kind of request backs off: so many times the queueing beyond what it tolerates, up to a limit.
 pub(super) struct Rest {
@@ -52,11 +57,24 @@ pub(super) struct LastAnswer {
     took: Duration,
     /// What this path is known to take with no queue, if that is more than the distance explains.
     floor: Duration,
+    /// Since when every answer has shown a queue, and the quickest of them.
+    slow: Option<(Time, Duration)>,
 }
 
 impl LastAnswer {
     pub fn was_no_queue(&mut self) {
         self.floor = self.took;
+    }
+
+    /// Takes a lasting delay for the path's own, until it grows.
+    fn test_delay(&mut self, now: Time, queueing: Duration) {
+        if queueing <= CROWDED_PATIENCE {
+            self.slow = None;
+            return;
+        }
+        let (since, least) = self.slow.map_or((now, self.took), |(since, least)| (since, least.min(self.took)));
+        (self.floor, self.slow) =
+            if now - since >= LASTING { (least, None) } else { (Duration::ZERO, Some((since, least))) };
     }
 }
 
@@ -77,12 +95,17 @@ impl Pace {
     }
 
     /// Gives the queueing that this answer shares with the last. A queue delays both, and a pause or a lost packet only one.
-    pub fn answered(&mut self, took: Duration, last: &mut LastAnswer) -> Duration {
+    pub fn answered(&mut self, now: Time, took: Duration, last: &mut LastAnswer) -> Duration {
         for least in [&mut self.quickest, &mut self.lately] {
             *least = Some(least.map_or(took, |least| least.min(took)));
         }
         last.floor = last.floor.min(took);
         let sustained = took.min(mem::replace(&mut last.took, took));
-        if self.is_crowded { sustained.saturating_sub(self.distance().max(last.floor)) } else { Duration::ZERO }
+        if !self.is_crowded {
+            return Duration::ZERO;
+        }
+        let queueing = |last: &LastAnswer| sustained.saturating_sub(self.distance().max(last.floor));
+        last.test_delay(now, queueing(last));
+        queueing(last)
     }
 }

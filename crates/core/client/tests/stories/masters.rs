@@ -405,20 +405,30 @@ fn a_master_that_holds_lookups_and_then_drops_them_fails_no_call() {
     }
 }
 
+/// Says whether the put had to wait.
+fn put_taking(stage: &mut Stage, took_ms: u64) -> bool {
+    stage.put(&[1]);
+    let is_reserve = |sent: &mut Sent| matches!(sent.request, Request::Reserve(_));
+    let rested = !stage.sent.iter_mut().any(is_reserve);
+    stage.wait_ms(if rested { 2000 } else { 0 });
+    let sent = stage.sent.extract_if(.., is_reserve).next().unwrap();
+    stage.wait_ms(took_ms);
+    stage.reply(&sent, Reply::Reserved(vec![Reserved::Exists]));
+    rested
+}
+
+#[test]
+fn a_lasting_delay_ends_the_rests_however_busy_the_masters_are_unless_it_then_grows() {
+    let mut stage = group(true);
+    assert_eq!([1, 200, 200, 200, 200].map(|ms| put_taking(&mut stage, ms)), [false, false, false, true, true]);
+    assert_eq!([200; 20].map(|ms| put_taking(&mut stage, ms)), [false; 20]);
+    assert_eq!([300, 300, 200].map(|ms| put_taking(&mut stage, ms)), [false, false, true]);
+    assert!(put_taking(&mut stage, 200), "it was a queue after all, so all of it counts");
+}
+
 #[test]
 fn a_path_that_has_grown_longer_brings_rests_only_until_the_primary_says_that_all_is_calm() {
     let mut stage = group(true);
-    // Says whether the put had to wait.
-    let put_taking = |stage: &mut Stage, took_ms| {
-        stage.put(&[1]);
-        let is_reserve = |sent: &mut Sent| matches!(sent.request, Request::Reserve(_));
-        let rested = !stage.sent.iter_mut().any(is_reserve);
-        stage.wait_ms(if rested { 2000 } else { 0 });
-        let sent = stage.sent.extract_if(.., is_reserve).next().unwrap();
-        stage.wait_ms(took_ms);
-        stage.reply(&sent, Reply::Reserved(vec![Reserved::Exists]));
-        rested
-    };
     assert_eq!([1, 200, 200, 200].map(|ms| put_taking(&mut stage, ms)), [false, false, false, true]);
     stage.machine.received(stage.now, ConnectionId(0), FromMaster::Reply(Default::default(), Reply::Calm));
     assert_eq!([200; 4].map(|ms| put_taking(&mut stage, ms)), [false; 4]);
