@@ -72,20 +72,11 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
 
 #[test]
 fn one_lane_that_drops_large_packets_fails_no_call() -> Result<()> {
-    leave_a_narrow_lane([true, true])
-}
-
-#[test]
-fn one_lane_that_drops_large_packets_only_toward_the_node_fails_no_call() -> Result<()> {
-    leave_a_narrow_lane([false, true])
-}
-
-fn leave_a_narrow_lane(ways: [bool; 2]) -> Result<()> {
     let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
     let (firewall, objects) = (&firewalls[0], rig.put("large", 4, &[4 * MB])?);
     eventually("several connections", || Ok(firewall.flows().open.len() > 1))?;
     let second = firewall.flows().open[1];
-    firewall.flows().narrow = ways.map(|drops| drops.then_some(second));
+    firewall.flows().narrow = Some(second);
     let mut round = 0;
     eventually("the client to leave that lane", || {
         round += 1;
@@ -93,6 +84,21 @@ fn leave_a_narrow_lane(ways: [bool; 2]) -> Result<()> {
         assert_eq!(count(&objects.try_get(&rig.client)?, Status::Hit), objects.len());
         Ok(!firewall.flows().open.contains(&second))
     })?;
+    rig.finish()
+}
+
+#[test]
+fn one_lane_that_drops_large_packets_only_toward_the_node_fails_no_call() -> Result<()> {
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
+    let firewall = &firewalls[0];
+    rig.put("large", 4, &[4 * MB])?;
+    eventually("several connections", || Ok(firewall.flows().open.len() > 1))?;
+    firewall.flows().chokes_next = true;
+    let later = Objects::new("later", 1, &[MB]);
+    assert_eq!(later.try_put(&rig.client)?[0].status, Status::Saved);
+    rig.all_hit(&later)?;
+    let choked = firewall.flows().choked.expect("the put took some lane");
+    eventually("the client to leave that lane", || Ok(!firewall.flows().open.contains(&choked)))?;
     rig.finish()
 }
 

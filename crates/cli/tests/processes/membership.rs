@@ -49,7 +49,8 @@ fn one_master_grows_to_three_that_survive_it() -> Result<()> {
 #[test]
 fn a_change_of_masters_waits_for_the_one_before() -> Result<()> {
     let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
-    let (added, mut admin) = ([rig.plan_master()?, rig.plan_master()?], rig.admin()?);
+    let mut admin = rig.admin()?;
+    let added = [rig.plan_master()?, rig.plan_master()?];
     for index in added {
         admin.request(AdminRequest::AddMaster(rig.masters[index].address.clone()), kvkeep_cluster::PATIENCE)?;
     }

@@ -45,6 +45,8 @@ pub struct Binding {
     members_epoch: Epoch,
     /// The members that the master at each address has listed, before there was a cluster to believe.
     hearsay: BTreeMap<Address, BTreeSet<Address>>,
+    /// The addresses of masters that have no cluster yet, and may be about to join.
+    newcomers: BTreeSet<Address>,
     /// What names have resolved to, since a seed may be another name for a member.
     places: BTreeMap<Address, Vec<SocketAddr>>,
 }
@@ -69,6 +71,7 @@ impl Binding {
     /// Call [`Self::review`] next.
     pub fn heard(&mut self, dialled: &Address, word: Word) {
         self.words.insert(dialled.clone(), word);
+        self.newcomers.remove(dialled);
     }
 
     /// As [`Self::heard`].
@@ -76,6 +79,7 @@ impl Binding {
         self.heard(dialled, announce.cluster.map_or(Word::Nothing, Word::Names));
         if self.cluster.is_none() {
             self.hearsay.remove(dialled);
+            self.newcomers.extend(announce.cluster.is_none().then(|| dialled.clone()));
             // A master that waits to join knows where the others are.
             let listed = match announce.cluster {
                 None => &mut self.members,
@@ -206,9 +210,10 @@ impl Binding {
         self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
     }
 
-    /// The seeds that name no cluster, and that no cluster counts as its own. They speak against the one that answers.
+    /// The seeds that are silent, and that no cluster counts as its own. They speak against the one that answers.
     fn strangers(&self) -> impl Iterator<Item = &Address> {
-        self.seeds.keys().filter(|seed| self.named_at(seed).is_none() && !self.is_listed(seed))
+        let is_silent = |seed: &&Address| self.named_at(seed).is_none() && !self.newcomers.contains(seed);
+        self.seeds.keys().filter(is_silent).filter(|seed| !self.is_listed(seed))
     }
 
     fn most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {

@@ -30,11 +30,12 @@ impl Process {
     }
 
     /// Each of these masters says that it leads. The other cluster has the higher epoch.
-    fn meets(&mut self, masters: &str, cluster: u128, members: &str) -> &mut Self {
+    fn meets(&mut self, masters: &str, cluster: impl Into<Option<u128>>, members: &str) -> &mut Self {
+        let cluster = cluster.into();
         for sender in addresses(masters) {
             let announce = Announce {
-                cluster: Some(cluster.into()),
-                leads: Some(Epoch(cluster as u32)),
+                cluster: cluster.map(ClusterId::from),
+                leads: cluster.map(|cluster| Epoch(cluster as u32)),
                 sender,
                 masters: addresses(members),
                 voters: addresses(members),
@@ -132,6 +133,11 @@ fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
     Process::given("ABc").hears("AB", Word::Nothing).meets("c", OURS, "abc").resolves().is_in(OURS);
     Process::given("aB").meets("a", OURS, "abc").hears("B", Word::Late).is_in(None).resolves().is_in(OURS);
     Process::given("aX").meets("a", THEIRS, "abc").hears("X", Word::Late).resolves().is_in(None);
+}
+
+#[test]
+fn a_sole_master_is_joined_beside_two_that_wait_to_be_added() {
+    Process::given("abc").meets("a", OURS, "a").meets("bc", None, "abc").is_in(OURS);
 }
 
 #[test]

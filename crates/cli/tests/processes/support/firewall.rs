@@ -29,8 +29,11 @@ pub struct Flows {
     /// From the node, and to it. As on a path with a wrong MTU, a flow carries nothing more that way once it has been given
     /// more than one small packet's worth at once.
     pub drops_large: [bool; 2],
-    /// The one flow that does so, from the node and to it.
-    pub narrow: [Option<usize>; 2],
+    /// This one flow does so both ways.
+    pub narrow: Option<usize>,
+    /// The next flow to be given that much for the node does so that way, and is then named in `choked`.
+    pub chokes_next: bool,
+    pub choked: Option<usize>,
 }
 
 impl Firewall {
@@ -76,8 +79,10 @@ impl Firewall {
             let length = from.read(&mut buffer).unwrap_or(0);
             self.flows().bytes += if to_node { length } else { 0 };
             let Flows { drops_large, narrow, .. } = *self.flows();
-            let way = usize::from(to_node);
-            is_stuck |= length > LARGE && (drops_large[way] || narrow[way] == Some(flow));
+            is_stuck |= length > LARGE && (drops_large[usize::from(to_node)] || narrow == Some(flow));
+            if length > LARGE && to_node && std::mem::take(&mut self.flows().chokes_next) {
+                (self.flows().choked, is_stuck) = (Some(flow), true);
+            }
             let passes = !is_stuck && flow >= self.flows().lost_below;
             if length == 0 || passes && to.write_all(&buffer[..length]).is_err() {
                 return drop(passes.then(|| to.shutdown(Shutdown::Write)));
