@@ -4,7 +4,9 @@ import contextlib
 import itertools
 import multiprocessing
 import os
+import select
 import signal
+import socket
 import subprocess
 import sys
 import textwrap
@@ -257,6 +259,40 @@ def test_a_forked_child_keeps_no_connection_of_its_parent(start, folder):
     child.join(PATIENCE)
     assert child.exitcode == 0
     assert reader.get("lent") == lender.get("other") == b"body"
+
+
+def test_a_forked_child_keeps_no_connection_that_was_arriving(start, folder):
+    address = dead_address()
+    port = int(address.split(":")[1])
+    start(nodes=1).client(disk=f"{folder}/lent.disk", disk_size=16 * MIB, listen=address)
+    dial = """
+        import socket, sys, time
+        held = []
+        for _ in range(400):
+            held.append(socket.create_connection(("127.0.0.1", int(sys.argv[1]))))
+            time.sleep(0.002)
+        print()
+        input()
+    """
+
+    def keeps_one():
+        for descriptor in map(int, os.listdir("/proc/self/fd")):
+            with contextlib.suppress(OSError), socket.socket(fileno=descriptor) as it:
+                if it.family == socket.AF_INET and it.getsockname()[1] == port:
+                    # The parent ends one that it could not keep from us.
+                    ended = select.poll()
+                    ended.register(it, select.POLLHUP)
+                    if not ended.poll(PATIENCE * 1000):
+                        return True
+        return False
+
+    with contextlib.ExitStack() as stack:
+        dialler = python(stack, dial, str(port))
+        while not select.select([dialler.stdout], [], [], 0)[0]:
+            if not (child := os.fork()):
+                os._exit(keeps_one())
+            assert os.waitpid(child, 0)[1] == 0
+        assert dialler.stdout.readline() == "\n"
 
 
 def test_the_client_links_no_lock_that_a_fork_breaks():

@@ -85,12 +85,21 @@ impl<T: AsRawFd> ParentOnly<T> {
 
     /// Opens again if a fork came between the opening and the marking, since that child has kept the descriptor.
     pub fn open(open: impl Fn() -> io::Result<T>) -> io::Result<Self> {
+        loop {
+            if let Ok(opened) = Self::open_once(&open)? {
+                return Ok(opened);
+            }
+        }
+    }
+
+    /// Waits for any fork that is under way. The inner error is a descriptor that a child may have kept all the same.
+    pub fn open_once(open: impl FnOnce() -> io::Result<T>) -> io::Result<Result<Self, Self>> {
         watch_forks()?;
         loop {
             let ended = FORKS_ENDED.load(SeqCst);
-            let opened = Self::new(open()?)?;
             if FORKS_BEGUN.load(SeqCst) == ended {
-                return Ok(opened);
+                let opened = Self::new(open()?)?;
+                return Ok(if FORKS_BEGUN.load(SeqCst) == ended { Ok(opened) } else { Err(opened) });
             }
             thread::sleep(Duration::from_millis(1));
         }

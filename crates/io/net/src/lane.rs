@@ -15,6 +15,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_host::ClosedInChild;
+use kvkeep_host::ParentOnly;
 use kvkeep_protocol::{
     Address, Principal, TenantId,
     frame::{self, PREFIX_BYTES},
@@ -71,7 +72,12 @@ impl Endpoint {
 
     /// The peer is a tenant or a node, and a lender admits no other tenant. Receive before sending.
     pub async fn accept_data(&self, socket: TcpStream) -> Result<Lane, Error> {
-        Ok(Lane::new(self.accept(socket, Service::Data, |_| true).await?)?)
+        self.accept_marked_data(ParentOnly::new(socket)?).await
+    }
+
+    /// The same, for a socket that forked children already close.
+    pub async fn accept_marked_data(&self, socket: ParentOnly<TcpStream>) -> Result<Lane, Error> {
+        Ok(Lane::new(self.accept(Stream(socket), Service::Data, |_| true).await?)?)
     }
 
     /// Tells a peer that has just been accepted that there is no room for it.

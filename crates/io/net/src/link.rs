@@ -114,7 +114,7 @@ impl Endpoint {
         socket: TcpStream,
         has_room: impl FnOnce(&Principal) -> bool,
     ) -> Result<Accepted, Error> {
-        let established = self.accept(socket, Service::Master, has_room).await?;
+        let established = self.accept(Stream::new(socket)?, Service::Master, has_room).await?;
         Ok(Accepted { established, budgets: self.budgets.clone() })
     }
 }

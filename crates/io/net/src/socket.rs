@@ -37,11 +37,10 @@ impl Endpoint {
 
     pub(crate) async fn accept(
         &self,
-        socket: TcpStream,
+        socket: Stream,
         service: Service,
         has_room: impl FnOnce(&Principal) -> bool,
     ) -> Result<Established<Stream>, Error> {
-        let socket = Stream::new(socket)?;
         make_prompt(&socket)?;
         in_time(async {
             let mut first = [0];

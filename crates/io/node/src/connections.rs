@@ -2,11 +2,14 @@
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     io,
+    net::Shutdown,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    task::Poll,
     time::{Duration, Instant},
 };
 
@@ -58,20 +61,20 @@ impl Connections {
     pub async fn keep_accepting(self: Arc<Self>, listener: ParentOnly<TcpListener>, threads: Spawner) {
         let unsorted = Arc::new(Semaphore::new(UNSORTED));
         loop {
-            match listener.accept().await {
-                Ok((socket, _)) if self.count() >= self.limit => match unsorted.clone().try_acquire_owned() {
+            match accept(&listener).await {
+                Ok(socket) if self.count() >= self.limit => match unsorted.clone().try_acquire_owned() {
                     Ok(place) => {
-                        let endpoint = self.shared.endpoint.clone();
+                        let (endpoint, (_, socket)) = (self.shared.endpoint.clone(), socket.into_parts());
                         tokio::spawn(async move { (endpoint.refuse_full_unless_web(socket).await, place) });
                     }
-                    Err(_) => self.shared.endpoint.refuse_full(socket),
+                    Err(_) => self.shared.endpoint.refuse_full(socket.into_parts().1),
                 },
-                Ok((socket, _)) => {
+                Ok(socket) => {
                     self.count.fetch_add(1, Relaxed);
                     // The socket leaves this thread's runtime for that of the thread that serves it.
-                    let (mut place, socket) = (Admitted(self.clone(), None), socket.into_std());
+                    let (mut place, socket) = (Admitted(self.clone(), None), socket.try_map(TcpStream::into_std));
                     threads.spawn(async move {
-                        match async { serve(&mut place, socket?.try_into()?).await }.await {
+                        match async { serve(&mut place, socket?.try_map(TcpStream::from_std)?).await }.await {
                             Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
                                 tracing::warn!(%error, "closing a connection that sent a bad request");
                             }
@@ -119,9 +122,29 @@ impl Drop for Admitted {
     }
 }
 
-async fn serve(Admitted(connections, joined): &mut Admitted, socket: TcpStream) -> Result<(), Error> {
+/// A connection that a forked child may have kept is ended for both, and its peer dials again.
+async fn accept(listener: &TcpListener) -> io::Result<ParentOnly<TcpStream>> {
+    loop {
+        let accepted = poll_fn(|context| {
+            let accept = || match listener.poll_accept(context) {
+                Poll::Ready(accepted) => Ok(accepted?.0),
+                Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+            };
+            match ParentOnly::open_once(accept) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+                accepted => Poll::Ready(accepted),
+            }
+        });
+        match accepted.await? {
+            Ok(socket) => return Ok(socket),
+            Err(shared) => _ = shared.try_map(TcpStream::into_std)?.shutdown(Shutdown::Both),
+        }
+    }
+}
+
+async fn serve(Admitted(connections, joined): &mut Admitted, socket: ParentOnly<TcpStream>) -> Result<(), Error> {
     let Connections { shared, turns, sessions, .. } = &**connections;
-    let mut lane = Box::pin(shared.endpoint.accept_data(socket)).await?;
+    let mut lane = Box::pin(shared.endpoint.accept_marked_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {
         return Err(malformed("a lane began without joining").into());
