@@ -24,7 +24,8 @@ not used. Now a silent address that it does not count as a member speaks against
 compared. `a_start_whose_only_live_address_is_another_clusters_waits_for_its_own` and `a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_one_to_answer` show it.
 
 It costs a start whose list is mostly removed masters, or mostly dead ones behind address translation: that is `UNAVAILABLE`, and the error names them. At first commands failed at once in that state,
-which broke `recover` on moved masters that were still starting. They now wait out their timeout.
+which broke `recover` on moved masters that were still starting. They now wait out their timeout. Masters that answer and have yet to be added counted against the cluster too, which broke growing from one to three
+(`a_sole_master_is_joined_beside_two_that_wait_to_be_added`). Two that are listed, not yet added and not running still do, since that is the very scene of the bug.
 
 **What is left, and why no rule can close it.** A process with no disk knows only its addresses and what they answer.
 

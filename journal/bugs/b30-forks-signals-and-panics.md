@@ -17,5 +17,8 @@ All writes use `MSG_NOSIGNAL`. Timeouts are capped at ten years, and a callback'
 
 **Cost.** A forked child reads a table of 128 KiB.
 
-**What is left.** A fork in the microseconds between a socket's making and its marking leaves that one socket open in the child. The review's concern about
-direct I/O on the heap during a fork was not tested.
+**The second fix.** A fork between a socket's making and its marking left that socket open in the child. It had been put at microseconds, but beside 400 arriving connections 17 of 159 children kept one:
+an accepted socket was marked only on another thread. A socket is now marked as it is made or accepted. If a fork came in between, a dial makes another, and an accepted one is shut down, so its peer dials again.
+`no_fork_during_a_dial_keeps_the_connection` and `test_a_forked_child_keeps_no_connection_that_was_arriving` show it. Dials and accepts now wait for a fork that is under way.
+
+**Not tested.** A fork just as the parent closes a connection, and the review's concern about direct I/O on the heap during a fork.

@@ -21,4 +21,6 @@ has been tried and none has accepted. Every lane answers a ping.
 **Cost.** A ping brings 9 KB on each lane, at most once a second. A wrong credential is reported only once each address has answered or failed, which
 a frozen master delays by 5 s.
 
-**What is left.** A further lane that drops large packets only toward the node is not found. A ping there would wait behind a slow drive, and blame a sound node.
+**The second fix.** A further lane that dropped large packets only toward the node was not found, since only the first lane carried pings that way. Now every lane does. Such a ping can wait behind
+a slow drive, so a node that is itself holding a lane up reports progress, and is not blamed. `one_lane_that_drops_large_packets_only_toward_the_node_fails_no_call` shows it. It costs a lock for each chunk that a further
+lane sends, and two atomic additions for each that a node receives.

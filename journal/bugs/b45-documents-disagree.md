@@ -38,4 +38,4 @@
   A later test found one more way for a value to return, B85 in the README's [known issues](../../README.md#known-issues).
 - D2 and D4: a partition or a stopped node that outlasts `--retention` loses that disk's objects, though the disk is intact. [B11](b11-older-copy-displaces-a-disk.md) and
   [B12](b12-drive-faults-on-nodes.md) each leave another such loss.
-- D4 and D5: `recover` from a minority empties the cache even if the master that is left had every commit. Nobody has tried to let the witnesses prove that it had.
+- D4 and D5: `recover` from a minority empties the cache even if the master that is left had every commit. That is [B102](b102-minority-recovery-empties-cache.md).

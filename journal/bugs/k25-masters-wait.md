@@ -6,7 +6,7 @@
 
 **Cause.** The [rejoin rule](../master-rejoin.md), by design. A restarted master can't tell whether its disk is current, so its vote counts only when every voter takes part.
 
-**Not changed.** This file is by reading the journal and `crates/core/consensus/tests/model.rs`. No new search was run. *Safe* means what the model checks: with one bad
+**Not changed.** This file is by reading the journal and `crates/core/consensus/tests/model.rs`, and by one new search, for case 4. *Safe* means what the model checks: with one bad
 disk at a time and no trust in clocks, no committed entry is lost.
 
 | Case, with A away | Is waiting the only safe choice? | Evidence |
@@ -14,7 +14,7 @@ disk at a time and no trust in clocks, no committed entry is lost.
 | 1. A and B die together, and B returns | Yes | The two runs below. The model loses an entry if B and C may elect (`ColdMajority`) |
 | 2. A is frozen or cut off, and B restarts before A is demoted | Yes | The same. B and C are in the state of case 1 |
 | 3. All were off, and A never returns | Yes | The same runs, with C restarted too, which tells it nothing more. The model has no search that starts here |
-| 4. A is a voter, and fails after B was demoted. B returns, and C never restarted | **Not by itself.** It is, if a restart must also go on without the learner | The trade below. The model loses an entry under 0.2.0's rule (`LearnerReplacesVoter`) |
+| 4. A is a voter, and fails after B was demoted. B returns, and C never restarted | Yes | The runs below. The model fails under 0.2.0's rule (`LearnerReplacesVoter`), and also if restarts wait for the learner (`ReplacesButAwaitsLearners`) |
 
 ## Cases 1 to 3
 
@@ -26,12 +26,15 @@ That argument covers every rule. The model only confirms it for one: `every_shor
 
 ## Case 4
 
-C holds every commit, so going on loses nothing at that moment. The danger comes later. Let C and B commit without A, let C come back on a copy of its disk from before, and let B be out of
-reach when A returns. A and C then see just what they would see had B stayed dead and both of them restarted. So a rule can go on in case 4, or let two voters restart without their
-learner, but not both.
+A and C are the voters, and B is the learner. C can't tell whether A is dead or only cut off from it. Suppose that a voter which has not restarted may go on with the learner.
 
-kvkeep chose the second, so that a group with one master gone for good can still restart. Version 0.2.0 did both, and a directed test got 20 removed values back. A rule that makes the
-other choice has been neither built nor modelled.
+In one run A is dead, B returns, and C goes on with B. In the other A is cut off from C. B first returns within A's reach, so by the same rule A goes on with B, and they confirm a put or a remove. Then B comes back within
+C's reach, on a copy of its disk from before. C and B are in the same state in both runs, so they go on in both, and the second loses what was confirmed, with one bad disk.
+
+So a rule can give that right to at most one of the two voters, chosen beforehand, and must wait whenever that is the one to fail. Say it is C's. Let C and B commit without A, let C come back on a copy of its disk from before, and let B be out of
+reach when A returns. A and C then see just what they would see had B stayed dead and both of them restarted. So even that half of case 4 would cost the promise that a group with one master gone for good can restart.
+
+An earlier version of this file said that giving up that promise would make all of case 4 safe. The model refutes it in seven steps, in which the learner forgets one voter's election and backs the other's.
 
 ## What is not shown
 

@@ -262,9 +262,9 @@ def test_a_forked_child_keeps_no_connection_of_its_parent(start, folder):
 
 
 def test_a_forked_child_keeps_no_connection_that_was_arriving(start, folder):
-    address = dead_address()
+    with dead_address() as address:
+        start(nodes=1).client(disk=f"{folder}/lent.disk", disk_size=16 * MIB, listen=address)
     port = int(address.split(":")[1])
-    start(nodes=1).client(disk=f"{folder}/lent.disk", disk_size=16 * MIB, listen=address)
     dial = """
         import socket, sys, time
         held = []
