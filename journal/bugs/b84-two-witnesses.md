@@ -8,6 +8,8 @@ dropped it. One node with two drives, of which one failed at a reboot, showed th
 **Cause.** A dormant witness lost its seat, so any panel shrank to two, and a roll call needs both of two.
 
 **Fix.** Nodes that are away keep their seats if fewer than three hosts would be left. Test: `after_a_slow_shutdown_any_one_host_may_stay_dead`.
+At first a draining node then gave up its seat beside one that was away, which left no majority up. It now stays
+(`a_draining_node_does_not_leave_its_seat_to_one_that_is_away`).
 
 **Cost.** Of three nodes, removes now need two, also when the others died one after the other, until an operator forgets one. No rule gives both:
 if C alone may witness a removal, then A and B together must not end a roll call. Lost objects were judged worse than that outage.

@@ -26,6 +26,8 @@ enum Claim {
     Serves,
     /// Of these, the lowest ids sit. Ids are random, so the seats do not go to the rack that started first.
     Could,
+    /// It is sound and draining, so it sits only beside one of the following.
+    Leaving,
     /// It has a seat and is silent, but not yet dormant.
     MayReturn,
     /// It has a seat and is dormant, or its drive takes no writes.
@@ -121,9 +123,11 @@ impl<'a> Seating<'a> {
         let seats = self.catalog.doubts().seats.get(&mounted.owner);
         let is_sound = can_write(namespace) && !is_hung && !mounted.is_dormant();
         match (seats.is_some_and(|seats| seats.sitting.0.contains(&mounted.id)), is_sound) {
-            (false, true) => (namespace.link.is_some() && namespace.health == Health::Good).then_some(Claim::Could),
             (false, false) => None,
-            (true, true) => Some(if mounted.owner.is_some() { Claim::Serves } else { Claim::Could }),
+            (false, true) if namespace.link.is_none() || namespace.health != Health::Good => None,
+            (_, true) if mounted.draining => Some(Claim::Leaving),
+            (true, true) if mounted.owner.is_some() => Some(Claim::Serves),
+            (_, true) => Some(Claim::Could),
             (true, false) if self.is_gone(mounted.id) => None,
             (true, false) => {
                 Some(if self.is_away(mounted.id) || !namespace.silent { Claim::Away } else { Claim::MayReturn })
@@ -207,8 +211,9 @@ impl<'a> Seating<'a> {
 
 /// Disks that may return keep a panel of this many `seats` from shrinking, and those that are away keep it from its least.
 fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounted)>) -> Panel {
-    if claims.iter().any(|(claim, disk)| *claim <= Claim::Could && !disk.draining) {
-        claims.retain(|(_, disk)| !disk.draining);
+    if claims.iter().any(|(claim, _)| *claim <= Claim::Could) {
+        let is_any_absent = claims.iter().any(|(claim, disk)| *claim > Claim::Leaving && !disk.draining);
+        claims.retain(|(claim, disk)| !disk.draining || *claim == Claim::Leaving && is_any_absent);
     }
     claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
     let among = |worst| spread(&claims, worst);

@@ -122,6 +122,21 @@ fn after_a_slow_shutdown_any_one_host_may_stay_dead() {
 }
 
 #[test]
+fn a_draining_node_does_not_leave_its_seat_to_one_that_is_away() {
+    for away_ms in [0, LEASE_MS] {
+        let mut stage = Stage::with_nodes(3);
+        (0..4).for_each(|key| put_copies(&mut stage, key, 3));
+        stop(&mut stage, 0);
+        stage.pass_ms(away_ms);
+        stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
+        stage.pass_ms(LEASE_MS);
+        stage.restart();
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.hits(0..4), 4);
+    }
+}
+
+#[test]
 fn an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides() {
     let (mut stage, _) = with_a_stalled_roll_call(|_| {});
     stage.restart();
