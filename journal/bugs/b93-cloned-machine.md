@@ -10,6 +10,8 @@
 
 **Test.** `an_older_copy_is_refused_unless_it_stands_in_the_originals_place` and `what_an_older_copy_lacks_returns_with_the_original`.
 
-**Cost.** A restore at a new address waits up to a lease. After a longer pause the clone still takes over, and the later objects miss until an operator stops it and starts the original.
+**Cost.** A restore at a new address waits up to a lease.
+
+**Left.** After a longer pause the clone still takes over, and the later objects miss until an operator stops it and starts the original. Script: `cloned_machine_displaces_original.py`.
 
 **Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.
