@@ -14,8 +14,12 @@
   `generate` of 9.5 s. It needs a second copy of the cache. The sum of the weights comes before the first token, and not after the last: about 0.07 s. Ten tokens with a
   logits processor took 0.92 s, against 2.44 s. A chunked prefill computes one token of each loaded chunk. A thread that runs the model during another's checked pass pays for a check.
 - **Considered.** Checking every decoding step is simpler, but its two looks took 98 ms beside a step of 52 ms, so a hit would seldom have paid.
-- **What is left.** Another thread can still make and undo some other change within one pass, such as a write to a weight, without running the model or in a compiled call.
-  Python has no hook on such writes, and a script in tests/known_bugs shows it.
+- **Edits by hand.** Another thread could still write to a weight and restore it within one pass, and Python has no hook on that. Now the other threads' CPU clocks show whether
+  any ran. If one did, `save` computes the blocks again, reading each tensor from a copy that must have the right checksum. Unless that pass ran alone, it must also agree with the first.
+  The tests are `test_another_thread_edits_the_model_by_hand_within_a_pass` and `test_only_a_pass_beside_a_running_thread_is_computed_again`.
+  In a program whose threads run meanwhile, each saved block is computed once more, one such pass at a time, and compiled code in the whole process runs eagerly during it.
+- **What is left.** A setting or a function that another thread changes and restores within both passes, to the same effect. A script in tests/known_bugs shows it.
+  Saving nothing beside a running thread would end that, but a threaded server would then always miss.
   A `generate` that was bound before the first `PrefixCache`, and is called directly, shows the guards only the tokens after the prefix.
 
 Two needless misses went with it. Qwen2.5-VL's `rope_deltas` was in the keys, though the guards see the positions that it shifts. So were a flag of the compiler's, and the class's guard

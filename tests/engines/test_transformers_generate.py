@@ -118,6 +118,22 @@ def test_a_wrapper_that_hides_a_call_with_only_new_tokens_is_refused(options):
     torch.testing.assert_close(output.logits, model.generate(IDS, **GREEDY).logits, atol=1e-3, rtol=0)
 
 
+@pytest.mark.parametrize("ids", [IDS, torch.full_like(IDS, 7)])
+def test_only_the_new_tokens_without_a_mask_are_refused(options, ids):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+        cache.save(model.generate(ids, past_key_values=(past := cache.load(ids)), **GREEDY).sequences, past)
+        with pytest.raises(PrefixMismatch, match="only the tokens after it"):
+            model.generate(ids[:, 384:], past_key_values=cache.load(ids), **GREEDY)
+    assert_loads(model, options, ids, 384)
+
+
+def test_a_call_with_a_static_cache_changes_no_key(options):
+    run_once(model := tiny_model(), options)
+    model.generate(IDS[:, :10], cache_implementation="static", max_new_tokens=2)
+    assert_loads(model, options, IDS, 384)
+
+
 def patch_preparation(model, before):
     prepare = model.prepare_inputs_for_generation
 
@@ -225,6 +241,77 @@ def test_another_thread_changes_the_model_and_restores_it(options, name, when):
             output = model.generate(input_ids=IDS, past_key_values=past, **LONG)
         assert cache.save(output, past) == saved
     assert_loads(tuned(), options, output, saved)
+
+
+@contextlib.contextmanager
+def flipping(flip):
+    """In the next pass over the prompt, another thread calls `flip` as the first layer begins, and as the last does."""
+    with meddling((0, 0, flip), (0, 2, flip)):
+        yield
+
+
+def flips(model):
+    """Each undoes itself, and leaves no mark."""
+    layer = model.model.layers[1]
+    weight, spare = layer.mlp.up_proj.weight.data, [torch.nn.Parameter(-layer.mlp.up_proj.weight)]
+
+    def swap():
+        layer.mlp.up_proj.weight, spare[0] = spare[0], layer.mlp.up_proj.weight
+
+    def scale():
+        layer.self_attn.scaling = 0.5 if layer.self_attn.scaling == 0.125 else 0.125
+
+    return {"nothing": lambda: None, "a weight": weight.neg_, "a parameter": swap, "a setting": scale}
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "saved"),
+    [
+        ("nothing", "nothing", 384),
+        ("a weight", None, 384),
+        ("a setting", None, 384),
+        ("a weight", "a weight", 0),
+        ("a parameter", "a parameter", 0),
+        ("a setting", "nothing", 0),
+        ("nothing", "a setting", 0),
+    ],
+)
+def test_another_thread_edits_the_model_by_hand_within_a_pass(options, first, second, saved):
+    """`second` is what it does while `save` computes the prompt again. With None, no thread runs then."""
+    model, ids = tiny_model(), IDS[:, :400]
+    edits = flips(model)
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(edits[first]):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        # A pass that meets a changed tensor ends there, so its edit is not undone.
+        with contextlib.suppress(AssertionError), flipping(edits[second]) if second else contextlib.nullcontext():
+            count = cache.save(ids, past)
+    assert_loads(tiny_model(), options, ids, saved)
+    assert count == saved
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compiled):
+    model, go, has_run = tiny_model(), threading.Event(), threading.Event()
+    if is_compiled:
+        model.forward = torch.compile(model.forward, backend="eager")
+    (thread := threading.Thread(target=lambda: go.wait() and has_run.set())).start()
+    with PrefixCache(model, **options) as cache:
+        for ids, passes in (IDS[:, :200], []), (IDS[:, 200:400], [128]):
+            update, past = transformers.DynamicCache.update, cache.load(ids)
+
+            @torch.compiler.disable
+            def waking(*args, update=update, passes=passes, **kwargs):
+                if passes:
+                    go.set()
+                    has_run.wait()
+                return update(*args, **kwargs)
+
+            with mock.patch.object(transformers.DynamicCache, "update", waking):
+                model.generate(ids, past_key_values=past, **GREEDY)
+            thread.join(None if passes else 0)
+            assert embedded(functools.partial(cache.save, ids, past)) == (128, passes)
 
 
 @pytest.mark.parametrize("more", [{}, {"num_beams": 2}, {"prompt_lookup_num_tokens": 3}])

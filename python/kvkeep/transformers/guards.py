@@ -21,6 +21,7 @@ import torch
 from ..adapter.identity import Unsupported
 from . import threads
 from .interface import BLOCK_TOKENS, PrefixMismatch
+from .solitude import Solitude
 from .tracked import TrackedCache, common_length
 from .wrappers import guard_class, guard_instance
 
@@ -141,6 +142,7 @@ def _begin_forward(
         past.model_state.warn(obstacle)
     is_plain = not obstacle and past.plain_length == start
     tokens = _shared_tokens(inputs["input_ids"]) if fits and is_plain else []
+    solitude = Solitude() if tokens else None
     past.in_forward, began = True, time.monotonic()
 
     def finish() -> None:
@@ -155,6 +157,8 @@ def _begin_forward(
             past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
         is_confirmed = bool(used_prefix or tokens) and _confirm_model(past)
         past.seal(tokens if grown and is_confirmed else ())
+        if solitude and past.sure_length == start and solitude.has_lasted() and not past.model_state.is_shared:
+            past.sure_length = len(past.known_tokens())
         if grown and not is_checked:
             past.plain_length = past.get_seq_length()
         if used_prefix and not is_confirmed:
@@ -191,6 +195,8 @@ def _draw_on_reserve(
     start, past.reserve = past.get_seq_length(), None
     if not start and _goes_on_from(inputs, reserve.get_seq_length()):
         raise PrefixMismatch("only the tokens after it, through a wrapper of `generate`")
+    if not start and _is_tail(past, reserve, inputs.get("input_ids")):
+        raise PrefixMismatch("only the tokens after it, without the whole prompt's `attention_mask`")
     if not fits or _obstacle(inputs, start) or _wants_each_token(module, inputs) or "labels" in inputs:
         return
     if past.trial is None or reserve.trial is None or past.trial.keyspace != reserve.trial.keyspace:
@@ -213,6 +219,16 @@ def _goes_on_from(inputs: Mapping[str, Any], position: int) -> bool:
     if positions is not None:
         return _counts_from(positions, position)
     return ids is not None and isinstance(mask, torch.Tensor) and mask.shape[-1] == position + ids.shape[-1]
+
+
+def _is_tail(past: TrackedCache, reserve: TrackedCache, ids: torch.Tensor | None) -> bool:
+    """Whether a pass from position 0 is given the tokens that follow the loaded prefix, as if they were the prompt."""
+    tokens, prompt = [] if ids is None else ids[0].tolist(), list(reserve.prompt or ())
+    tail = prompt[reserve.get_seq_length() :]
+    if not 0 < common_length(tokens, tail) == min(len(tokens), len(tail)):
+        return False
+    # In a prompt that repeats itself, only their number tells.
+    return common_length(tokens, prompt) < min(len(tokens), reserve.get_seq_length()) or past.prompt_end == len(tail)
 
 
 def _first_logit(past: TrackedCache, module: Any, inputs: Mapping[str, Any], end: int) -> int:

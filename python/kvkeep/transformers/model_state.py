@@ -12,7 +12,8 @@ from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.tensors import checksum_tensors, digest_tensors
+from ..adapter.tensors import checksum_each, digest_tensors
+from .interface import PrefixMismatch
 from .trial import Trial, matmul_precision, try_model
 from .wrappers import Guarded, unguarded
 
@@ -26,6 +27,8 @@ HARMLESS = Harmless(
     fields_of("Module", "name_or_path hf_device_map generation_config generate warnings_issued _is_hf_initialized"),
     # The compiler's records of its own work.
     "OptimizedModule._torchdynamo_wrapper_id ConvertFrameBox.error_on_graph_break",
+    # What `generate` keeps for calls with a static cache.
+    fields_of("PreTrainedModel", "_previous_max_cache_length _last_compile_config _compiled_call"),
     # PEFT swaps this during `generate`. The guards see the inputs that it prepares.
     "Module.*prepare_inputs_for_generation",
     # Qwen's vision models keep their last call's shift of positions here. The guards see the positions themselves.
@@ -46,7 +49,9 @@ class ModelState:
         self._base = base
         self._lock = threading.Lock()
         self._marks: object = None
-        self._checksum = ""
+        self._checksums: list[str] = []
+        #: Whether another process can write to one of the tensors.
+        self.is_shared = False
         self._weights = ""
         self._settings: object = None
         self._keyspace = base
@@ -71,10 +76,11 @@ class ModelState:
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
         with self._lock:
             if thorough or marks != self._marks:
-                checksum = checksum_tensors(tensors.items())
-                if (marks, checksum) != (self._marks, self._checksum):
+                checksums = checksum_each(tensors.values())
+                if (marks, checksums) != (self._marks, self._checksums):
                     self._weights = digest_tensors(tensors.items())
-                    self._marks, self._checksum = marks, checksum
+                    self._marks, self._checksums = marks, checksums
+                    self.is_shared = any(tensor.is_cpu and tensor.is_shared() for tensor in tensors.values())
             if (self._weights, facts.values) != self._settings:
                 self._keyspace = self._base.narrow(weights=self._weights, settings=facts.digest("model"))
                 self._settings = self._weights, facts.values
@@ -86,6 +92,14 @@ class ModelState:
             return self.keyspace(thorough=thorough)
         except Unsupported:
             return None
+
+    def checksums(self, keyspace: Keyspace) -> dict[int, tuple[torch.Tensor, str]]:
+        """By its id, each tensor and the checksum that it has under `keyspace`."""
+        tensors = self._survey().tensors.values()
+        with self._lock:
+            if keyspace != self._keyspace or len(tensors) != len(self._checksums):
+                raise PrefixMismatch("a model that has changed")
+            return {id(tensor): (tensor, checksum) for tensor, checksum in zip(tensors, self._checksums, strict=True)}
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""

@@ -15,13 +15,14 @@ from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.pages import Mover, Pages
-from ..adapter.probe import Reference
+from ..adapter.probe import Reference, tolerance
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Hit, Store, hits_of
 from .guards import install_guards, restore_guards
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
+from .second_pass import agreed_length, on_copies
 from .tracked import TrackedCache, common_length
 from .trial import Trial, feed, require_supported
 
@@ -91,8 +92,11 @@ class PrefixCache:
         keys = self._chain(trial, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
         cached, end = len(self._store.match(keys)), len(keys) * BLOCK_TOKENS
         if cached < len(keys) and agreed < end:
-            past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
+            past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt) or past
             keys = keys[: common_length(past.verify(), tokens) // BLOCK_TOKENS]
+        if cached < len(keys) and past.sure_length < (end := len(keys) * BLOCK_TOKENS):
+            past, end = self._make_sure(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
+            keys = keys[: end // BLOCK_TOKENS]
         # The known tokens are those that every beam shares.
         tensors = [tensor[:1] for tensor in past.tensors()]
         if cached < len(keys) and list(map(_form, tensors)) == list(map(_form, trial.states)):
@@ -102,23 +106,34 @@ class PrefixCache:
             cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline)
         return cached * BLOCK_TOKENS
 
-    def _recompute(
+    def _make_sure(
         self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str
-    ) -> TrackedCache:
-        """Runs the tokens that `generate` decoded unchecked through one checked pass. Returns `past` if that fails."""
+    ) -> tuple[TrackedCache, int]:
+        """For state that was computed beside another thread. A cache, and how many of its positions may be saved."""
+        if (second := self._recompute(past, trial, tokens, cached, salt, is_second=True)) is None:
+            return past, past.sure_length
+        if second.sure_length == len(tokens):
+            return second, len(tokens)
+        return second, agreed_length(past, second, cached, len(tokens), tolerance(trial.rounding))
+
+    def _recompute(
+        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str, is_second: bool = False
+    ) -> TrackedCache | None:
+        """Runs the tokens that `generate` decoded unchecked, or all that are not sure, through one checked pass."""
         with past.autocast(), contextlib.suppress(PrefixMismatch, torch.OutOfMemoryError):
             if self._state.look() != trial.keyspace:
-                return past
-            sources = [past.known_part()]
+                return None
+            sources = [past.known_part(is_sure=is_second)]
             if cached > sources[0].get_seq_length():
                 # Or each turn of a long talk on one cache would compute all the turns before it.
                 sources.append(self.load(tokens, salt=salt))
             source = max(sources, key=TrackedCache.get_seq_length)
             ids = torch.tensor([tokens[source.get_seq_length() :]], device="cpu")
-            feed(self._state.entries[0], ids, source)
+            with on_copies(source, self._state.checksums(trial.keyspace)) if is_second else contextlib.nullcontext():
+                feed(self._state.entries[0], ids, source)
             if source.trial is trial and source.known_tokens() == tokens:
                 return source
-        return past
+        return None
 
     def close(self) -> None:
         for mover in self._movers.values():

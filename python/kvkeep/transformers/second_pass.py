@@ -1,0 +1,71 @@
+"""A pass beside which another thread ran may have met a change that was undone before the check after it.
+
+So its tokens are computed again before they are saved. That pass reads each of the model's tensors from a copy of its
+own, which must have the right checksum. Settings and code can't be copied, so unless it ran alone, it must also agree
+with the first.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_map_only
+
+from ..adapter.probe import distance
+from ..adapter.tensors import checksum_each
+from .interface import PrefixMismatch
+from .tracked import TrackedCache
+
+#: A layer of experts reads two or three tensors once for each expert.
+_KEPT_COPIES = 3
+#: The compiler's stance is that of the whole process.
+_stance = threading.Lock()
+
+
+class _Copies(TorchFunctionMode):  # type: ignore[misc]
+    def __init__(self, past: TrackedCache, checksums: Mapping[int, tuple[torch.Tensor, str]]) -> None:
+        super().__init__()
+        self._past = past
+        self._checksums = checksums
+        self._copies: dict[int, torch.Tensor] = {}
+
+    def __torch_function__(self, function: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name = getattr(function, "__name__", "")
+        # An attribute such as a shape reads no values, and an address would outlive its copy.
+        is_about = name == "data_ptr" or (name == "__get__" and not isinstance(function(*args), torch.Tensor))
+        if self._past.in_forward and not is_about:
+            args, kwargs = tree_map_only(torch.Tensor, self._copy, (args, kwargs))
+        return function(*args, **kwargs or {})
+
+    def _copy(self, tensor: torch.Tensor) -> torch.Tensor:
+        if id(tensor) not in self._checksums:
+            if isinstance(tensor, torch.nn.Parameter) and tensor.numel():
+                raise PrefixMismatch("a parameter that was replaced")
+            return tensor
+        if (copy := self._copies.pop(id(tensor), None)) is None:
+            copy = tensor.clone()
+            if checksum_each([copy]) != [self._checksums[id(tensor)][1]]:
+                raise PrefixMismatch("a tensor that was written to")
+        self._copies = dict([*self._copies.items(), (id(tensor), copy)][-_KEPT_COPIES:])
+        return copy
+
+
+@contextlib.contextmanager
+def on_copies(past: TrackedCache, checksums: Mapping[int, tuple[torch.Tensor, str]]) -> Iterator[None]:
+    """For a pass into `past`, which raises `PrefixMismatch` if it would read other values than those summed."""
+    with _stance, torch.compiler.set_stance("force_eager"), _Copies(past, checksums):
+        yield
+
+
+def agreed_length(first: TrackedCache, second: TrackedCache, start: int, end: int, tolerance: float) -> int:
+    """The first position from `start` on at which their states differ, or else `end`."""
+    for pair in zip(first.tensors(), second.tensors(), strict=True):
+        one, other = (tensor[0, :, start:end].transpose(0, 1).flatten(1) for tensor in pair)
+        if len(apart := (distance(one, other) > tolerance).nonzero()) and (end := start + int(apart[0])) == start:
+            break
+    return end
