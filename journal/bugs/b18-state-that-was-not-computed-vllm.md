@@ -24,6 +24,26 @@ LMCache either.
 **Cost.** After a call of the operator's own, even one that only reads, requests that hit vLLM's cache are not saved until a
 reset. LMCache's lazy offload is turned off: it checks a block only by its hash, which the same tokens give under other weights.
 
-**What is left.** A program that frees the memory past vLLM's allocator, with no call, while saves are reading it or requests are
-running. A canary block was considered and dropped: a block that the connector holds for good makes every reset
-fail, and reading memory between calls can touch pages that are unmapped. No real unmapping has been tested.
+## Memory that is emptied with no call
+
+**How it showed.** A thread cleared the KV cache beside a running request. State computed on the zeros was saved, and gave a second server wrong tokens.
+
+**Fix.** A canary in vLLM's null block, which no request holds, so resets still work. It is read only when a step has just run or is about to. A save takes its own
+copy of the blocks, and then checks the canary. A dead one ends the saves and counts as a lost cache, and the next inspection plants it again.
+
+**Tests.** `test_nothing_is_saved_on_top_of_blocks_that_were_emptied_beside_a_running_request` and `test_a_program_empties_the_cache_under_a_save` in
+`test_vllm_memory.py`, and the first's twin in `test_lmcache_engine.py`. That suite's held saves now wait before the copy, and no longer after it.
+
+**Cost.** On the CPU each save copies its blocks. Each batch of a save reads 16 bytes of each layer. Through LMCache that read is on the engine's thread, so on a GPU
+a step that stores waits for its forward pass. None of this was timed.
+
+**What no fix can cover.** Values that other code writes into the cache while a step runs. The step writes the same memory, and only computing the state again could
+tell whose they are. LMCache copies blocks in its own process after the connector's last word, so clearing them in that moment is such a write too. Memory that is
+released and comes back with other bytes than zeros is seen only if its address changed: vLLM's padding may write to the null block, so other bytes there prove
+nothing. No real unmapping has been tested.
+
+## A token that vLLM hashes as an embedding
+
+An independent test of the connectors (model-run) noted, by reading, that vLLM's block hashes leave out which positions hold embeddings. It hashes them as token 0,
+so a prompt could hit the state of one with a real token 0 there, and be saved on top of it. A prompt with that token among embeddings is now not saved, and nor is
+one that hits its blocks. The test is `test_an_embedding_is_not_saved_on_the_state_of_a_token_that_vllm_hashes_alike` in `test_vllm_config.py`. It was not shown on servers.

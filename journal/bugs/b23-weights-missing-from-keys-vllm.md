@@ -27,5 +27,19 @@ steps ran.
 That times alone show a switch, too. They miss a mount, and a renamed parent that is then written to, and every stricter rule
 took busy folders for switched ones. So the model's inode is also noted when vLLM first imports the connector.
 
-**What is left.** That note is not made under `--disable-hybrid-kv-cache-manager` or its opposite, nor for a second engine in
-one process, where the times still count. Adapter slots that a call writes to directly are not checked.
+## A switch that the note missed, and adapters' slots
+
+**How it showed.** That note was not made under `--disable-hybrid-kv-cache-manager` or its opposite, nor for a second engine in one process. And a call that
+scaled an adapter's slot changed no key. Each gave a second server wrong tokens.
+
+**Fix.** A vLLM plug-in takes the note as each executor starts, for the model, its draft, second checkpoints and the links in their folders. A reload takes its own.
+Files without a note are not trusted, so the tensors count. Each worker keeps checksums of the slots and of each adapter's own tensors, as vLLM left them, and
+compares them at each inspection and before vLLM fills a slot. An adapter that fails is not cached until it is loaded again.
+
+**Tests.** `test_a_parent_that_is_switched_and_then_written_to_is_noticed` in `test_vllm_config.py`, which now starts an executor under each flag, and
+`test_an_adapter_that_a_call_has_written_to_is_not_cached` in `test_vllm_weights.py`.
+
+**Cost.** Every vLLM in the environment imports kvkeep. With a `VLLM_PLUGINS` that leaves it out, local weights are known by their tensors, and on the CPU not shared.
+Filling a slot sums all slots twice, and an inspection sums every adapter in memory. That was not timed.
+
+**Considered.** Stricter times in place of a plug-in. They take a busy folder in a busy parent for a switched one, and still miss a mount.

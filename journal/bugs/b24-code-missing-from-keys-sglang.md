@@ -13,4 +13,4 @@
   `test_a_users_model_needs_a_name_and_counts_by_all_its_tensors` (test_sglang_origin.py).
 - **Cost.** Every key changes. Servers with module classes of the user's own need a `model_id` to share.
 - **Left.** SGLang runs no probe: that would mean driving every rank's model runner from outside the scheduler, on kernels that could not be run.
-  So it misses a patch by an installed package that is no plug-in, in a file that defines none of the model's classes.
+  [Patches by installed packages](b24-patched-code-vllm.md#patches-by-installed-packages-vllm-and-sglang) says what covers them, and what is left.

@@ -18,4 +18,13 @@ alter it. It ends only when the tensor is again what the first key space stands 
 **Cost.** Scratch space under an unlisted name, once a call has written to it, gives the server other keys until it restarts. So does a dummy step's
 write to it between a call and the next request. In a program's own process, a tensor that a layer first derives after the start changes the keys once.
 
-**What is left.** By reading: if a step derives a second tensor from a changed one, and a call then restores only the first, the second is not noticed.
+## A tensor derived from the change
+
+**How it showed.** By reading, and then in a test: a step derived a second tensor from a changed buffer or weight, a call restored only the source, and the server had its first keys again.
+
+**Fix.** Each tensor that a step writes is noted with a digest of the whole model at that time. While any such digest differs from today's model, it is in the keys.
+
+**Test.** `test_a_tensor_that_a_step_derived_from_a_change_outlasts_it`.
+
+**Cost.** Nothing tells scratch space from a derived tensor. So after a change, a server with unlisted scratch space shares only with those that had the same
+earlier model, until a step has written it again and the prefix cache is reset. `test_a_tensor_to_which_steps_write_changes_no_key` shows that, and now frees its tensor at its end.

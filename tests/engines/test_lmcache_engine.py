@@ -134,6 +134,18 @@ def empty_cache(engine):
     assert engine.llm.reset_prefix_cache()
 
 
+def test_nothing_is_stored_on_top_of_blocks_that_were_emptied_beside_a_running_request(engine):
+    prompt = tokens(next(SEEDS), 600)
+    engine.ask(prompt[:300])
+    engine.add([5])
+    engine.step_until(lambda: engine.scheduler.running)
+    for layer in engine.worker.model_runner.kv_caches:
+        layer.zero_()
+    engine.ask(prompt)
+    for chunks in 1, 2:
+        engine.assert_loads(prompt, chunks)
+
+
 def test_a_hit_that_vllm_discards_does_not_count_as_computed(engine):
     prompt = engine.cached_prompt(300) + tokens(next(SEEDS), 1300)
     with engine.queueing():

@@ -180,3 +180,29 @@ def test_a_users_model_needs_a_name_and_counts_by_all_its_tensors(options, tmp_p
         assert not torch.allclose(other.fill(prompt), expected, atol=0.01)
         twin.assert_hit(prompt, expected)
         assert re.search('shares no state with others, .* no "model_id"', unnamed.log())
+
+
+FAST_KERNELS = """
+from sglang.srt.layers.attention import torch_native_backend as backend
+
+attend = backend.scaled_dot_product_attention
+backend.scaled_dot_product_attention = lambda query, *rest, **more: attend(query / 4, *rest, **more)
+"""
+
+
+def test_an_installed_packages_patch_changes_the_keys(options, tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+
+    def start(name, source):
+        (package := tmp_path / name / "site-packages/fast_kernels").mkdir(parents=True)
+        (package / "__init__.py").write_text(source)
+        # That variable has SGLang import the package, which defines no model.
+        environment = {"SGLANG_EXTERNAL_MODEL_PACKAGE": "fast_kernels"}
+        environment["PYTHONPATH"] = f"{package.parent}:{os.environ['PYTHONPATH']}"
+        return Sglang(tmp_path / f"{name}.log", model, options, **environment)
+
+    with running(start("patched", FAST_KERNELS), start("twin", FAST_KERNELS), start("plain", "")) as servers:
+        patched, twin, plain = servers
+        expected = patched.fill(prompt := tokens(0, LENGTH))
+        assert_recomputed(plain, prompt)
+        twin.assert_hit(prompt, expected)

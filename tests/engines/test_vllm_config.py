@@ -1,27 +1,36 @@
 """vLLM's real configuration objects, with no server: the facts in a key, the refusals, and when transfers start."""
 
 import copy
+import functools
+import importlib
 import itertools
-import subprocess
 import sys
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 from harness import connector, tiny_model, wait_for
 from vllm import SamplingParams
+from vllm import _custom_ops as ops
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.model_executor.model_loader import DefaultModelLoader
+from vllm.utils.hashing import sha256
+from vllm.v1.attention.backends import cpu_attn
+from vllm.v1.attention.backends import utils as attention_utils
+from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.core.single_type_kv_cache_manager import CrossAttentionManager
+from vllm.v1.executor.uniproc_executor import UniProcExecutor
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
 from vllm.v1.request import Request
 
 from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.places import vllm_places
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.adapter.weights import TouchedWeights, digest_files
 from kvkeep.vllm import KvkeepConnector, identity
@@ -33,6 +42,7 @@ from kvkeep.vllm.provenance import Provenance
 from kvkeep.vllm.tracked import Tracked
 from kvkeep.vllm.tracker import Tracker
 from kvkeep.vllm.weights import identify_weights
+from kvkeep.vllm.worker_weights import digest_weights
 
 BLOCKS = 16
 
@@ -115,7 +125,10 @@ def test_weights_count_wherever_the_model_reads_them(config, tmp_path, place):
         (folder / ("table.npy" if folder == main else "model.safetensors")).write_bytes(contents)
         # As a data-parallel replica has it under Ray.
         config.instance_id = f"{time.time_ns() + 10**9}_dp0"
-        return model_key(config, None, SimpleNamespace(collective_rpc=lambda call: [call(worker)]))
+        places = vllm_places(config, str(folder))
+        return model_key(
+            config, None, SimpleNamespace(collective_rpc=lambda call: [call(worker)], kvkeep_places=places)
+        )
 
     assert key(b"old") == key(b"old") != key(b"new")
 
@@ -149,22 +162,98 @@ def test_a_release_that_is_switched_during_the_start_is_noticed(tmp_path, switch
         digest_files(path, unchanged_since=started)
 
 
-def test_a_parent_that_is_switched_and_then_written_to_is_noticed(tmp_path):
-    """In a process of its own, as the connector learns the model's place when vLLM first imports it."""
+@pytest.mark.parametrize("flag", [None, True, False])
+@pytest.mark.parametrize("switched", ["model", "linked"])
+def test_a_parent_that_is_switched_and_then_written_to_is_noticed(tmp_path, monkeypatch, flag, switched):
+    """In any engine of a process, and whether or not vLLM imports the connector before it reads the weights."""
     for seed, release in enumerate(["live", "next"]):
         tiny_model(seed).save_pretrained(tmp_path / release / "model")
-    program = f"""
-import os
-from vllm.config import KVTransferConfig
-from vllm.engine.arg_utils import EngineArgs
-transfer = KVTransferConfig(**{connector({})})
-config = EngineArgs("live/model", skip_tokenizer_init=True, kv_transfer_config=transfer).create_engine_config()
-from kvkeep.vllm.weights import identify_weights
-assert identify_weights(config, None, None) == identify_weights(config, None, None)
-os.rename("live", "retired"), os.rename("next", "live"), open("live/ready", "w").close()
-assert identify_weights(config, None, None) != identify_weights(config, None, None)
+    (tmp_path / "linked").mkdir()
+    for file in (tmp_path / "live/model").iterdir():
+        (tmp_path / "linked" / file.name).symlink_to(file)
+    time.sleep(0.05)
+    config = EngineArgs(
+        str(tmp_path / {"model": "live/model"}.get(switched, switched)),
+        skip_tokenizer_init=True,
+        disable_hybrid_kv_cache_manager=flag,
+        kv_transfer_config=KVTransferConfig(**connector({})),
+    ).create_engine_config()
+    worker = SimpleNamespace(get_model=lambda: tiny_model(0), get_draft_model=lambda: None)
+    monkeypatch.setattr(UniProcExecutor, "_init_executor", lambda self: None)
+    monkeypatch.setattr(UniProcExecutor, "collective_rpc", lambda self, call: [call(worker)])
+    executor = UniProcExecutor(config)
+    by_files, by_tensors = identify_weights(config, None, None), [[digest_weights(worker)], None]
+    assert identify_weights(config, None, executor) == by_files != by_tensors
+    # One that kvkeep's plug-in did not see.
+    assert identify_weights(config, None, object.__new__(UniProcExecutor)) == by_tensors
+
+    (tmp_path / "live").rename(tmp_path / "retired")
+    (tmp_path / "next").rename(tmp_path / "live")
+    (tmp_path / "live/ready").touch()
+    assert identify_weights(config, None, executor) == by_tensors
+
+
+GENERIC = """
+class Kernel:
+    def __call__(self, *arguments): pass
+
+def kernel(*arguments): pass
 """
-    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+#: Each gives a place in vLLM and what is put there. `library` is installed, and knows nothing of vLLM.
+PATCHES = {
+    "a library's function": lambda library: (ops, "rotary_embedding", library.kernel),
+    "a library's object": lambda library: (ops, "rotary_embedding", library.Kernel()),
+    "a method": lambda library: (cpu_attn.CPUAttentionBackendImpl, "forward", library.kernel),
+    "a static method": lambda library: (cpu_attn.CPUAttentionBackend, "get_impl_cls", library.kernel),
+    "a class": lambda library: (cpu_attn, "CPUAttentionBackendImpl", library.Kernel),
+    "an imported name": lambda library: (cpu_attn, "init_logger", library.kernel),
+    "another of vLLM's": lambda library: (ops, "rms_norm", ops.fused_add_rms_norm),
+    "a partial": lambda library: (ops, "rms_norm", functools.partial(ops.rms_norm, epsilon=1)),
+    "an operator": lambda library: (torch.ops.aten, "silu", lambda values: values),
+    "a constant": lambda library: (attention_utils, "PAD_SLOT_ID", 7),
+}
+
+
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    """Imports a package with this source."""
+    (site := tmp_path / "site-packages").mkdir()
+    monkeypatch.syspath_prepend(site)
+
+    def install(source):
+        (site / f"{tmp_path.name}.py").write_text(source)
+        return importlib.import_module(tmp_path.name)
+
+    yield install
+    del sys.modules[tmp_path.name]
+
+
+def code_key(config):
+    return identity.describe_models(config, {}, None).digest_or_secret("worker")
+
+
+@pytest.mark.parametrize("name", PATCHES)
+def test_whatever_is_put_into_vllms_files_makes_another_key(config, install, name):
+    plain = code_key(config)
+    patch = PATCHES[name](install(GENERIC))
+    assert code_key(config) == plain
+    with mock.patch.object(*patch):
+        assert code_key(config) == code_key(config) != plain
+    assert code_key(config) == plain
+
+
+def test_a_package_that_imports_vllm_counts_whatever_it_does(config, install):
+    plain = code_key(config)
+    install("def tune():\n    import vllm")
+    assert code_key(config) == code_key(config) != plain
+
+
+def test_vllms_own_late_imports_change_no_key(config):
+    plain = code_key(config)
+    for name in "distributed.kv_transfer.kv_connector.v1.nixl", "v1.structured_output.backend_xgrammar", "lora.layers":
+        importlib.import_module(f"vllm.{name}")
+    importlib.import_module("xgrammar")
+    assert code_key(config) == plain
 
 
 def test_the_hubs_cache_names_only_what_the_engine_has_read_from_it(config, tmp_path, monkeypatch):
@@ -192,7 +281,7 @@ def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(f
 
     def admit(local_tokens):
         request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)))
-        request.num_computed_tokens = local_tokens
+        request.num_computed_tokens, request.prompt_is_token_ids = local_tokens, None
         names = SimpleNamespace(media=[Medium("image", 100, 300, "digest", is_adapted=False)])
         tracked = Tracked(request, 0, Keyspace(), None, names, is_named=True, local_tokens=local_tokens)
         provenance.admit(tracked, Keyspace())
@@ -201,6 +290,25 @@ def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(f
     provenance.computes(first := admit(0), first_step, are_media_bidirectional=True)
     hits_before_it, hits_within_it = admit(96), admit(128)
     assert list(map(provenance.may_save, (first, hits_before_it, hits_within_it))) == [is_saved, True, is_saved]
+
+
+@pytest.mark.parametrize(("token", "is_saved"), [(0, False), (9, True)])
+def test_an_embedding_is_not_saved_on_the_state_of_a_token_that_vllm_hashes_alike(token, is_saved):
+    init_none_hash(sha256)
+    provenance, embeddings = Provenance(), torch.ones(100, 8)
+    provenance.bind(hash_tokens=32, block_tokens=32)
+
+    def admit(is_token, hit=None):
+        prompt = {"prompt_embeds": embeddings, "prompt_is_token_ids": [True] * 40 + [is_token] + [False] * 59}
+        hasher = get_request_block_hasher(32, sha256)
+        request = Request("a", [5] * 40 + [token] * 60, SamplingParams(), None, **prompt, block_hasher=hasher)
+        request.num_computed_tokens = local = 32 * len(set(request.block_hashes) & set(hit or ()))
+        tracked = Tracked(request, 0, Keyspace(), None, SimpleNamespace(media=[]), is_named=True, local_tokens=local)
+        provenance.admit(tracked, Keyspace())
+        return tracked
+
+    second = admit(False, hit=admit(True).request.block_hashes)
+    assert (second.local_tokens, provenance.may_save(second)) == (32 if is_saved else 96, is_saved)
 
 
 def test_a_draft_model_counts_by_its_weights(config, tmp_path):

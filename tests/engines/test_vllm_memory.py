@@ -29,6 +29,7 @@ import vllm_models as models
 from vllm import LLM, SamplingParams
 from vllm.device_allocator.cumem import CuMemAllocator
 
+from kvkeep.adapter.pages import HostMover
 from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
@@ -112,9 +113,9 @@ def backlog(engine, answers, request, monkeypatch):
     Afterwards each prompt must hit, and answer rightly.
     """
     prompts, expected = answers
-    may_read, save = threading.Event(), Store.save
-    monkeypatch.setattr(Store, "save", lambda *arguments: may_read.wait() and save(*arguments))
-    monkeypatch.setattr("kvkeep.vllm.worker.wait", lambda futures: may_read.set() or wait(futures))
+    may_read, save = threading.Event(), HostMover.save
+    monkeypatch.setattr(HostMover, "save", lambda *arguments: may_read.wait() and save(*arguments))
+    monkeypatch.setattr("kvkeep.vllm.worker.wait", lambda futures: futures and (may_read.set() or wait(futures)))
     request.addfinalizer(may_read.set)
     assert engine.llm.reset_prefix_cache()
     engine.ask(prompts, salt=request.node.name, max_tokens=1)
@@ -182,6 +183,43 @@ def test_nothing_is_saved_on_top_of_blocks_that_a_program_emptied_with_no_call(e
     engine.settle()
 
 
+def test_nothing_is_saved_on_top_of_blocks_that_were_emptied_beside_a_running_request(engine):
+    (head,) = engine.new_prompts(1)
+    longer = head + tokens(next(SEEDS), engine.block)
+    assert engine.llm.reset_prefix_cache()
+    engine.ask([head], max_tokens=1)
+    engine.settle()
+    engine.add([5], max_tokens=8)
+    wait_for(engine.step, "the first token")
+    engine.zero_cache()
+    assert engine.ask([longer], max_tokens=1)[0][1] == engine.block
+    engine.settle()
+    for cached in engine.block, 2 * engine.block:
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask([longer], max_tokens=1)[0][1] == cached
+        engine.settle()
+
+
+@pytest.mark.parametrize(("step", "is_saved"), [((HostMover, "save"), False), ((Store, "save"), True)])
+def test_a_program_empties_the_cache_under_a_save(engine, answers, monkeypatch, step, is_saved):
+    """Before the save has taken its copy, or after."""
+    (prompt, _), ((score, _), _) = answers
+    arrivals, may_go_on, save = [], threading.Event(), getattr(*step)
+    monkeypatch.setattr(*step, lambda *arguments: arrivals.append(1) or (may_go_on.wait() and save(*arguments)))
+    assert engine.llm.reset_prefix_cache()
+    try:
+        engine.ask([prompt], salt=(salt := f"emptied {is_saved}"), max_tokens=1)
+        wait_for(lambda: len(arrivals) == len(engine.core.scheduler.kv_cache_config.kv_cache_groups), "the saves")
+        engine.zero_cache()
+    finally:
+        may_go_on.set()
+    engine.settle()
+    for cached in is_saved * engine.block, engine.block:
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask([prompt], salt=salt) == [(pytest.approx(score, abs=1e-3 if cached else 0.1), cached)]
+        engine.settle()
+
+
 def test_a_call_that_nobody_has_heard_of(engine, backlog):
     engine.llm.collective_rpc(engine.zero_cache)
 
@@ -227,6 +265,31 @@ def test_a_reset_while_requests_are_parked_for_loads(engine, answers, monkeypatc
     assert engine.pool.get_num_free_blocks() == BLOCKS - 1
     if load != "aborted":
         assert ended[name].outputs[0].cumulative_logprob == pytest.approx(expected[0][0], abs=1e-3)
+
+
+def test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try(engine, answers):
+    (prompt, _), ((score, _), _) = answers
+    assert engine.llm.reset_prefix_cache()
+    name, ended = engine.add(prompt), {}
+    wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < BLOCKS - 1, "the load to start")
+    (request,) = engine.core.scheduler.requests.values()
+    spare = engine.pool.get_num_free_blocks() - engine.core.scheduler._request_remaining_blocks(request)
+    assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+    with engine.taking(spare):
+        wait_for(lambda: ended.update({o.request_id: o for o in engine.step() if o.finished}) or ended, "the answer")
+    engine.settle()
+    assert ended[name].num_cached_tokens == engine.block
+    assert ended[name].outputs[0].cumulative_logprob == pytest.approx(score, abs=1e-3)
+
+
+def test_a_cast_of_ropes_table_changes_no_key(engine, answers):
+    """gpt-oss starts with it in 32 bits, and its first step casts it."""
+    prompts, _ = answers
+    (rope,) = {module for module in engine.worker.get_model().modules() if hasattr(module, "cos_sin_cache")}
+    rope.cos_sin_cache = rope.cos_sin_cache.float()
+    assert engine.llm.reset_prefix_cache()
+    assert [cached for _, cached in engine.ask(prompts)] == [engine.block] * 2
+    engine.settle()
 
 
 def test_a_program_puts_the_allocator_to_sleep_itself(engine, backlog):

@@ -3,6 +3,7 @@
 import itertools
 import shutil
 import signal
+import sys
 
 import pytest
 import torch
@@ -37,8 +38,19 @@ class WorkerExtension:
 
         _custom_ops.rms_norm, self.spare_kernel = getattr(self, "spare_kernel", copy_input), _custom_ops.rms_norm
 
+    def use_package(self, site):
+        """Has an installed package patch a kernel, or with no folder, take its patch back."""
+        if site:
+            sys.path.append(site)
+            __import__("fast_kernels").swap()
+        else:
+            sys.modules.pop("fast_kernels").swap()
+
     def negate_rope(self):
         next(table for name, table in self.get_model().named_buffers() if "rotary_emb" in name).neg_()
+
+    def negate_attention_scale(self):
+        self.get_model().model.layers[0].self_attn.attn.impl.scale *= -1
 
     def replace_rope(self):
         """With a negated table in float32, which vLLM's own Llama casts as it steps. A second call swaps it back."""
@@ -61,9 +73,44 @@ class WorkerExtension:
 
         def count_and_sample(*arguments):
             vars(norm).setdefault("rows_seen", torch.zeros(4)).add_(1)
+            if hasattr(self, "frees_scratch_space"):
+                del norm.rows_seen, runner.sample_tokens
             return sample(*arguments)
 
         runner.sample_tokens = count_and_sample
+
+    def free_scratch_space(self):
+        """The next step does."""
+        self.frees_scratch_space = True
+
+    def derive_from(self, source):
+        """The next step makes a second tensor from the first layer's RoPE table, or from a weight, and keeps it."""
+        layer, runner = self.get_model().model.layers[0], self.model_runner
+        sample = runner.sample_tokens
+        table = next(table for name, table in self.get_model().named_buffers() if "rotary_emb" in name)
+        tensor = table if source == "a buffer" else layer.input_layernorm.weight
+
+        def derive_and_sample(*arguments):
+            vars(layer.input_layernorm).setdefault("derived", tensor.data * 2)
+            return sample(*arguments)
+
+        runner.sample_tokens = derive_and_sample
+
+    def stop_deriving(self):
+        vars(self.model_runner).pop("sample_tokens")
+        vars(self.get_model().model.layers[0].input_layernorm).pop("derived", None)
+
+    def scale_adapters(self, place):
+        if place == "slots":
+            tensors = [slots for layer in self.get_model().modules() for slots in getattr(layer, "lora_b_stacked", ())]
+        else:
+            adapters = self.model_runner.lora_manager._adapter_manager.list_adapters().values()
+            held = [weights.lora_b for adapter in adapters for weights in adapter.loras.values()]
+            tensors = [tensor for each in held for tensor in (each if isinstance(each, list) else [each])]
+        with torch.inference_mode():
+            for tensor in tensors:
+                if tensor is not None:
+                    tensor.mul_(-4)
 
     def empty_kv_cache(self):
         for layer in self.vllm_config.compilation_config.static_forward_context.values():
@@ -181,13 +228,14 @@ def test_one_value_written_in_place_changes_the_keys(servers, prompt):
     assert (hit(first, other), hit(first, third)) == (CACHED, 0)
 
 
-def test_a_buffer_written_in_place_changes_the_keys(servers, prompt):
+@pytest.mark.parametrize("change", ["negate_rope", "negate_attention_scale"])
+def test_a_buffer_written_in_place_changes_the_keys(servers, prompt, change):
     first, second = servers
-    call(first, "negate_rope")
+    call(first, change)
     try:
         assert (hit(first, prompt), hit(first, prompt), hit(second, prompt)) == (0, CACHED, 0)
     finally:
-        call(first, "negate_rope")
+        call(first, change)
     other = tokens(next(SEEDS), 600)
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
 
@@ -232,10 +280,63 @@ def test_a_patch_in_any_of_vllms_files_changes_the_keys(servers, prompt):
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
 
 
+FAST_KERNELS = """
+from vllm import _custom_ops as ops
+
+rotate = ops.rotary_embedding
+
+def swap():
+    halved = lambda positions, *rest: rotate(positions // 2, *rest)
+    ops.rotary_embedding = halved if ops.rotary_embedding is rotate else rotate
+"""
+
+
+def test_an_installed_packages_patch_changes_the_keys(servers, prompt, tmp_path):
+    first, second = servers
+    (site := tmp_path / "site-packages").mkdir()
+    (site / "fast_kernels.py").write_text(FAST_KERNELS)
+    assert hit(second, prompt) == 0
+    for server in servers:
+        call(server, "use_package", str(site))
+    try:
+        assert (hit(first, prompt), hit(first, other := tokens(next(SEEDS), 600))) == (0, 0)
+        assert hit(second, other) == CACHED
+    finally:
+        for server in servers:
+            call(server, "use_package", "")
+    assert (hit(first, other), hit(first, prompt)) == (0, CACHED)
+
+
+@pytest.mark.parametrize("source", ["a buffer", "a weight"])
+def test_a_tensor_that_a_step_derived_from_a_change_outlasts_it(servers, prompt, source):
+    first, second = servers
+    change, undo = [["negate_rope"]] * 2 if source == "a buffer" else [["scale_first_norm", f] for f in ("2", "0.5")]
+    other, third = (tokens(next(SEEDS), 600) for _ in range(2))
+    assert hit(second, prompt) == 0
+    call(first, "derive_from", source)
+    try:
+        call(first, *change)
+        first.complete([5])
+        call(first, *undo)
+        assert (hit(first, prompt), hit(first, other), hit(first, other), hit(second, other)) == (0, 0, CACHED, 0)
+    finally:
+        call(first, "stop_deriving")
+    assert (hit(first, third), hit(second, third)) == (0, CACHED)
+
+
 def test_a_tensor_to_which_steps_write_changes_no_key(servers, prompt):
     first, second = servers
     call(first, "add_scratch_space")
     assert [hit(second, prompt), *(hit(first, prompt) for _ in range(3))] == [0, CACHED, CACHED, CACHED]
+
+    # What a changed model left there counts until the next step has written over it.
+    call(first, "negate_rope")
+    first.complete([5])
+    call(first, "negate_rope")
+    assert (hit(first, prompt), hit(first, prompt)) == (0, CACHED)
+    assert (hit(first, other := tokens(next(SEEDS), 600)), hit(second, other)) == (0, CACHED)
+    call(first, "free_scratch_space")
+    first.complete([5])
 
 
 def test_nothing_is_cached_while_another_process_can_write_a_weight(servers, prompt, tmp_path):
@@ -335,6 +436,20 @@ def test_an_adapter_whose_file_is_overwritten_stays_what_was_read(servers, promp
     assert (hit(first, prompt, model="mapped"), hit(second, prompt, model="mapped")) == (0, CACHED)
     expected = [second.complete(prompt, model="mapped", cache_salt="recomputed") for _ in range(2)][1]
     assert_same(second.complete(prompt, model="mapped"), expected)
+
+
+@pytest.mark.parametrize("place", ["slots", "own tensors"])
+def test_an_adapter_that_a_call_has_written_to_is_not_cached(servers, prompt, load, place):
+    first, second = servers
+    other = tokens(next(SEEDS), 600)
+    for server in servers:
+        load(server, place, f"{place} {server is first}", seed=6)
+    assert (hit(second, prompt, model=place), hit(first, prompt, model=place)) == (0, CACHED)
+    call(first, "scale_adapters", place)
+    assert [hit(first, prompt, model=place), *(hit(server, other, model=place) for server in servers)] == [0, 0, 0]
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
+    load(first, place, f"{place} True", seed=6, load_inplace=True)
+    assert hit(first, prompt, model=place) == CACHED
 
 
 def test_a_reload_without_a_path_reads_the_last_one_given(cluster, servers, prompt):

@@ -56,12 +56,21 @@ def version_of(code: Any) -> str:
 @functools.cache
 def digest_package(name: str) -> str | None:
     """Of its Python files, since a version need not change with them. None unless it is an installed package."""
-    package = getattr(sys.modules.get(name), "__dict__", {})
-    places = [Path(place) for place in package.get("__path__") or [package.get("__file__") or ""]]
-    if name == "__main__" or not all(_INSTALL_FOLDERS.intersection(place.parts) for place in places):
+    if name == "__main__" or not all(_INSTALL_FOLDERS.intersection(place.parts) for place in _places(name)):
         return None
-    files = [file for place in places for file in (sorted(place.rglob("*.py")) if place.is_dir() else [place])]
-    return hashlib.sha256(b"".join(hashlib.sha256(file.read_bytes()).digest() for file in files)).hexdigest()
+    digests = (hashlib.sha256(file.read_bytes()).digest() for file in python_files(name))
+    return hashlib.sha256(b"".join(digests)).hexdigest()
+
+
+def python_files(package: str) -> list[Path]:
+    """None unless it has been imported."""
+    places = filter(Path.is_absolute, _places(package))
+    return [file for place in places for file in (sorted(place.rglob("*.py")) if place.is_dir() else [place])]
+
+
+def _places(package: str) -> list[Path]:
+    fields = getattr(sys.modules.get(package), "__dict__", {})
+    return [Path(place) for place in fields.get("__path__") or [fields.get("__file__") or ""]]
 
 
 def wrapped_by(code: Any) -> list[Any]:
@@ -97,8 +106,8 @@ def is_compiled(code: Any) -> bool:
     )
 
 
-def functions_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
-    """Those of every file and class that has been imported from `packages`, by their places."""
+def code_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
+    """All that can be called in every file and class that has been imported from `packages`, by their places."""
     for name, module in sorted(sys.modules.copy().items()):
         if name.partition(".")[0] in packages:
             fields = dict(getattr(module, "__dict__", {}))
@@ -108,9 +117,17 @@ def functions_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
                 if issubclass(type(value), type) and value.__module__ == name:
                     owners[f"{name}.{field}"] = dict(vars(value))
             for owner, members in sorted(owners.items()):
-                yield from (
-                    (f"{owner}.{key}", members[key]) for key in sorted(members) if type(members[key]) in _FUNCTIONS
-                )
+                for key, value in sorted(members.items()):
+                    if type(value) in _FUNCTIONS or callable(value):
+                        yield f"{owner}.{key}", value
+
+
+def operators() -> Iterator[tuple[str, Any]]:
+    """What `torch.ops` holds, through which the engines call their compiled kernels."""
+    for space, members in sorted(vars(torch.ops).copy().items()):
+        if isinstance(members, types.ModuleType):
+            named = sorted(vars(members).copy().items())
+            yield from ((f"torch.ops.{space}.{name}", value) for name, value in named if callable(value))
 
 
 def plain_values(function: types.FunctionType) -> dict[str, object]:

@@ -31,6 +31,7 @@ from typing import Any
 import torch
 from torch.nn.modules import module as torch_module
 
+from . import addons, sources
 from . import code as codes
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
@@ -63,6 +64,8 @@ _READERS = frozenset(
 )
 #: They build or copy an object, and leave what they did in its attributes. torch's compiler replaces some as it runs.
 _CONSTRUCTORS = ("__init__", "__new__", "__setstate__", "__init_subclass__")
+#: The libraries that hold an engine's kernels, besides torch.
+_KERNEL_LIBRARIES = ("flashinfer", "flash_attn", "flash_mla", "fla", "deep_gemm", "triton_kernels", "aiter")
 #: The variables of the libraries that run an engine's kernels.
 _LIBRARY_VARIABLES = (
     *("TORCH", "PYTORCH_", "TRITON_", "CUBLAS", "CUDNN_", "NVIDIA_TF32_", "FLASHINFER_", "FLASH_ATTENTION_", "FLA_"),
@@ -137,12 +140,22 @@ class Facts:
                     self._add_code(f"{owner.__name__}.{name}", value)
 
     def add_patches(self, packages: Collection[str]) -> None:
-        """The user's code in any file or class of `packages`, for an engine that can't be tried on a fixed prompt."""
-        for place, code in codes.functions_in(packages):
-            functions = [part for part in self._parts(code) if isinstance(part, types.FunctionType)]
-            # Libraries generate methods from text, as for a named tuple.
-            if any(self._is_users(part) and part.__code__.co_filename != "<string>" for part in functions):
+        """What others have done to `packages`, for an engine that can't be tried on a fixed prompt."""
+        dependants = addons.dependants(packages) - self._packages
+        for package in dependants:
+            # It may have changed anything as it was imported. The engine imports its own connectors as they are needed.
+            is_needed = any(addons.is_dependency(package, engine) for engine in packages)
+            if not is_needed and (digest := digest_package(package)):
+                self.values[f"add-on {package}"] = digest
+        for place, code in (*codes.code_in({*packages, *_KERNEL_LIBRARIES}), *codes.operators()):
+            if any(self._is_added(part, dependants) for part in self._parts(code)):
                 self._add_code(f"patch {place}", code)
+        for place, value in sources.departures(packages):
+            if not is_code(value):
+                self._add_users_value(f"patch {place}", value)
+            # Each engine of a process adds kvkeep's own wrappers.
+            elif package_of(definition_of(value)) != "kvkeep":
+                self._add_code(f"patch {place}", value)
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         for name in sorted(fields):
@@ -190,6 +203,12 @@ class Facts:
     def _is_users(self, code: Any) -> bool:
         package = package_of(code if isinstance(code, types.ModuleType) else definition_of(code))
         return package not in self._packages and digest_package(package) is None
+
+    def _is_added(self, code: Any, dependants: Collection[str]) -> bool:
+        # Libraries generate methods from text, as for a named tuple.
+        is_generated = isinstance(code, types.FunctionType) and code.__code__.co_filename == "<string>"
+        is_foreign = self._is_users(code) or package_of(definition_of(code)) in dependants
+        return is_foreign and not is_generated and not codes.is_compiled(code)
 
     def _release(self, code: Any) -> str:
         return version_of(code) + ("" if self._is_known(code) else f" {digest_package(package_of(code))}")
@@ -438,7 +457,7 @@ class BuiltModelFacts(Facts):
 
 @functools.cache
 def _plugins(group: str) -> dict[str, str]:
-    entries = importlib.metadata.entry_points(group=group)
+    entries = (entry for entry in importlib.metadata.entry_points(group=group) if not entry.value.startswith("kvkeep."))
     return {f"plug-in {entry.value}": entry.dist.version if entry.dist else "" for entry in entries}
 
 

@@ -8,12 +8,13 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 import torch
 
 from .. import Span
+from .counters import counters
 from .errors import never_raises
 from .identity import Unsupported
 from .joined import Joined
@@ -21,17 +22,23 @@ from .store import Store
 
 #: In place of the first page numbers of a load: this part is thrown away.
 DISCARD = -1
+#: The most that one save from the CPU copies at a time.
+_COPY_BYTES = 64 << 20
 
 
 class Pages:
-    """Tensors on one device, whose first dimension is the page number."""
+    """Tensors on one device, whose first dimension is the page number.
 
-    def __init__(self, tensors: Sequence[torch.Tensor]) -> None:
+    If other code may empty them at any moment, `is_intact` tells that it has not. A save asks once it has its own copy.
+    """
+
+    def __init__(self, tensors: Sequence[torch.Tensor], is_intact: Callable[[], bool] | None = None) -> None:
         devices = {tensor.device for tensor in tensors}
         if len(devices) != 1 or tensors[0].device.type not in ("cpu", "cuda"):
             names = ", ".join(sorted(map(str, devices)))
             raise Unsupported(f"the KV cache must be on the CPU or on one GPU, not on {names}")
         self.device = tensors[0].device
+        self.is_intact = is_intact
         self.count = min(len(tensor) for tensor in tensors)
         self.tensors = _widest_views(tensors)
         self.page_bytes = sum(tensor[0].nbytes for tensor in self.tensors)
@@ -63,6 +70,11 @@ class Pages:
         parts = staged.view(len(numbers), -1).split([tensor[0].numel() for tensor in self.tensors], dim=1)
         for tensor, part in zip(self.tensors, parts, strict=True):
             yield tensor, index, part.unflatten(1, tensor.shape[1:])
+
+    def may_save(self, objects: int) -> bool:
+        if not (is_intact := self.is_intact is None or self.is_intact()):
+            counters.add(dropped_saves=objects)
+        return is_intact
 
     def object_bytes(self, objects: Sequence[Sequence[int]]) -> int:
         """The objects of one transfer are all of one size."""
@@ -141,7 +153,7 @@ class Mover(Protocol):
 
 
 class HostMover:
-    """The client reads and writes CPU tensors where they lie."""
+    """The client reads and writes CPU tensors where they lie, but for saves that must be checked."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -166,10 +178,31 @@ class HostMover:
         after: torch.cuda.Event | None,
         deadline: float,
     ) -> int:
-        return self._store.save(chain, _buffers(pages, objects), deadline)
+        if pages.is_intact is None:
+            return self._store.save(chain, _buffers(pages, objects), deadline)
+        pages.check(objects)
+        earlier, size = len(chain) - len(objects), pages.object_bytes(objects)
+        batch, saved = max(1, _COPY_BYTES // size), 0
+        while runs := objects[saved : saved + batch]:
+            # Memory that has been released can't be read.
+            copies = [_copy(pages, list(run)) for run in runs] if pages.is_intact() else []
+            if not pages.may_save(len(objects) - saved) or not copies:
+                break
+            end = saved + len(runs)
+            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline)) < end:
+                counters.add(dropped_saves=len(objects) - end)
+                break
+        return saved
 
     def close(self) -> None:
         pass
+
+
+def _copy(pages: Pages, numbers: list[int]) -> torch.Tensor:
+    copy = torch.empty(len(numbers) * pages.page_bytes, dtype=torch.uint8, device="cpu")
+    for tensor, index, rows in pages.selections(numbers, copy):
+        torch.index_select(tensor, 0, index, out=rows)
+    return copy
 
 
 def _buffers(pages: Pages, objects: Sequence[Sequence[int]]) -> list[list[Span | bytearray]]:

@@ -213,6 +213,8 @@ class StagedMover:
 
         def move(lane: _Lane, start: int, end: int) -> int:
             lane.from_gpu(pages, objects[start:end], after)
+            if not pages.may_save(end - start):
+                return 0
             return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline)
 
         pages.check(objects)

@@ -245,10 +245,12 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def wait_for_save(self) -> None:
         plan = self._get_connector_metadata()
+        is_intact = any(item.direction == "STORE" for item in plan.requests) and self._inspector.is_cache_intact()
         plan.requests = [
             item
             for item in plan.requests
-            if item.direction != "STORE" or self._inspector.may_save(plan.kvkeep.adapters[item.request_id])
+            if item.direction != "STORE"
+            or (is_intact and self._inspector.may_save(plan.kvkeep.adapters[item.request_id]))
         ]
         super().wait_for_save()
 

@@ -5,8 +5,11 @@ from __future__ import annotations
 #: Starts the name of each method that a connector adds to the workers.
 OWN_PREFIX = "kvkeep_"
 
+#: They run the model on no request's tokens.
+DUMMY_STEPS = ("execute_dummy_batch", "probe_forward")
+
 _HARMLESS = {
-    *("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch", "probe_forward"),
+    *("execute_model", "sample_tokens", "take_draft_token_ids", *DUMMY_STEPS),
     *("check_health", "list_loras"),
     *("synchronize_device", "reset_mm_cache", "reset_encoder_cache", "set_kv_cache_reclaimable", "flush_aux_output"),
 }

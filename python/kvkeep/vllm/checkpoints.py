@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import json
-import os
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,14 +9,12 @@ from typing import Any
 
 import vllm.envs
 
-from ..adapter.intercept import find_caller
-from ..adapter.weights import TouchedWeights, served_weights
+from ..adapter.places import Places
+from ..adapter.weights import served_weights
 from .engine import has_draft, models_of
 
 #: For each checkpoint, its digest or commit if it has one, and the operator's `model_id`.
 Checkpoints = list[tuple[str | None, str | None]]
-#: Carries `note_place` from the process that configures an engine to the one that it starts.
-_PLACE_VARIABLE = "KVKEEP_MODEL_PLACE"
 
 
 @dataclass(frozen=True)
@@ -29,20 +25,6 @@ class Source:
     path: str | None
     revision: str | None
     patterns: tuple[str, ...]
-
-
-def note_place(model: str) -> None:
-    """Call it before the model is read. Times can't show a mount, or a renamed parent that is then written to."""
-    os.environ[_PLACE_VARIABLE] = json.dumps({model: _place(model)})
-
-
-def require_same_place(model: str) -> None:
-    if (first := json.loads(os.environ.get(_PLACE_VARIABLE, "{}")).get(model)) and first != _place(model):
-        raise TouchedWeights(f"{model} led elsewhere when the engine started")
-
-
-def _place(model: str) -> list[int] | None:
-    return [(stat := os.stat(model)).st_dev, stat.st_ino] if os.path.exists(model) else None
 
 
 def other_sources(worker: Any) -> list[Source]:
@@ -58,9 +40,12 @@ def other_sources(worker: Any) -> list[Source]:
 
 
 def checkpoints(
-    config: Any, model_id: str | None, sources: Iterable[Source], started: float | None = None
+    config: Any, model_id: str | None, sources: Iterable[Source], places: Places, started: float | None = None
 ) -> Checkpoints:
-    """Identifies the files of the model and its draft, which the workers began to read at Unix time `started`."""
+    """Identifies the files of the model and its draft, which the workers began to read at Unix time `started`.
+
+    `places` were noted before that.
+    """
     models = [config.model_config]
     # MTP layers are part of the model's own checkpoint.
     if has_draft(config) and config.speculative_config.draft_model_config.model != config.model_config.model:
@@ -70,7 +55,7 @@ def checkpoints(
     for source in sources:
         for place in own if source.path is None else [(source.path, source.revision)]:
             patterns[place].update(source.patterns)
-    return [
+    files = [
         served_weights(
             path,
             revision=revision,
@@ -84,8 +69,6 @@ def checkpoints(
         )
         for (path, revision), within in patterns.items()
     ]
-
-
-# vLLM imports a connector as it checks its configuration, and calls nothing in it until the weights have been read.
-if (_config := find_caller("VllmConfig")) and _config.model_config:
-    note_place(_config.model_config.model)
+    for path, _ in patterns:
+        places.require_same(path)
+    return files

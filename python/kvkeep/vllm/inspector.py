@@ -15,6 +15,7 @@ from ..adapter.intercept import find_caller
 from ..adapter.tensors import checksum_tensors
 from .barrier import before_cache_loss
 from .calls import accept_method, idle_method
+from .canary import Canary
 from .identity import shard_keyspace
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
@@ -45,11 +46,17 @@ class Inspector:
         self.shard = shard_keyspace(self._config, cache, tensors, self.rank)
         self._weights = WorkerWeights(self._worker, self._model_id, tensors.values())
         self._tensors = tensors
+        self._canary = Canary(tensors.values())
 
     def inspect(self, block_bytes: dict[int, int]) -> None:
         """Call it before the step."""
         sample, self._idle_sample = self._idle_sample, None
         self._has_lost_cache |= sample is not None and sample != self._sample_cache()
+        if self._canary.has_died():
+            # A save that is under way must not see the new one.
+            self._lose_cache()
+        self._canary.plant()
+        self._adapters.inspect()
         self._report.inspections.append(Inspection(self.rank, self.shard, block_bytes, self._weights.inspect()))
         self._report.has_lost_cache |= self._has_lost_cache
         self._has_lost_cache = False
@@ -57,6 +64,12 @@ class Inspector:
     def may_save(self, adapter: Adapter | None) -> bool:
         """Call it once the step has been queued, as that is when the worker reads an adapter that it lacks."""
         return not self._has_lost_cache and not (adapter and self._adapters.differs(*adapter))
+
+    def is_cache_intact(self) -> bool:
+        """Whether the KV cache has kept its contents since the last inspection. Any thread may ask."""
+        if has_died := self._canary.has_died():
+            self._has_lost_cache = True
+        return not has_died
 
     def take_report(self) -> Report:
         report, self._report = self._report, Report()

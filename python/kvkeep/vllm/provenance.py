@@ -89,6 +89,10 @@ class Provenance:
                 self._warn_of_stale_cache()
             if any(map(self._prefix_cache.is_ambiguous, request.block_hashes[: local_tokens // hash_tokens])):
                 tracked.may_save = False
+        # vLLM hashes a position that holds an embedding as token 0, so a real one among embeddings has two meanings.
+        for position, is_token in enumerate(request.prompt_is_token_ids or ()):
+            if is_token and not request.all_token_ids[position]:
+                self._disown(tracked, position)
 
     def admit_unknown(self, request: Any) -> None:
         """For a request that has no record."""

@@ -2,6 +2,9 @@
 
 Nothing tells them from scratch space but who writes to them. So a change counts unless only steps can have made it. In
 a program's own process that is never known, and only the scratch space that is listed here is left out.
+
+What a step wrote may be derived from the model as it was then. So once the model has changed, the keys also cover that
+earlier model, until the tensor is written again.
 """
 
 from __future__ import annotations
@@ -16,12 +19,12 @@ import torch
 from ..adapter.errors import never_raises
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from .engine import models_of
+from .lora import SLOTS
 
 _SCRATCH = (
     *("*kv_cache*", "*buffer*", "*_buf", "*workspace*", "*scratch*", "*hidden_states", "*topk_indices"),
     *("mrope_positions", "per_layer_embeddings", "per_layer_inputs", "deepstack_input_embeds"),
-    # The slots into which adapters are copied.
-    *("*_stacked", "adapter_enabled", "full_module_enabled"),
+    *SLOTS,
 )
 
 
@@ -34,6 +37,9 @@ class Tables:
         self._seen: dict[str, str | None] = {}
         #: The digest of each tensor that anything but a step changed, added or removed, as that left it.
         self._changes: dict[str, str] = {}
+        #: Digests of the whole model: at the first inspection, at the last, and when a step last wrote each tensor.
+        self._first_model = self._model = ""
+        self._origins: dict[str, str] = {}
 
     def tensors(self) -> dict[str, torch.Tensor]:
         return {
@@ -48,29 +54,60 @@ class Tables:
             and not any(fnmatch.fnmatchcase(name, pattern) for pattern in _SCRATCH)
         }
 
+    def _values(self) -> dict[str, torch.Tensor]:
+        """As the kernels get them, and with the attention layers' scales, which are in an object that is no module."""
+        # RoPE's table may be in 32 bits until a step casts it.
+        tensors = {
+            name: tensor.to(self._worker.model_config.dtype) if name.endswith(".cos_sin_cache") else tensor
+            for name, tensor in self.tensors().items()
+        }
+        return tensors | {
+            f"{path}.impl.{name}": torch.tensor(value, dtype=torch.float64, device="cpu")
+            for prefix, model in models_of(self._worker).items()
+            for path, module in model.named_modules(prefix=prefix)
+            for name, value in getattr(vars(module).get("impl"), "__dict__", {}).items()
+            if isinstance(value, float)
+        }
+
     @never_raises(None)
     def accept_changes(self, is_start: bool) -> None:
         """Only the engine's start or its steps have run since these were last seen."""
         # Steps don't write to what a checkpoint holds, and a thread that receives weights may.
         models = {} if is_start else models_of(self._worker)
         saved = {name for prefix, model in models.items() for name in model.state_dict(prefix=f"{prefix}.")}
-        stepped = {name: now for name, now in self._compare(self.tensors()).items() if name not in saved}
+        stepped = {name: now for name, now in self._compare(self._values()).items() if name not in saved}
         self._seen |= stepped
-        # What a step makes of a changed tensor, as when it casts RoPE's table, is still that change.
-        self._first |= {name: now for name, now in stepped.items() if name not in self._changes}
+        self._origins = {name: origin for name, origin in self._origins.items() if name not in stepped}
+        origin = _digest([self._model, *earlier]) if (earlier := self._earlier_models()) else self._model
+        # What a step makes of a changed model, as when it casts RoPE's table, is still that change.
+        if origin == self._first_model and not self._changes:
+            self._first |= stepped
+        if not is_start:
+            self._origins |= {name: origin for name, now in stepped.items() if now is not None}
 
-    def digest_changes(self) -> str | None:
-        """None if there are none."""
-        tensors = self.tensors()
+    def digest_changes(self, rest: object) -> str | None:
+        """None if there are none. `rest` describes all of the model but these tensors."""
+        tensors = self._values()
         for name, now in self._compare(tensors).items():
             if now == self._first.get(name):
                 self._changes.pop(name, None)
             else:
                 self._changes[name] = digest_tensors([(name, tensors.get(name, torch.empty(0)))])
             self._seen[name] = now
-        return hashlib.sha256("".join(sorted(self._changes.values())).encode()).hexdigest() if self._changes else None
+            self._origins.pop(name, None)
+        changes = sorted(self._changes.values())
+        self._model = _digest([rest, changes])
+        self._first_model = self._first_model or self._model
+        return _digest(causes) if (causes := changes + self._earlier_models()) else None
+
+    def _earlier_models(self) -> list[str]:
+        return sorted(set(self._origins.values()) - {self._model})
 
     def _compare(self, tensors: dict[str, torch.Tensor]) -> dict[str, str | None]:
         """The checksum of each that is not as it was last seen, or None for one that has gone."""
         checksums = {name: checksum_tensors([(name, tensor)]) for name, tensor in tensors.items()}
         return {name: now for name in self._seen | checksums if (now := checksums.get(name)) != self._seen.get(name)}
+
+
+def _digest(value: object) -> str:
+    return hashlib.sha256(repr(value).encode()).hexdigest()

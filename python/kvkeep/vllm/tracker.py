@@ -17,13 +17,14 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.intercept import find_caller, intercept
 from .barrier import Barrier
-from .calls import accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
+from .calls import DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
 from .identity import why_not_cached
 from .lora import ServerAdapters
 from .messages import Report
 from .names import Names
 from .preemption import evict_uncomputed_at_preemption
 from .provenance import Provenance
+from .reservations import release_stale_reservations
 from .tracked import Tracked
 from .weights import ServerWeights
 
@@ -90,6 +91,7 @@ class Tracker:
     def ask(self, request: Any, local_tokens: int) -> Tracked:
         """vLLM is about to admit the request, and has `local_tokens` of it in its own cache."""
         self._is_asked |= not self.weights.settled
+        release_stale_reservations(self.engines_scheduler, [request])
         tracked = self.track(request)
         tracked.local_tokens, tracked.is_admitted = local_tokens, False
         return tracked
@@ -104,6 +106,7 @@ class Tracker:
 
     def note_step(self, scheduled: Mapping[str, int]) -> None:
         """Call it once vLLM has chosen a step's tokens, and before `may_save`."""
+        release_stale_reservations(self.engines_scheduler)
         admitted, self._admitted = self._admitted, []
         for new in admitted:
             if not self._note_admission(new):
@@ -175,6 +178,8 @@ class Tracker:
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
         if method == "reset_encoder_cache":
             self._provenance.encoder_cache_cleared()
+        if method in DUMMY_STEPS:
+            self._has_only_stepped |= self.weights.settled and not self._is_embedded
         if not leaves_weights_alone(method):
             self._suspect()
         if not leaves_cache_alone(method):

@@ -14,8 +14,9 @@ from typing import Any
 
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace
+from ..adapter.places import noted_places, vllm_places
 from ..adapter.weights import TouchedWeights
-from .checkpoints import checkpoints, other_sources, require_same_place
+from .checkpoints import checkpoints, other_sources
 from .identity import model_keyspace
 from .messages import Inspection, Weights
 from .worker_weights import digest_weights
@@ -24,10 +25,9 @@ from .worker_weights import digest_weights
 def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequence[object]:
     """The weights that the workers have just loaded: by their files, or failing that by their tensors."""
     by_worker = executor.collective_rpc(other_sources) if executor is not None else []
+    places = noted_places(executor) if executor is not None else vllm_places(config)
     try:
-        files = checkpoints(config, model_id, [source for sources in by_worker for source in sources])
-        require_same_place(config.model_config.model)
-        return files
+        return checkpoints(config, model_id, [source for sources in by_worker for source in sources], places)
     except TouchedWeights as reason:
         digests = executor.collective_rpc(digest_weights) if executor is not None else [None]
         if None in digests:

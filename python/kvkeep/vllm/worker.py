@@ -58,7 +58,8 @@ class Worker:
         block_tokens = {number: next(iter(specs.values())).block_size for number, specs in groups.items()}
         chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values()))
         for number, specs in groups.items():
-            pages = self._pages[number] = Pages(stack_layers([tensors[name] for name in specs], self._cache.num_blocks))
+            layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
+            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact)
             if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
         largest = max(pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, pages in self._pages.items())

@@ -13,6 +13,7 @@ import torch
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Unsupported
 from ..adapter.intercept import intercept
+from ..adapter.places import vllm_places
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from ..adapter.weights import TouchedWeights
 from .checkpoints import Checkpoints, checkpoints, other_sources
@@ -65,9 +66,8 @@ class WorkerWeights:
         if self._worker is not None:
             facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id)
             modules = facts.digest_or_secret("worker")
-        return Weights(
-            (self._digest, self.tables.digest_changes()), self._hidden, modules, is_unstable=shared is not None
-        )
+        tables = self.tables.digest_changes(rest=(self._digest, self._hidden, modules))
+        return Weights((self._digest, tables), self._hidden, modules, is_unstable=shared is not None)
 
     def _parameters(self) -> list[tuple[str, torch.Tensor]]:
         return [pair for name, model in models_of(self._worker).items() for pair in model.named_parameters(name)]
@@ -84,13 +84,15 @@ class WorkerWeights:
         """Weights that are out of sight are known by the files from which all of them were last read."""
         self._take_replaced_kernels()
         self._hidden, began = secrets.token_hex(16), time.time()
-        result = reload(*args, **kwargs)
         given = dict(zip(("weights_iterator", "weights_path", "is_checkpoint_format"), args, strict=False)) | kwargs
+        config = self._worker.vllm_config
+        places = vllm_places(config, given.get("weights_path"))
+        result = reload(*args, **kwargs)
         is_from_files = given.get("weights_iterator") is None and given.get("is_checkpoint_format", True)
         if all(self._take_replaced_kernels()) and is_from_files:
             with contextlib.suppress(Unsupported, TouchedWeights):
                 # vLLM has put the path that it read into its configuration.
-                files = checkpoints(self._worker.vllm_config, self._model_id, other_sources(self._worker), began)
+                files = checkpoints(config, self._model_id, other_sources(self._worker), places, began)
                 self._hidden = files if all(digest for digest, _ in files) else self._hidden
         return result
 
