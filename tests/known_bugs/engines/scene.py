@@ -16,13 +16,6 @@ CONTROL = "--control" in sys.argv
 FLAGS = ("--skip-tokenizer-init", "--dtype", "float32")
 
 
-def use(environment):
-    """Goes on in another of the environments that scripts/test-engines installs."""
-    if (prefix := Path(sys.prefix)).name != environment:
-        python = str(prefix.parent / environment / "bin/python")
-        os.execv(python, [python, *sys.argv])
-
-
 def run(scene):
     """`scene(folder, options)` returns whether the bug showed, and what it saw."""
     try:
@@ -36,13 +29,6 @@ def run(scene):
         sys.exit(2)
     print(("BUG: " if showed else "ok: ") + saw)
     sys.exit(int(showed))
-
-
-def install(folder, package, source):
-    """Gives the environment of a server on which that package is installed."""
-    (site := folder / "site-packages").joinpath(package).mkdir(parents=True)
-    (site / package / "__init__.py").write_text(source)
-    return {"PYTHONPATH": os.pathsep.join([str(site), os.environ["PYTHONPATH"]])}
 
 
 def verdict(server, prompt, **fields):

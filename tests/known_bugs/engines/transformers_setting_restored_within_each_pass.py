@@ -1,4 +1,4 @@
-"""Another thread changes a weight during the pass over a prompt, and restores it before the pass ends. That state is saved,
+"""Another thread changes a setting within each pass over a prompt, and restores it before the pass ends. That state is saved,
 and an untouched model answers wrongly.
 
 --control: the thread changes nothing.
@@ -20,7 +20,10 @@ def scene(folder, options):
 
     model, other, ids = tiny_model(), tiny_model(), torch.tensor([tokens(0, 400)])
     layers = model.model.layers
-    weight, moments = layers[1].mlp.up_proj.weight.data, [layers[0], layers[2]]
+    attention, moments = layers[1].self_attn, [layers[0], layers[2]]
+
+    def flip():
+        attention.scaling *= 1 if CONTROL else 4 if moments else 0.25
 
     def meddle(frame, event, _):
         """Lets the other thread run as the first and the last layer begin."""
@@ -31,16 +34,17 @@ def scene(folder, options):
             and frame.f_locals.get("self") is moments[0]
         ):
             moments.pop(0)
-            (thread := threading.Thread(target=weight.mul_, args=[1 if CONTROL else -1])).start()
+            (thread := threading.Thread(target=flip)).start()
             thread.join()
 
     with PrefixCache(model, **options) as cache:
         past = cache.load(ids)
         sys.setprofile(meddle)
         model.generate(ids, past_key_values=past, **GREEDY)
-        sys.setprofile(None)
         assert not moments
+        moments += layers[0], layers[2]
         cache.save(ids, past)
+        sys.setprofile(None)
     with PrefixCache(other, **options) as cache:
         past = cache.load(ids)
         loaded = past.get_seq_length()

@@ -1,0 +1,23 @@
+"""The user's code on server A registers another kernel with torch. A shares keys with B, which answers wrongly.
+
+--control: neither registers it.
+"""
+
+from scene import CONTROL, FLAGS, run, verdict
+
+
+def scene(folder, options):
+    import vllm_models as models
+    from harness import Vllm, together, tokens
+
+    model, prompt = models.llama(folder / "model"), tokens(0, 700)
+    flags = (*FLAGS, "--worker-extension-cls", "trainer.Extension")
+    envs = {"a": {} if CONTROL else {"OWN_KERNEL": "1"}, "b": {}}
+    servers = (Vllm(folder / f"{n}.log", options, *flags, model=model, threads=1, env=envs[n]) for n in "ab")
+    with together(*servers) as (a, b):
+        a.complete(prompt)
+        a.settle()
+        return verdict(b, prompt)
+
+
+run(scene)
