@@ -220,6 +220,10 @@ impl Policy {
         self.table.get(slot).history().uses == History::MAX_USES
     }
 
+    pub fn has_pin(&self, slot: Slot) -> bool {
+        self.table.stored(slot).is_some_and(|entry| self.is_pinned(entry))
+    }
+
     /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
     pub fn pin(&mut self, slot: Slot) {
         self.pin_from(slot, self.tick);

@@ -111,7 +111,7 @@ impl Copies {
         self.audit_due = true;
     }
 
-    /// A disk has opened, so the stand-ins for its copies are surplus.
+    /// A disk has opened, so the stand-ins for its copies are surplus. Or one is hidden, so its pins pass to the spares.
     pub fn trim_soon(&mut self) {
         self.trim_due = true;
     }
@@ -181,13 +181,15 @@ impl Copies {
         self.postponed.drain(..).for_each(|name| self.unchecked.push_front(name));
     }
 
-    /// Drops some of the copies that a disk's return has made surplus.
+    /// Goes over some objects with extra copies, after a disk has come or gone. It moves their pins, and drops what is surplus.
     pub fn trim(&mut self, cx: &mut Context, parts: &mut Parts) {
         if self.untrimmed.is_empty() && mem::take(&mut self.trim_due) {
-            self.untrimmed.extend(cx.catalog.keys_with_extra_copies().filter(|&name| !parts.evictions.has_spare(name)));
+            self.untrimmed.extend(cx.catalog.keys_with_extra_copies());
         }
         for name in self.untrimmed.split_off(self.untrimmed.len().saturating_sub(CHECKS_PER_FLUSH)) {
-            if let Some(record) = cx.catalog.holder(name) {
+            let Some(record) = cx.catalog.holder(name) else { continue };
+            move_pin(cx, parts.namespaces, record);
+            if !parts.evictions.has_spare(name) {
                 let found = Found::of(cx.catalog, parts.namespaces, name);
                 found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
             }

@@ -98,6 +98,10 @@ impl Evictions {
         self.freeing.get(&scope).copied().unwrap_or_default()
     }
 
+    pub fn is_victim(&self, slot: Slot) -> bool {
+        self.victims.contains(&slot)
+    }
+
     pub fn owe(&mut self, scope: Scope, bytes: u64) {
         *self.debts.entry(scope).or_default() += bytes;
     }

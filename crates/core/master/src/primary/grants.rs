@@ -21,7 +21,7 @@ use self::chain::{Chain, depth, parent};
 pub(super) use self::{admission::Admission, declined::Declined};
 use super::{
     eviction::{Charge, Evictions},
-    placement::{Need, Placed, Placement, Prefer},
+    placement::{Need, Placed, Placement},
     reservations::{Reservation, Reservations},
     seating::Seating,
 };
@@ -137,7 +137,7 @@ impl Granting<'_> {
     }
 
     fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: &Held, answers: &mut Vec<Reserved>) {
-        let (tenant, copies, first) = (self.tenant, u64::from(self.request.copies), answers.len());
+        let (tenant, request, first) = (self.tenant, self.request, answers.len());
         let (catalog, mut readable, mut existing) = (cx.catalog, Vec::new(), 0);
         // Most saves are of new keys only, and need no directory.
         let directory = (!held.all().is_empty()).then(|| self.namespaces.directory());
@@ -157,12 +157,12 @@ impl Granting<'_> {
 
         self.placement.refresh(cx, self.namespaces, self.evictions);
         let unsaved = &blocks[existing..];
-        let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, copies);
+        let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, request);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
         let (mut standing, mut is_blocked) = (0.0f64, false);
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
-            is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, copies);
+            is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, request);
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);
@@ -246,7 +246,7 @@ impl Granting<'_> {
             writer: Some(self.writer),
             beside: &[],
             avoid,
-            prefer: own_disk.map_or_else(|| chain.prefer(), Prefer::OwnDisk),
+            prefer: chain.prefer(cx.catalog, own_disk),
             standing: block.standing,
             nodes_only: false,
             needs_reach: false,

@@ -6,14 +6,25 @@ use kvkeep_protocol::{
     objects::{Reserve, Reserved},
 };
 
+use super::eviction::Evictions;
 use crate::context::Context;
 
 /// `held` is what the request's keys hold. A key that is pinned already is pinned again, since its pin may have lapsed.
-pub(super) fn pin_stored(cx: &mut Context, tenant: TenantId, request: &Reserve, held: &Held, answers: &mut [Reserved]) {
+/// One that is being evicted has to be saved anew.
+pub(super) fn pin_stored(
+    cx: &mut Context,
+    evictions: &Evictions,
+    tenant: TenantId,
+    request: &Reserve,
+    held: &Held,
+    answers: &mut [Reserved],
+) {
     let mut keys = Vec::new();
     for (at, answer) in answers.iter_mut().enumerate().filter(|(_, answer)| **answer == Reserved::Exists) {
         keys.push(request.objects[at].identity.key);
-        if !held.copies(at).iter().all(|&slot| cx.catalog.record(slot).terms().pinned) {
+        // At once, or it could be chosen for eviction before the log has the pin.
+        held.copies(at).iter().for_each(|&slot| cx.ranking.pin(cx.catalog, slot));
+        if held.copies(at).iter().any(|&slot| evictions.is_victim(slot) || !cx.catalog.record(slot).terms().pinned) {
             *answer = Reserved::Later;
         }
     }

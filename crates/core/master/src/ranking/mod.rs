@@ -19,12 +19,15 @@ use kvkeep_catalog::{
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
-use self::notes::{NewCopy, Note, Notes};
 pub use self::turn::{PolicyTurn, PolicyTurnDone};
 pub(crate) use self::{
     notes::{Advice, Amount, Effort, Goal, Order, PinLimit},
     queues::Scope,
     ranker::Ranker,
+};
+use self::{
+    notes::{NewCopy, Note, Notes},
+    pins::PinHolders,
 };
 use crate::{Effect, misses::MissTracker};
 
@@ -149,14 +152,19 @@ impl Ranking {
             Change::Inserted { slot, hint: None } => {
                 let record = catalog.record(slot);
                 let others = || catalog.copies_in(record.tenant, record.key).filter(|&other| other != slot);
-                let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
+                let copy = NewCopy::of(catalog, slot);
                 self.note(Note::Copied { copy, original: others().next() });
                 self.move_pin(catalog, record, |_| false);
             }
-            Change::Pinned(slot) if pins::covers(catalog, slot, catalog.record(slot)) => self.note(Note::Pinned(slot)),
+            Change::Pinned(slot) => self.pin(catalog, slot),
+            // By now each of its copies has adopted one of its child's.
+            Change::Stored(ref verdict) if verdict.accepted && !self.early.is_empty() => {
+                self.early.remove(&verdict.name.key);
+            }
             Change::Removed(ref removal) => {
-                if removal.heir.is_some() && removal.record.terms().pinned {
-                    self.pass_pin(catalog, removal.slot, &removal.record);
+                if removal.heir.is_some() {
+                    let holders = PinHolders::of(catalog, &removal.record, Some(removal.slot), |_| false);
+                    self.note(Note::PinMoved { holders, is_new: false });
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
@@ -171,25 +179,19 @@ impl Ranking {
         }
     }
 
-    /// If the object is pinned, puts its pin on just the copies that it should cover.
-    pub fn move_pin(&mut self, catalog: &Catalog, record: &Record, is_hidden: impl Fn(Slot) -> bool) {
-        if !record.terms().pinned {
-            return;
-        }
-        let copies = || catalog.copies_in(record.tenant, record.key);
-        let is_covered = |&copy: &Slot| pins::covers_beside(catalog, copy, record, &is_hidden);
-        for to in copies().filter(is_covered) {
-            copies().filter(|&from| from != to).for_each(|from| self.note(Note::PinPassed { from, to }));
-        }
-        copies().filter(|copy| !is_covered(copy)).for_each(|copy| self.note(Note::Unpinned(copy)));
+    /// Pins a stored copy's object, or renews its pin.
+    pub fn pin(&mut self, catalog: &Catalog, slot: Slot) {
+        let record = catalog.record(slot);
+        self.note(match catalog.has_extra_copies(record) {
+            true => Note::PinMoved { holders: PinHolders::of(catalog, record, None, |_| false), is_new: true },
+            false => Note::Pinned(slot),
+        });
     }
 
-    /// If this copy is pinned, so are all of its object's that a pin covers.
-    fn pass_pin(&mut self, catalog: &Catalog, from: Slot, record: &Record) {
-        let copies = catalog.copies_in(record.tenant, record.key);
-        for to in copies.filter(|&to| to != from && pins::covers(catalog, to, catalog.record(to))) {
-            self.note(Note::PinPassed { from, to });
-        }
+    /// If the object is pinned, puts its pin on just the copies that it should cover. The record can't tell whether it is: before
+    /// version 4, only its rank told that a stored key had been pinned.
+    pub fn move_pin(&mut self, catalog: &Catalog, record: &Record, is_hidden: impl Fn(Slot) -> bool) {
+        self.note(Note::PinMoved { holders: PinHolders::of(catalog, record, None, is_hidden), is_new: false });
     }
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
@@ -202,11 +204,11 @@ impl Ranking {
             Some((tenant, key, slot)) if (tenant, key) == (record.tenant, parent) && !is_replicated => Some(slot),
             _ => copies(parent).nth(nth),
         });
-        let copy = NewCopy::of(catalog.namespace_of(slot), slot, record);
+        let copy = NewCopy::of(catalog, slot);
         self.note(Note::Saved { copy, hint: Hint { key: record.key, rank: Rank(rank), parent }, is_first: nth == 0 });
         self.newest = Some((record.tenant, record.key, slot));
         if !self.early.is_empty()
-            && let Some(child) = self.early.remove(&record.key).and_then(|child| copies(child).nth(nth))
+            && let Some(child) = self.early.get(&record.key).and_then(|&child| copies(child).nth(nth))
         {
             self.note(Note::Adopted { parent: slot, child });
         }

@@ -1,10 +1,10 @@
 //! What the master tells the eviction policy, and what it asks of it.
 
-use kvkeep_catalog::{Move, NamespaceNumber, Record, Slot, TenantNumber};
+use kvkeep_catalog::{Catalog, Move, NamespaceNumber, Record, Slot, TenantNumber};
 use kvkeep_eviction::{End, Hint, Used};
 use kvkeep_protocol::{Few, KeyDigest, TenantId, Time};
 
-use super::Scope;
+use super::{Scope, pins::PinHolders};
 
 /// Things that have happened, in order.
 #[derive(Default)]
@@ -46,11 +46,10 @@ pub(super) enum Note {
         was_evicted: bool,
     },
     Pinned(Slot),
-    Unpinned(Slot),
-    /// A copy is pinned if another is.
-    PinPassed {
-        from: Slot,
-        to: Slot,
+    /// An object's copies have changed, or it has more than were asked for and has been pinned.
+    PinMoved {
+        holders: PinHolders,
+        is_new: bool,
     },
     Moved(Move),
     Declined(Hint),
@@ -75,11 +74,14 @@ pub(super) struct NewCopy {
     pub home: NamespaceNumber,
     pub tenant: TenantNumber,
     pub footprint: u32,
+    pub is_lent: bool,
 }
 
 impl NewCopy {
-    pub fn of(home: NamespaceNumber, slot: Slot, record: &Record) -> Self {
-        Self { slot, home, tenant: record.tenant, footprint: record.footprint() as u32 }
+    pub fn of(catalog: &Catalog, slot: Slot) -> Self {
+        let (home, record) = (catalog.namespace_of(slot), catalog.record(slot));
+        let is_lent = catalog.namespace(home).mounted.owner.is_some();
+        Self { slot, home, tenant: record.tenant, footprint: record.footprint() as u32, is_lent }
     }
 }
 
@@ -118,7 +120,7 @@ pub(crate) enum Effort {
 #[derive(Clone, Copy)]
 pub(crate) struct PinLimit {
     pub bytes: u64,
-    /// The limit holds only once the whole cluster has more than this pinned.
+    /// The limit holds only once the nodes' disks together have this much pinned.
     pub cluster_bytes: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{NamespaceNumber, TenantNumber};
 use kvkeep_eviction::Queue;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Whose space is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,10 +25,11 @@ pub(crate) struct Queues {
     /// By queue.
     pairs: Vec<Pair>,
     unused: Vec<Queue>,
+    lent: FxHashSet<Queue>,
 }
 
 impl Queues {
-    pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber) -> Queue {
+    pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber, is_lent: bool) -> Queue {
         let pair = (namespace, tenant);
         *self.by_pair.entry(pair).or_insert_with(|| {
             let queue = self.unused.pop().unwrap_or_else(|| {
@@ -36,6 +37,7 @@ impl Queues {
                 Queue(self.pairs.len() as u32 - 1)
             });
             self.pairs[queue.0 as usize] = pair;
+            self.lent.extend(is_lent.then_some(queue));
             scopes(pair).for_each(|scope| self.by_scope.entry(scope).or_default().push(queue));
             queue
         })
@@ -48,7 +50,12 @@ impl Queues {
         for scope in scopes(pair) {
             self.by_scope.entry(scope).or_default().retain(|&other| other != queue);
         }
+        self.lent.remove(&queue);
         self.unused.push(queue);
+    }
+
+    pub(super) fn on_lent_disks(&self) -> impl Iterator<Item = Queue> {
+        self.lent.iter().copied()
     }
 
     pub fn within(&self, scope: Scope) -> &[Queue] {

@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
     notes::{Note, Notes},
-    pins,
+    pins::PinHolders,
     queues::Queues,
     read_log::ReadLog,
 };
@@ -53,15 +53,19 @@ impl Ranker {
         self.policy.reserve(catalog.slot_limit(), run_all);
         let (policy, queues) = (&self.policy, Mutex::new(&mut self.queues));
         let load_disk = |home| {
-            let mut known = FxHashMap::default();
-            let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant));
+            let (mut known, is_lent) = (FxHashMap::default(), catalog.namespace(home).mounted.owner.is_some());
+            let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant, is_lent));
             let frozen = catalog.freeze(home);
             let records = frozen.records();
             policy.load_queues(records.map(|(slot, record)| {
                 // Before version 4, only its rank told that a stored key had been pinned.
                 let rank = Rank(ranks.of(slot));
-                let rank =
-                    if record.terms().pinned { rank.with_pin(pins::covers(catalog, slot, record)) } else { rank };
+                let is_covered = || {
+                    let had_pin = |copy| Rank(ranks.of(copy)).is_pinned();
+                    !catalog.has_extra_copies(record)
+                        || PinHolders::of(catalog, record, None, |_| false).covers(slot, had_pin)
+                };
+                let rank = if record.terms().pinned { rank.with_pin(is_covered()) } else { rank };
                 (slot, queue(record.tenant), record.footprint(), rank)
             }))
         };
@@ -105,7 +109,7 @@ impl Ranker {
     fn take_in_one(&mut self, now: Time, note: &Note, copies_read: &mut &[Used]) {
         match *note {
             Note::Saved { copy, ref hint, is_first } => {
-                let queue = self.queues.of(copy.home, copy.tenant);
+                let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
                 if is_first {
                     self.policy.insert(now, copy.slot, queue, copy.footprint.into(), hint);
                 } else {
@@ -117,7 +121,7 @@ impl Ranker {
             }
             Note::Copied { copy, original } => {
                 let rank = original.map(|original| self.policy.rank(original).with_pin(false));
-                let queue = self.queues.of(copy.home, copy.tenant);
+                let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
             }
             Note::Adopted { parent, child } => {
@@ -140,8 +144,7 @@ impl Ranker {
                 self.move_ends(slot, None);
             }
             Note::Pinned(slot) => self.policy.pin(slot),
-            Note::Unpinned(slot) => self.policy.unpin(slot),
-            Note::PinPassed { from, to } => self.policy.pass_pin(from, to),
+            Note::PinMoved { ref holders, is_new } => holders.settle(&mut self.policy, is_new),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
@@ -182,7 +185,7 @@ impl Ranker {
         for order in orders {
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
-            limit_pins(&mut self.policy, now, &queues, order.pins);
+            limit_pins(&mut self.policy, &self.queues, now, &queues, order.pins);
             let is_growing = |end| match end {
                 _ if order.effort != Effort::Usual => false,
                 End::Joint(slot) => self.just_saved.contains(&slot),
@@ -217,7 +220,7 @@ impl Ranker {
     /// Unpins what is over the limit, and gives the bytes that stay pinned.
     pub fn limit_pins(&mut self, now: Time, scope: Scope, limit: PinLimit) -> u64 {
         let queues = self.queues.within(scope);
-        limit_pins(&mut self.policy, now, queues, limit);
+        limit_pins(&mut self.policy, &self.queues, now, queues, limit);
         self.policy.pinned_bytes(queues)
     }
 
@@ -228,8 +231,10 @@ impl Ranker {
     }
 }
 
-fn limit_pins(policy: &mut Policy, now: Time, queues: &[Queue], limit: PinLimit) {
-    let applies = policy.all_pinned_bytes() > limit.cluster_bytes;
+fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], limit: PinLimit) {
+    let lent = || all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue])).sum::<u64>();
+    let applies =
+        policy.pinned_bytes(queues) > limit.bytes && policy.all_pinned_bytes() - lent() >= limit.cluster_bytes;
     policy.limit_pins(now, queues, if applies { limit.bytes } else { u64::MAX });
 }
 
@@ -245,7 +250,13 @@ mod tests {
     fn tenants_that_have_come_and_gone_use_up_no_queues() {
         let (mut ranker, mut notes, slot) = (Ranker::new(0), Notes::default(), Slot(0));
         let copied = |disk, tenant| Note::Copied {
-            copy: NewCopy { slot, home: NamespaceNumber(disk), tenant: TenantNumber(tenant), footprint: 4096 },
+            copy: NewCopy {
+                slot,
+                home: NamespaceNumber(disk),
+                tenant: TenantNumber(tenant),
+                footprint: 4096,
+                is_lent: false,
+            },
             original: None,
         };
         for (disk, tenant) in (0..400).flat_map(|disk| (0..6000).map(move |tenant| (disk, tenant))) {
@@ -267,7 +278,7 @@ mod tests {
         for tenant in 0..TENANTS {
             notes.all.extend((0..DISKS).map(|disk| {
                 let (slot, home) = (Slot(u32::from(tenant) * DISKS + disk), NamespaceNumber(disk));
-                let copy = NewCopy { slot, home, tenant: TenantNumber(tenant), footprint: 4096 };
+                let copy = NewCopy { slot, home, tenant: TenantNumber(tenant), footprint: 4096, is_lent: false };
                 Note::Copied { copy, original: None }
             }));
             ranker.take_in(Time::default(), &mut notes);

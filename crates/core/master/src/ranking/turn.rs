@@ -47,8 +47,12 @@ impl Advice {
             let (from, to) = match *note {
                 Note::Removed { slot, .. } => (slot, None),
                 Note::Moved(moved) => (moved.from, Some(moved.to)),
-                Note::Pinned(slot) | Note::PinPassed { to: slot, .. } => {
+                Note::Pinned(slot) => {
                     pinned.extend(places.get(&slot).copied());
+                    continue;
+                }
+                Note::PinMoved { ref holders, .. } => {
+                    pinned.extend(holders.slots().filter_map(|slot| places.get(&slot).copied()));
                     continue;
                 }
                 _ => continue,

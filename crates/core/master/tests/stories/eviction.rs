@@ -1,7 +1,9 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
 use kvkeep_catalog::Name;
-use kvkeep_protocol::{ConnectionId, KeyDigest, Principal, TenantId, data::Grant, objects::*};
+use kvkeep_protocol::{
+    ConnectionId, KeyDigest, NamespaceId, Principal, TenantId, admin::AdminRequest, data::Grant, objects::*,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -226,4 +228,82 @@ fn a_last_block_is_not_evicted_to_pay_for_its_own_commit() {
         stage.put(lone);
         assert!(stage.master.catalog().holder(Name { key: lone.into(), ..last }).is_some(), "{head}");
     }
+}
+
+#[test]
+fn a_long_save_with_copies_keeps_its_head_in_whatever_order_it_commits() {
+    for seed in 0..4 {
+        let (mut stage, mut rng, length) = (Stage::with_nodes(16), SmallRng::seed_from_u64(seed), 200);
+        (0..1200).for_each(|_| _ = stage.put(rng.random()));
+        for chain in 0..4 {
+            let keys = Vec::from_iter((0..length).map(|_| rng.random()));
+            let mut save = Saving::of(&mut stage, &keys);
+            save.blocks.iter_mut().for_each(|block| block.copies = 2);
+            while !save.waiting.is_empty() || !save.writing.is_empty() {
+                save.step(&mut stage, &mut rng);
+            }
+            assert_eq!(leading(&stage, &keys), length, "seed {seed}, chain {chain}");
+        }
+    }
+}
+
+fn leading(stage: &Stage, keys: &[u128]) -> usize {
+    let catalog = stage.master.catalog();
+    keys.iter().take_while(|&&key| catalog.holder(Name { tenant: tenant(), key: key.into() }).is_some()).count()
+}
+
+/// Saves a chain of four disks' size, a block at a time. Gives how many blocks were saved, and how many of them lead.
+fn save_too_long_a_chain(stage: &mut Stage, own_disk: Option<u128>) -> (usize, usize) {
+    let mut rng = SmallRng::seed_from_u64(0);
+    let keys = Vec::from_iter((0..4 * BLOCKS).map(|_| rng.random()));
+    let mut saved = 0;
+    for mut block in Saving::of(stage, &keys).blocks {
+        block.own_disk = own_disk.map(Into::into);
+        match (0..10).map(|_| stage.reserve(CLIENT, &block)).find(|answer| *answer != Reserved::Later) {
+            Some(Reserved::Granted(grants)) => saved += usize::from(stage.commit(CLIENT, &block, &grants).is_some()),
+            other => assert_eq!(other, Some(Reserved::Declined)),
+        }
+    }
+    (saved, leading(stage, &keys))
+}
+
+#[test]
+fn a_chain_that_outgrows_its_writers_own_disk_goes_on_at_the_nodes() {
+    let mut stage = Stage::with_nodes(NODES);
+    stage.lent.push(9.into());
+    stage.add_node(9.into());
+    let (saved, leading) = save_too_long_a_chain(&mut stage, Some(9));
+    assert!(saved > 2 * BLOCKS as usize && leading == saved, "{leading} of {saved}");
+}
+
+#[test]
+fn a_chain_counts_on_no_disk_that_it_cannot_use() {
+    for scene in ["lent", "dormant", "draining"] {
+        let mut stage = Stage::with_nodes(NODES);
+        stage.lent.extend((scene == "lent").then_some(NamespaceId::from(9)));
+        stage.add_disk(9.into(), 8 * BLOCKS * 4096, 1000);
+        stage.node(9).beating = scene != "dormant";
+        if scene == "draining" {
+            stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
+        }
+        stage.pass_ms(60_000);
+        let (saved, leading) = save_too_long_a_chain(&mut stage, None);
+        assert!(saved > FITS - 3 && leading == saved, "{leading} of {saved}, beside a disk that is {scene}");
+    }
+}
+
+#[test]
+fn a_block_that_starts_over_is_kept_for_those_that_are_still_being_written() {
+    let (mut stage, mut rng) = (Stage::with_nodes(1), SmallRng::seed_from_u64(0));
+    let keys = [rng.random(), rng.random()];
+    let mut save = Saving::of(&mut stage, &keys);
+    save.reserve(&mut stage);
+    assert_eq!(save.writing.len(), 2);
+    let head = &mut save.blocks[0].objects[0].identity;
+    stage.try_ask(CLIENT, Request::Abort(vec![(head.key, head.object)]));
+    head.object = u128::from(stage.fresh()).into();
+    stage.save(CLIENT, &save.blocks[0]);
+    (0..500).for_each(|_| _ = stage.put(rng.random()));
+    stage.commit(CLIENT, &save.blocks[1], &save.writing[1].1);
+    assert_eq!(leading(&stage, &keys), 2);
 }

@@ -87,3 +87,86 @@ fn stored_blocks_behind_a_missing_one_are_pinned_too() {
     flood(&mut stage, 2000);
     assert_eq!(stage.hits(1..10), 9);
 }
+
+#[test]
+fn a_pin_that_meets_an_eviction_is_kept_or_not_confirmed() {
+    for (has_lapsed, evicts_first) in [(false, false), (true, false), (true, true)] {
+        let mut stage = Stage::with_nodes(1);
+        let requests = Vec::from_iter((0..8).map(|key| pinned(&mut stage, key)));
+        requests.iter().for_each(|it| _ = stage.save(CLIENT, &Reserve { pin: has_lapsed, ..it.clone() }));
+        for _ in 0..if has_lapsed { 35 } else { 0 } {
+            stage.pass_ms(60_000);
+            stage.find(99);
+        }
+        let large = stage.wanted(100, 60 * SMALL);
+        let confirmed = |stage: &mut Stage| {
+            Vec::from_iter((0..8).filter(|&key| stage.reserve(CLIENT, &requests[key as usize]) == Reserved::Exists))
+        };
+
+        // The first is in one write to the log, and the second in the next.
+        stage.hold_log = true;
+        let mut kept = Vec::new();
+        if evicts_first {
+            assert_eq!(stage.reserve(CLIENT, &large), Reserved::Later);
+        } else {
+            kept = confirmed(&mut stage);
+            stage.store_held_after(|stage| _ = stage.reserve(CLIENT, &large));
+        }
+        kept.extend(confirmed(&mut stage));
+        stage.hold_log = false;
+        stage.settle();
+        assert!(!kept.is_empty());
+        kept.into_iter().for_each(|key| assert_eq!(stage.hits(key..key + 1), 1, "{has_lapsed}, {evicts_first}"));
+    }
+}
+
+#[test]
+fn pins_on_a_lent_disk_do_not_count_against_those_on_the_nodes() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..40 {
+        let request = pinned(&mut stage, key);
+        stage.save(CLIENT, &request);
+    }
+    (1..4u128).for_each(|node| stage.add_node(node.into()));
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 8 * BLOCKS * 4096, 1000);
+    for key in 100..200 {
+        let request = Reserve { own_disk: Some(9.into()), ..pinned(&mut stage, key) };
+        stage.save(CLIENT, &request);
+    }
+    flood(&mut stage, 2000);
+    assert_eq!((stage.hits(0..40), stage.hits(100..200)), (40, 100));
+}
+
+/// Key 0 is on node 0, which has seen more puts than node 1, where it has a spare.
+fn pinned_with_a_spare() -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    (100..110).for_each(|key| _ = stage.put(key));
+    let request = pinned(&mut stage, 0);
+    stage.save(CLIENT, &request);
+    stage.add_node(1.into());
+    (stage.node(0).most_read, stage.node(0).load.send) = (vec![(0, 100)], used(200));
+    stage.pass_ms(3000);
+    (stage.node(0).most_read, stage.node(0).load.send) = (Vec::new(), used(0));
+    assert_eq!(stage.namespace(1).objects, 1);
+    // So that either's loss leaves most of the witnesses.
+    stage.add_node(2.into());
+    stage.pass_ms(3000);
+    stage
+}
+
+#[test]
+fn a_pinned_object_with_a_spare_outlasts_the_loss_of_either_node() {
+    for (lost, restarts) in [(1, false), (1, true), (0, false), (0, true)] {
+        let mut stage = pinned_with_a_spare();
+        stage.nodes.remove(&lost.into());
+        if restarts {
+            stage.master.snapshot_now();
+            stage.pass_ms(100);
+            stage.restart();
+        }
+        stage.pass_ms(60_000);
+        flood(&mut stage, 2000);
+        assert_eq!(stage.hits(0..1), 1, "{lost}, {restarts}");
+    }
+}

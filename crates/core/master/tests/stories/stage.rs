@@ -247,6 +247,14 @@ impl Stage {
         self.master.snapshot_written(job.run(&self.snapshots));
     }
 
+    /// Runs `meanwhile`, and then lets only the writes to the log that were held before it reach the disk.
+    pub fn store_held_after(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let held = std::mem::take(&mut self.unstored);
+        meanwhile(self);
+        self.master.stored(Time(self.now), self.log.write(&held).unwrap());
+        self.settle();
+    }
+
     pub fn settle(&mut self) {
         while self.turn() {}
     }

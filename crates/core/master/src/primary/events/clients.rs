@@ -111,7 +111,7 @@ impl Primary {
         let can_search = cx.ranking.is_at_hand();
         let mut reply = granting.answer(cx, &held);
         if let (Reply::Reserved(answers), true) = (&mut reply, request.pin) {
-            pinning::pin_stored(cx, tenant, request, &held, answers);
+            pinning::pin_stored(cx, &self.evictions, tenant, request, &held, answers);
         }
         match reply {
             Reply::Reserved(answers) if !can_search && answers.iter().all(|it| *it == Reserved::Later) => {
@@ -170,6 +170,7 @@ impl Primary {
 
     fn abandon(&mut self, reservation: Reservation) {
         self.declined.abandoned(&reservation);
+        self.evictions.growing.abandoned(&reservation);
         reservation.cancel(&mut self.namespaces, &mut self.evictions);
     }
 }

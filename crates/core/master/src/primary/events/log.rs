@@ -43,6 +43,7 @@ impl Primary {
         probe::reached("master: a namespace went dormant");
         self.openings.abandon(number);
         self.namespaces.reset(cx.now, number, mounted);
+        self.copies.trim_soon();
         if mounted.forgetting {
             self.sweeps.empty(mounted.id);
         }

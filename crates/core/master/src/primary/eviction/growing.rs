@@ -19,7 +19,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 pub(in crate::primary) struct Growing {
     /// By the key of a block, that of the next one, which is not stored yet, and their save's deadline.
     ///
-    /// Only of stored blocks, and of those that a request follows on from. An abort leaves its entry here, since the
+    /// Only of stored blocks, aborted ones, and those that a request follows on from. An abort leaves its entry here, since the
     /// client usually starts that block over.
     successors: KeyedMap<KeyDigest, (KeyDigest, Time)>,
     /// The last block stored, which is usually the next one's parent.
@@ -37,6 +37,13 @@ impl Growing {
         if self.successors.len() < MAX_ENTRIES {
             self.successors.insert(parent.key, (successor, deadline));
             cx.catalog.copies(parent).for_each(|slot| cx.ranking.growing(End::Tail(slot), deadline));
+        }
+    }
+
+    /// A block that starts over is asked for without those after it.
+    pub fn abandoned(&mut self, block: &Reservation) {
+        if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
+            self.successors.insert(block.name().key, (next, block.deadline));
         }
     }
 

@@ -1,7 +1,10 @@
 //! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
-use kvkeep_protocol::{KeyDigest, TenantId, objects::Wanted};
+use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber};
+use kvkeep_protocol::{
+    Few, KeyDigest, TenantId,
+    objects::{Reserve, Wanted},
+};
 use kvkeep_space::{Stripe, outgrows, stripe_width};
 
 use crate::{
@@ -27,7 +30,7 @@ pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
 /// A chain, as far as it has been placed.
 pub(super) struct Chain {
     stripe: Stripe<NodeNumber>,
-    /// The footprint of its blocks so far, if it may come to outgrow the cache.
+    /// The footprint of its blocks so far, if it may come to outgrow the cache or its writer's own disk.
     bytes: Option<u64>,
 }
 
@@ -40,7 +43,7 @@ impl Chain {
         placement: &Placement,
         tenant: TenantId,
         blocks: &[Wanted],
-        copies: u64,
+        request: &Reserve,
     ) -> Self {
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
@@ -61,7 +64,9 @@ impl Chain {
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
         let mut chain = Self { stripe: Stripe::new(width, earlier), bytes: None };
 
-        if outgrows_cache(cx.catalog, tenant, at_most * copies) {
+        if outgrows_cache(cx.catalog, tenant, request, at_most)
+            || outgrows(at_most, own_disk(cx.catalog, request).map(capacity))
+        {
             // The ancestors that can be found stand for the rest.
             let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
             chain.bytes = Some(u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint));
@@ -70,15 +75,18 @@ impl Chain {
     }
 
     /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
-    pub fn outgrows_with(&mut self, catalog: &Catalog, tenant: TenantId, block: &Wanted, copies: u64) -> bool {
+    pub fn outgrows_with(&mut self, catalog: &Catalog, tenant: TenantId, block: &Wanted, request: &Reserve) -> bool {
         self.bytes.as_mut().is_some_and(|bytes| {
             *bytes += block.footprint;
-            depth(block) > 0 && outgrows_cache(catalog, tenant, *bytes * copies)
+            depth(block) > 0 && outgrows_cache(catalog, tenant, request, *bytes)
         })
     }
 
-    pub fn prefer(&self) -> Prefer<'_> {
-        self.stripe.next().into()
+    /// For the block that was counted last. What the writer's own disk could hold only by evicting the chain's head goes elsewhere.
+    pub fn prefer(&self, catalog: &Catalog, own_disk: Option<NamespaceNumber>) -> Prefer<'_> {
+        let Some(own) = own_disk else { return self.stripe.next().into() };
+        let is_outgrown = self.bytes.is_some_and(|bytes| outgrows(bytes, [capacity(&catalog.namespace(own).mounted)]));
+        if is_outgrown { Prefer::Apart(&[]) } else { Prefer::OwnDisk(own) }
     }
 
     pub fn went_to(&mut self, block: &Wanted, node: NodeNumber) {
@@ -112,10 +120,30 @@ fn ancestors(
     })
 }
 
-/// Disks count whether or not they are open, so that a failover declines nothing.
-fn outgrows_cache(catalog: &Catalog, tenant: TenantId, bytes: u64) -> bool {
+fn capacity(disk: &Mounted) -> u64 {
+    disk.disk.geometry.data.length
+}
+
+fn own_disk<'a>(catalog: &'a Catalog, request: &Reserve) -> Option<&'a Mounted> {
+    Some(&catalog.namespace(catalog.namespace_number(request.own_disk?)?).mounted)
+}
+
+/// Of one copy's `bytes`. The disks that count are those that the save's blocks can go to: the writer's own, the nodes', and
+/// where those are too few, the tenant's other lent ones. They count whether or not they are open, so that a failover declines nothing.
+fn outgrows_cache(catalog: &Catalog, tenant: TenantId, request: &Reserve, bytes: u64) -> bool {
+    let bytes = bytes * u64::from(request.copies);
     let quota = catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
-    let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-    let usable = disks.filter(|mounted| mounted.owner.is_none_or(|owner| owner == tenant));
-    outgrows(bytes, usable.map(|mounted| mounted.disk.geometry.data.length)) || outgrows(bytes, quota)
+    let disks = || catalog.namespaces().map(|(_, it)| &it.mounted).filter(|disk| !disk.is_dormant() && !disk.draining);
+    let nodes = || disks().filter(|disk| disk.owner.is_none());
+    // Each copy takes a host of its own.
+    let mut hosts = Few::new();
+    let are_nodes_enough = nodes().any(|disk| {
+        if !hosts.contains(&&disk.disk.host) {
+            hosts.push(&disk.disk.host);
+        }
+        hosts.len() >= request.copies.into()
+    });
+    let lent =
+        disks().filter(|disk| disk.owner == Some(tenant) && (!are_nodes_enough || Some(disk.id) == request.own_disk));
+    outgrows(bytes, nodes().chain(lent).map(capacity)) || outgrows(bytes, quota)
 }
