@@ -3,6 +3,8 @@
 //! Invariant: evicting ahead leaves a disk at least 95% full, if its victims are no larger than recent puts and than 5% of
 //! it. On a disk too small for both that and room for the next put, puts wait for an eviction.
 
+use kvkeep_protocol::Time;
+
 /// In thousandths. Disks that together have more than this free evict nothing ahead.
 const FULL_PERMILLE: u64 = 50;
 /// The free share of a disk that eviction aims for. Less would split objects into more extents.
@@ -28,18 +30,29 @@ pub fn is_crowded(capacity: u64, under_way: u64, more: u64) -> bool {
 pub struct Stalled {
     total: u64,
     largest: u64,
+    /// When a put first found room short beside them.
+    short_since: Option<Time>,
+    /// Of those that were granted before then. No stall was excused for them, so they took free room or kept to the allowance.
+    early: u64,
 }
 
 impl Stalled {
-    pub fn add(&mut self, amount: u64) {
+    /// For counting the same crowd's puts again.
+    pub fn emptied(self) -> Self {
+        Self { short_since: self.short_since, ..Self::default() }
+    }
+
+    pub fn add(&mut self, granted: Time, amount: u64) {
         self.total += amount;
+        self.early += if self.short_since.is_none_or(|since| granted < since) { amount } else { 0 };
         self.largest = self.largest.max(amount);
     }
 
-    /// How much of it keeps no other put waiting: as much as may be under way at once. So a frozen writer stops nobody,
-    /// and puts that stall one after another cost at most twice that.
-    pub fn excused(self, capacity: u64) -> u64 {
-        self.total.min(self.largest.max(capacity / (1000 / FULL_PERMILLE)))
+    /// How much of it keeps no other put waiting: the early ones, or as much as may be under way at once. So a frozen writer
+    /// stops nobody, and puts that stall one after another evict at most twice that.
+    pub fn excuse(&mut self, now: Time, capacity: u64) -> u64 {
+        self.short_since.get_or_insert(now);
+        self.total.min(self.largest.max(capacity / (1000 / FULL_PERMILLE))).max(self.early)
     }
 }
 

@@ -245,3 +245,47 @@ fn large_puts_that_have_given_up_keep_no_place_at_a_quota() {
     let next = stage.wanted(9005, 60 * SMALL);
     stage.save(CLIENT, &next);
 }
+
+#[test]
+fn a_put_that_cannot_fit_beside_the_pins_has_no_other_put_evict_for_it() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    for key in 1000..1000 + u128::from(ROOM / 5) {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    let before = stage.hits(0..2000);
+    let [under_way, small] = [2000, 2001].map(|key| stage.wanted(key, 10 * SMALL));
+    assert!(matches!(stage.reserve(CLIENT, &under_way), Reserved::Granted(_)));
+    let large = Reserve { copies: 2, ..stage.wanted(9000, ROOM * 45 / 100 * SMALL) };
+    for _ in 0..50 {
+        let answer = stage.reserve(CLIENT, &large);
+        stage.reserve(CLIENT, &small);
+        stage.pass_ms(10);
+        assert!(stage.hits(0..2000) + 20 >= before);
+        assert_eq!(answer, Reserved::Refused(NoRoom::Pinned));
+    }
+}
+
+#[test]
+fn a_writer_that_froze_while_there_was_room_holds_up_no_put_once_there_is_none() {
+    let one_disk = |blocks: u64, max_extents| {
+        let mut stage = Stage::new(0, |_| {});
+        stage.add_disk(0.into(), blocks * 4096, max_extents);
+        stage
+    };
+    let mut at_quota = one_disk(1 << 16, 1 << 16);
+    at_quota.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(ROOM * 4096) });
+    for mut stage in [one_disk(ROOM, 1 << 16), one_disk(1 << 16, ROOM), at_quota] {
+        let stall = |stage: &mut Stage, first: u128| {
+            let objects = (first..first + 100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+            let stalling = Request::Reserve(Reserve::new(objects, 600_000));
+            (0..3).for_each(|_| _ = stage.try_ask(CLIENT, stalling.clone()));
+            stage.pass_ms(11_000);
+        };
+        stall(&mut stage, 2000);
+        (0..1000).for_each(|key| _ = stage.put(key));
+        (3..6).for_each(|round| stall(&mut stage, round * 1000));
+        let hits = stage.hits(0..1000) as u64;
+        assert!(hits + 100 >= ROOM * 95 / 100, "{hits}");
+    }
+}

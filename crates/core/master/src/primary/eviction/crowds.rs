@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_catalog::{Name, NamespaceNumber, TenantNumber};
+use kvkeep_protocol::Time;
 use kvkeep_space::is_crowded;
 
 use super::{Evictions, limits::records_in_hand};
@@ -23,15 +24,15 @@ pub(in crate::primary) enum Crowd {
 
 impl Evictions {
     /// Whether a put that needs `more` must wait for those that hold or await some of this capacity, and evict nothing.
-    pub fn is_crowded(&self, crowd: Crowd, capacity: u64, under_way: u64, more: u64) -> bool {
-        let excused = self.stalled.get(&crowd).map_or(0, |stalled| stalled.excused(capacity));
+    pub fn is_crowded(&mut self, now: Time, crowd: Crowd, capacity: u64, under_way: u64, more: u64) -> bool {
+        let excused = self.stalled.get_mut(&crowd).map_or(0, |stalled| stalled.excuse(now, capacity));
         is_crowded(capacity, under_way.saturating_sub(excused), more)
     }
 
     /// Gives the puts that must start over. The record limit is a bound on memory, so it excuses no stalled put. While it keeps
     /// others waiting, the stalled ones keep half of what may be under way, the oldest first, so that slow ones still end.
     pub fn review_stalls<'a>(&mut self, cx: &Context, puts: impl Iterator<Item = &'a Reservation>) -> BTreeSet<Name> {
-        self.stalled.clear();
+        let before = mem::take(&mut self.stalled);
         let mut stalled = Vec::from_iter(puts.filter(|put| put.granted + STALL <= cx.now));
         let mut ended = BTreeSet::new();
         if mem::take(&mut self.awaits_records) {
@@ -47,7 +48,8 @@ impl Evictions {
         for put in stalled {
             let on_disk = |home| [(Crowd::Disk(home), put.footprint()), (Crowd::Index(home), 1)];
             for (crowd, amount) in put.homes(cx.catalog).flat_map(on_disk).chain(put.charge.in_quota()) {
-                self.stalled.entry(crowd).or_default().add(amount);
+                let emptied = || before.get(&crowd).copied().unwrap_or_default().emptied();
+                self.stalled.entry(crowd).or_insert_with(emptied).add(put.granted, amount);
             }
         }
         ended

@@ -176,7 +176,7 @@ impl Evictions {
         let &mut Account { reserved, reserved_large, waiting, .. } = self.accounts.entry(number).or_default();
         // Large puts and small ones each wait only for their like.
         let ahead = if charge.is_large { reserved_large } else { reserved - reserved_large + waiting };
-        if !cx.ranking.is_at_hand() || self.is_crowded(charge.crowd(number), quota, ahead, bytes) {
+        if !cx.ranking.is_at_hand() || self.is_crowded(cx.now, charge.crowd(number), quota, ahead, bytes) {
             return Err(Reserved::Later);
         }
         let (account, under_way) = (self.accounts.entry(number).or_default(), reserved + waiting + claimed);
@@ -189,14 +189,34 @@ impl Evictions {
         // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
         let excess = (cx.catalog.counted_bytes(number) + under_way + bytes).saturating_sub(quota + freeing);
         let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
+        // It keeps its claim only if that can be met, since smaller puts evict until they fit beside it.
+        let alone = (cx.catalog.counted_bytes(number) + bytes).saturating_sub(quota + freeing);
         if self.evict_all_of(cx, scope, wanted, Effort::Usual)
-            || under_way + freeing > 0
-            || self.evict_all_of(cx, scope, wanted, Effort::LastResort)
+            || match under_way + freeing {
+                0 => self.evict_all_of(cx, scope, wanted, Effort::LastResort),
+                _ => self.could_evict(cx, scope, alone.min(bytes)),
+            }
         {
             return Err(Reserved::Later);
         }
-        self.accounts.entry(number).or_default().claim = None;
+        self.accounts.entry(number).or_default().claim.take_if(|&mut (holder, ..)| holder == name);
         Err(Reserved::Refused(NoRoom::Pinned))
+    }
+
+    /// Whether the scope holds this much that is not pinned. It evicts nothing.
+    fn could_evict(&self, cx: &mut Context, scope: Scope, mut bytes: u64) -> bool {
+        let mut victims =
+            cx.ranking.at_hand(cx.now).victims(scope, Effort::LastResort).filter(|slot| !self.victims.contains(slot));
+        let mut seen = Vec::new();
+        while bytes > 0
+            && let Some(slot) = victims.next()
+        {
+            bytes = bytes.saturating_sub(cx.catalog.record(slot).footprint());
+            seen.push(slot);
+        }
+        drop(victims);
+        seen.into_iter().for_each(|slot| cx.ranking.restore(slot));
+        bytes == 0
     }
 
     pub fn charge(&mut self, name: Name, charge: Charge) {

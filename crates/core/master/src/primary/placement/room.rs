@@ -80,8 +80,8 @@ pub(super) fn make_room(
             };
             let granted_extents =
                 geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents);
-            if evictions.is_crowded(Crowd::Disk(home), geometry.data.length, being_written + claimed, bytes)
-                || evictions.is_crowded(Crowd::Index(home), geometry.max_extents, granted_extents, extents)
+            if evictions.is_crowded(cx.now, Crowd::Disk(home), geometry.data.length, being_written + claimed, bytes)
+                || evictions.is_crowded(cx.now, Crowd::Index(home), geometry.max_extents, granted_extents, extents)
                 || claimed >= (geometry.data.length / CLAIMED_PART).max(FEW_CLAIMS * bytes)
             {
                 // The first to wait is next, so that smaller puts can't starve it.
