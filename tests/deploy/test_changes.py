@@ -89,6 +89,14 @@ def test_going_from_five_masters_to_three_never_stops_the_cluster(stack, checkou
     assert len(status()["masters"]) == 3 and set(kubelet.running("master")) == first
 
 
+def test_an_upgrade_to_another_wire_protocol_keeps_a_grown_group(stack, checkout):
+    kubelet, client = install(stack, checkout, 1)
+    grow(kubelet, 1, 5)
+    follow("Upgrade to another wire protocol")
+    wait_for_pods(kubelet, 5)
+    assert_all_hit(client)
+
+
 def test_raising_the_count_again_undoes_a_rollback_to_one_master(stack, checkout):
     kubelet, client = install(stack, checkout, 1)
     grow(kubelet, 1, 3)
