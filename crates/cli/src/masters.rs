@@ -1,6 +1,6 @@
 //! `kvkeep handover`, `kvkeep masters` and `kvkeep recover`. Each waits until its change has taken effect.
 
-use std::{thread, time::Instant};
+use std::{collections::BTreeSet, thread, time::Instant};
 
 use anyhow::{Context, bail};
 use kvkeep_protocol::{
@@ -121,10 +121,16 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     } else {
         return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
     }
-    // Whether a disk is ahead shows only once it has tried to mount on the new primary.
+    // Whether a disk is ahead shows only once it has tried to mount on the new primary, which may have forgotten it.
+    let in_service =
+        status.namespaces.iter().filter(|disk| disk.state != NamespaceState::Dormant && disk.owner.is_none());
+    let awaited = BTreeSet::from_iter(in_service.map(|disk| disk.id).filter(|_| status.primary.is_none()));
     let settled = |status: &ClusterStatus| {
+        let back =
+            status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && awaited.contains(&disk.id));
+        let are_back = back.count() >= if args.nodes_lost { awaited.len().min(1) } else { awaited.len() };
         let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
-        ahead(status) > 0 || have_mounted && !status.withholding
+        ahead(status) > 0 || are_back && have_mounted && !status.withholding
     };
     let _ = operator.wait_until("the disks", settled);
     if ahead(&operator.status()?) > 0 {

@@ -141,6 +141,25 @@ fn force_apart_and_meet(stops_first: bool) -> Result<()> {
 }
 
 #[test]
+fn a_second_recovery_on_another_master_ends_its_alarm_and_outlasts_the_first_ones_return() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 2))?;
+    rig.masters[1..].iter_mut().for_each(|master| master.kill());
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    rig.recover();
+    let early = rig.put("early", 10, &[KB])?;
+    rig.masters[0].kill();
+    rig.masters[1].start()?;
+    rig.recover();
+    let status = rig.status()?;
+    assert!(!is_alarmed(&status) && status.namespaces.len() == 2, "{status:?}");
+    let late = rig.put("late", 10, &[KB])?;
+    rig.revive()?;
+    rig.all_hit(&late)?;
+    rig.all_miss(&early)?;
+    rig.finish()
+}
+
+#[test]
 fn masters_that_moved_to_new_addresses_recover_with_every_object() -> Result<()> {
     move_and_recover(false)
 }

@@ -86,7 +86,7 @@ impl Master {
     /// Each of two clusters may have saved or removed any key, so nothing more is served until an operator goes on.
     pub(crate) fn watch_for_a_rival(&mut self) {
         let Role::Primary(primary) = &self.role else { return };
-        if primary.has_an_open_disk() {
+        if primary.hears_an_open_disk() {
             self.consensus.began_to_serve();
         }
         if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {

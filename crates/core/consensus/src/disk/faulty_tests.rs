@@ -161,10 +161,12 @@ fn an_unreadable_tail_counts_as_torn_only_if_other_masters_have_it() {
     let opened = with_unreadable_tail(entry(1)).start().unwrap();
     assert_eq!((check(&opened), opened.restored.hard.disk), (2, DiskState::Intact));
 
-    let alone = Membership { voters: ["a:1".into()].into(), ..Membership::default() };
-    let drive = with_unreadable_tail(Entry { payload: Payload::Membership(alone.into()), ..entry(1) });
-    assert!(matches!(drive.start(), Err(DiskError::Unreadable(_))));
-    assert_eq!(Drive { unreadable: None, ..drive }.start().unwrap().restored.log.last().index, 3);
+    for learners in [[].into(), ["b:1".into()].into()] {
+        let alone = Membership { voters: ["a:1".into()].into(), learners, ..Membership::default() };
+        let drive = with_unreadable_tail(Entry { payload: Payload::Membership(alone.into()), ..entry(1) });
+        assert!(matches!(drive.start(), Err(DiskError::Unreadable(_))));
+        assert_eq!(Drive { unreadable: None, ..drive }.start().unwrap().restored.log.last().index, 3);
+    }
 }
 
 #[test]

@@ -127,8 +127,8 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     if let Some((meta, _)) = &snapshot {
         log.rebase(meta);
     }
-    // With no other master to catch up from, the only hope is that the fault passes.
-    let has_others = log.membership().is_some_and(|(_, membership)| membership.members().len() > 1);
+    // A sole voter commits without its learners, so the only hope is that the fault passes.
+    let has_others = log.membership().is_some_and(|(_, membership)| membership.all_voters().count() > 1);
     if let Some(error) = replayed.unreadable.filter(|_| !has_others && (has_gap || replayed.ends_unreadable)) {
         return Err(DiskError::Unreadable(error));
     }

@@ -21,7 +21,8 @@ impl Consensus {
             return self.send(from, Body::HeartbeatReply);
         }
         self.observe_term(term);
-        if self.lead.is_some() {
+        // After fewer recoveries its term can still be the higher one. The next election here outbids it.
+        if self.lead.is_some() || self.gives_way(from) {
             return;
         }
         if self.raft.leader_id == raft::INVALID_ID {

@@ -30,10 +30,20 @@ impl Consensus {
         self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied)
     }
 
-    /// Call once this leader can confirm something to a client. Masters that return together may elect one of themselves
+    /// Call whenever this leader can confirm something to a client. Masters that return together may elect one of themselves
     /// just before they hear of a forced leader, and that is no second cluster.
     pub fn began_to_serve(&mut self) {
-        self.lead.iter_mut().for_each(|lead| lead.has_served = true);
+        if let Some(lead) = self.lead.as_mut().filter(|lead| self.clock >= lead.hears_old_news_until) {
+            lead.has_served = true;
+        }
+    }
+
+    /// A recovery may have been forced during a stall. What waited in the sockets meanwhile says nothing of the time since.
+    pub(super) fn notice_a_stall(&mut self, length: Duration) {
+        if let Some(lead) = self.lead.as_mut().filter(|_| length > self.config.timings.election) {
+            (lead.has_served, lead.hears_old_news_until) = (false, self.clock + STILL_LEADING);
+            self.me.leads_a_majority = false;
+        }
     }
 
     pub(super) fn leads_a_majority(&self) -> bool {

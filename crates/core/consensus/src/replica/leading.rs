@@ -29,7 +29,9 @@ pub(super) struct Leading {
     pub hand_over: Option<HandOver>,
     /// Whether `Elected` has been output.
     pub announced: bool,
+    /// Since its last stall.
     pub has_served: bool,
+    pub hears_old_news_until: Duration,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.

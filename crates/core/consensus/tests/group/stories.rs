@@ -483,6 +483,56 @@ fn a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_
 }
 
 #[test]
+fn masters_that_thaw_together_are_no_rival_until_they_serve_again() {
+    for (alone_for_ms, has_disks) in [(500, true), (5000, false), (5000, true)] {
+        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
+        world.consensus(primary).began_to_serve();
+        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = true);
+        world.run(3000);
+        world.consensus(lone).force_recovery().unwrap();
+        world.run(5000);
+        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = false);
+        for step in 0..alone_for_ms / 100 {
+            world.run(100);
+            // At first the heartbeats that waited in its sockets make its disks look alive.
+            if has_disks || step < 10 {
+                world.consensus(primary).began_to_serve();
+            }
+        }
+        world.cut.clear();
+        world.run(2000);
+        assert_eq!(world.consensus(lone).has_met_a_rival(), has_disks && alone_for_ms > 500);
+    }
+}
+
+#[test]
+fn the_master_of_an_earlier_recovery_gives_way_to_a_later_one() {
+    for seed in 0..12 {
+        let mut world = World::new(3, seed);
+        world.wait_until_healthy();
+        // There will be two histories.
+        world.has_liars = true;
+        let [earlier, later] = [0, 1];
+        (0..3).for_each(|master| world.kill(master));
+        for master in [earlier, later] {
+            world.kill(earlier);
+            world.start(master);
+            world.run(3000);
+            world.consensus(master).force_recovery().unwrap();
+            world.run(2000);
+        }
+        world.consensus(later).accept_loss().unwrap();
+        world.run(1000);
+        world.start(earlier);
+        world.run(5000);
+        let primary = world.primary().unwrap();
+        assert_eq!(world.consensus(primary).forced_recoveries(), 2, "seed {seed}");
+        assert_eq!(voters(&mut world).len(), 2, "seed {seed}");
+        assert!(!world.consensus(primary).has_met_a_rival());
+    }
+}
+
+#[test]
 fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
     for (served_after, lone_restarts, lone_jumps_s, is_noticed) in [
         (true, false, 0, true),

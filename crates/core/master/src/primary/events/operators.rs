@@ -36,8 +36,8 @@ impl Primary {
         self.handover = Handover::default();
     }
 
-    pub fn has_an_open_disk(&self) -> bool {
-        self.namespaces.iter().any(|(_, namespace)| namespace.serving().is_some())
+    pub fn hears_an_open_disk(&self) -> bool {
+        self.namespaces.iter().any(|(_, namespace)| namespace.serving().is_some() && !namespace.silent)
     }
 
     /// If history is known to be lost, the latest epoch that any disk is known to have seen.
