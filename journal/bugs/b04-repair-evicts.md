@@ -19,5 +19,15 @@ opens, surplus copies are dropped before anything is evicted ahead.
 **Cost.** On a full cluster, objects keep one readable copy for longer. Stand-ins take memory beyond the record limit. Reading a
 snapshot makes one more pass over the index if any object has several copies.
 
-**Left, or guessed wrongly.** Only the primary knows which copies are gone for good. After a failover on full disks their repair
-waits for puts, and `status` says so.
+## After a change of primary
+
+**How it showed.** On full, idle disks, a hand-over just after a `forget` left 72 objects with one copy of two (model-run).
+
+**Cause.** Only the primary knew which copies were gone for good. An object that is short of copies may instead have had one evicted from a lent disk, which is worth no eviction.
+
+**Fix.** The catalog marks the remaining records when a copy is lost, damaged or forgotten. Snapshots and increments keep the mark.
+
+**Tests.** `repair_finishes_on_full_idle_disks_across_a_restart_of_the_master`, `what_a_lent_disk_has_evicted_is_worth_no_eviction_to_a_new_primary`,
+`how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments`.
+
+**Cost.** Snapshots and increments are of version 5. A loss that an older snapshot already holds has no mark, and its repair waits for puts or free room.

@@ -17,5 +17,8 @@ lent disk evicts only its own copy.
 
 **Cost.** A node can't be drained until there is another node. The log has one more cause of a drop.
 
-**Left, or guessed wrongly.** A record does not say whether a put placed it. So a lent spare of a replicated object from an
-earlier release still counts as one of its copies, though never as the only one.
+**Later.** A lent spare from 0.3.0 or earlier kept a node's hidden copy from being repaired. A lent copy now does not count once the nodes have records of as many as
+were asked for (`a_lent_spare_does_not_stand_in_for_a_nodes_hidden_copy`). So an object whose put used a lent disk may get two stand-ins for one hidden copy.
+
+**Left.** If the node's copy is forgotten before that repair, the lent spare counts. Nothing stored then tells the object from one whose put placed a copy on the lent disk:
+generations are counted by each disk, so they give no order. `a_lent_spare_does_not_stand_in_for_a_nodes_forgotten_copy` shows it.

@@ -20,5 +20,5 @@ pins keep a quarter of the disks, and of what is used only when nothing else is 
 **Cost.** A large put is `DECLINED` if every stretch of the disk holds a protected object, since nothing moves objects within a
 disk.
 
-**Left, or guessed wrongly.** Two million pairs that all hold objects at once still leave further ones out of their tenants'
-reach. A queue's number has 21 bits.
+**Later.** Past two million pairs that all held objects, further ones were out of their tenants' reach, since an entry has 21 bits for its queue. The table now keeps larger
+numbers in a map (`a_quota_finds_its_victims_among_millions_of_pairs_of_disk_and_tenant`). Widening every entry was tried first, but 4 more bytes would pass the 128 that a record is allowed.

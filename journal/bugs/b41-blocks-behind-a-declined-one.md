@@ -14,4 +14,6 @@ waits for room, since they may hold that room. Such a block is then never given 
 
 **Cost.** Behind a slow write, later blocks hold their room longer and are readable later. If the save times out they are not stored.
 
-**Left.** On a full cache, the primary may itself decline a block that waited for room while later ones were stored.
+**On a full cache.** The primary could itself decline a block that had waited for room while later ones were stored. The recorder showed that 100 times in two runs.
+The client now asks again for such a block, and one of those seeds ran clean (`a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it`). So that save may take until its deadline,
+and each try counts in `declined`.

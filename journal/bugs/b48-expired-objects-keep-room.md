@@ -6,11 +6,11 @@
 
 **Cause.** Expired records were swept away only every 10 s, and the policy ranked them as recent meanwhile.
 
-**Fix.** A sweep follows each second of the log's clock, with a rest in proportion to the records that it scans.
+**Fix.** A sweep follows each second of the log's clock, with a rest of a tenth of a second.
 
 **Tests.** `expired_objects_make_way_before_live_ones`.
 
-**Cost.** Sweeps may take up to ten times as much of the job thread.
+**Cost.** While any object has a time to live, the job thread scans those disks' records each second. Where that takes most of a second, audits get only a tenth of a second in between.
 
-**Left, or guessed wrongly.** With 60 million records on disks that hold expiring ones, the rest is 6 s. A tenant whose expiring
-objects fill its quota faster than that can still lose live ones.
+**Guessed wrongly.** The first fix rested for 0.1 s for each million records, so expired objects kept their room for 6 s at 60 million. The rest is now fixed
+(`expired_objects_are_swept_as_soon_among_many_records_as_among_few`). They still keep it until the scan reaches their disk. That was not timed at 60 million.

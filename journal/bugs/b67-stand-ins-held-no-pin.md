@@ -17,4 +17,7 @@ that is older than its pin.
 
 **Cost.** A quota may evict the hidden copy, which its stand-in has replaced.
 
-**Left.** The stand-in for a copy on a disk that can't open, and is not dormant, holds no pin.
+**Later.** The stand-in for a copy on a disk that can't open held no pin, since the log does not call such a disk dormant. Puts at a quota undid 30 repairs of 30.
+The primary now moves the pin when it makes or checks a copy (`the_stand_ins_for_a_disk_that_cannot_open_hold_its_pins`). A new primary does so at its first audit.
+
+Evicting the hidden copy frees nothing that the quota counts, so a put may need several tries.

@@ -17,4 +17,7 @@ Nor do puts wait for a disk whose node is back with another in its place, which 
 
 **Cost.** Room that removes free on a disk while it is away is not waited for either.
 
-**Left.** A new primary does not know what room a disk had before it took over, and waits for all of it: puts for a lease, and drains until the disk has departed.
+**After a change of primary.** A new primary did not know what room a disk had before, and waited for all of it: 2 of 100 puts failed. The catalog now counts what each disk has lost
+to evictions, or while dormant, since it last took a copy, and a primary that has never seen the disk writable does not wait for that. Snapshots keep the count.
+The tests are `a_new_primary_does_not_wait_for_room_that_evictions_freed_on_a_stopped_node` and `a_new_primary_waits_for_the_node_that_has_the_room`.
+So if a quota empties a disk, and the primary changes and the node restarts before any put goes there, puts don't wait for it.

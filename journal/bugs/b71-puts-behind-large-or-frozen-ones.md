@@ -16,5 +16,10 @@ waiting, up to 5% of a disk, index or quota, or one larger put.
 
 **Cost.** Puts that stall for over 10 s and then fail may cost twice as much of a full cache as those that time out sooner.
 
-**Left.** A frozen writer can still use up the overdraft of a small record limit. Full disks that hold only some 50 blocks take few puts at once: the tester
-saw an eighth of the earlier rate there, in one run.
+Full disks that hold only some 50 blocks take few puts at once: the tester saw an eighth of the earlier rate there, in one run.
+
+## At the record limit
+
+A frozen writer could use up all that may be under way there, and four puts of four then failed. That limit bounds memory, so nothing can be excused. While it keeps a put
+waiting, stalled puts now keep only half, and the later ones start over. So writers that take over 10 s at the record limit may write half of their objects twice.
+The test is `a_frozen_writer_holds_up_no_put_at_the_record_limit_and_costs_no_object`.
