@@ -285,6 +285,22 @@ fn a_disk_that_stays_away_delays_a_restart_by_one_lease() -> Result<()> {
 }
 
 #[test]
+fn forgetting_one_node_of_two_keeps_the_hidden_objects_if_the_masters_are_vouched_for() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 2))?;
+    let dead = rig.disk_of(1)?.id;
+    let (_, kept) = rig.split(&rig.put("old", 40, &[KB])?, dead)?;
+    rig.kill_all();
+    rig.masters[0].start()?;
+    rig.nodes[0].start()?;
+    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("--masters-are-current")))?;
+    none_hits_for(BRIEFLY, &kept, &rig.client)?;
+    rig.run(&["forget", &dead.to_string(), "--masters-are-current"]).succeeds();
+    eventually("hits", || Ok(count(&kept.try_get(&rig.client)?, Status::Hit) == kept.len()))?;
+    rig.all_hit(&kept)?;
+    rig.finish()
+}
+
+#[test]
 fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 1))?;
     let old = rig.put("old", 2, &[KB])?;
