@@ -25,7 +25,8 @@ A returning master that served after the recovery raises the alarm. That is vers
 
 `two_clusters_serve_nothing_once_they_meet_though_one_was_stopped_first`, `masters_that_have_stopped_tell_whether_they_served_after_a_recovery` and
 `a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary` show it. A wall clock that jumps ahead on the forced side would make a false alarm, so that side
-uses its monotonic clock, and after a restart its wall clock only while the two sides' clocks agree.
+counts the time for which it has been awake, and its wall clock only while the two sides' clocks agree. Its monotonic clock would not do: the simulator jumps that too, and seed 2003 lost objects.
+Nor would the time awake alone: a stall longer than the overlap hid it.
 
 The simulator's seed 111 showed a false alarm in the first try, which was wrongly put down to such a jump. Damage had taken a master's log back to before the recovery, while its last frame
 said that it had served since. The frame now also says in which history.

@@ -38,7 +38,7 @@ pub(crate) struct Standing {
     /// The count of forced recoveries in its log.
     pub forced: u32,
     /// When that count last rose.
-    pub forced_ago: Option<Ago>,
+    pub forced_ago: Ago,
     /// The Raft id of the master whose folder it has.
     pub owner: Option<u64>,
     pub leads_a_majority: bool,
@@ -48,12 +48,11 @@ pub(crate) struct Standing {
 }
 
 /// In milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Ago {
-    /// In time for which the sender has been awake, which no clock's jump adds to.
-    Measured(i64),
-    /// It was before this boot, so the wall clock may have been set since.
-    ByWallClock(i64),
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ago {
+    /// For how much of that time this boot has been awake. It leaves out stalls, and no clock's jump adds to it.
+    pub awake: i64,
+    pub by_wall_clock: Option<i64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -71,18 +71,15 @@ impl Consensus {
         Some(self.unix_ms().saturating_sub(unix_ms)).filter(|&ago| ago >= 0)
     }
 
-    pub(super) fn forced_ago(&self) -> Option<Ago> {
-        let measured = self.forced_at.map(|at| Ago::Measured((self.clock - at).as_millis() as i64));
-        measured.or(self.memo.forced_at.and_then(|at| self.ago(at)).map(Ago::ByWallClock))
+    pub(super) fn forced_ago(&self) -> Ago {
+        let awake = self.forced_at.map_or(0, |at| (self.clock - at).as_millis() as i64);
+        Ago { awake, by_wall_clock: self.memo.forced_at.and_then(|at| self.ago(at)) }
     }
 
     /// Each side goes by its own clock. One that had jumped ahead would put every recovery before all service.
     fn served_after_recovery_of(&self, message: &PeerMessage) -> bool {
-        let forced_ago = match message.sender.forced_ago {
-            Some(Ago::Measured(ago)) => ago,
-            Some(Ago::ByWallClock(ago)) if self.agrees_with(message.stamp) => ago,
-            _ => return false,
-        };
+        let Ago { awake, by_wall_clock } = message.sender.forced_ago;
+        let forced_ago = by_wall_clock.filter(|_| self.agrees_with(message.stamp)).map_or(awake, |ago| ago.max(awake));
         let Some((served_at, forced)) = self.memo.served else { return false };
         message.sender.forced > forced.max(self.me.forced) && self.ago(served_at).is_some_and(|ago| ago < forced_ago)
     }

@@ -138,7 +138,7 @@ impl Consensus {
             loading: false,
             stuck: false,
             forced: log.membership().map_or(0, |(_, membership)| membership.forced),
-            forced_ago: None,
+            forced_ago: Default::default(),
             owner: None,
             leads_a_majority: false,
             ran_beside: None,

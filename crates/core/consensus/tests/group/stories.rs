@@ -558,7 +558,10 @@ fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
         world.consensus(lone).force_recovery().unwrap();
         world.run(1000);
         far.into_iter().for_each(|master| world.kill(master));
+        // A stall that is longer than the two ran side by side.
+        world.masters[lone].frozen = lone_jumps_s == 0;
         world.run(5000);
+        world.masters[lone].frozen = false;
         if lone_restarts {
             world.kill(lone);
             world.run(5000);
