@@ -191,7 +191,19 @@ impl Granting<'_> {
                 is_cut = true;
                 self.decline(cx, &block, at + 1 == blocks.len());
             }
+            if matches!(answer, Reserved::Declined | Reserved::Refused(_) | Reserved::Unwitnessed) {
+                self.end_chain_before(cx, wanted);
+            }
             answers.push(answer);
+        }
+    }
+
+    /// The block will not be stored, so eviction need no longer keep the chain for it.
+    fn end_chain_before(&mut self, cx: &mut Context, wanted: &Wanted) {
+        let Some(parent) = parent(wanted).map(|key| Name { tenant: self.tenant, key }) else { return };
+        self.reservations.forget_next(parent, wanted.identity.key);
+        if self.evictions.growing.expected_after(parent.key) == Some(wanted.identity.key) {
+            self.evictions.growing.end(cx, parent);
         }
     }
 

@@ -145,6 +145,12 @@ impl Reservations {
         self.by_name.values().map(Box::as_ref)
     }
 
+    pub fn forget_next(&mut self, name: Name, next: KeyDigest) {
+        if let Some(reservation) = self.by_name.get_mut(&name) {
+            reservation.next.take_if(|&mut it| it == next);
+        }
+    }
+
     pub fn get(&self, name: Name) -> Option<&Reservation> {
         self.by_name.get(&name).map(Box::as_ref)
     }

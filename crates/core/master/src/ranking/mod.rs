@@ -284,3 +284,56 @@ impl Ranking {
         mem::take(&mut self.news)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_catalog::{Allocation, CopyName, Save, StorageOptions};
+    use kvkeep_protocol::{
+        Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration,
+        mount::{CopyId, Disk},
+        tasks::run_in_turn,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_pin_that_only_the_rank_holds_moves_with_its_object() {
+        let (name, object) = (Name { tenant: TenantId::of("acme"), key: 1.into() }, 2.into());
+        let generation = ExtentGeneration::new(Epoch(1), 1);
+        let place = |disk: u64| Allocation {
+            namespace: u128::from(disk).into(),
+            mount: MountGeneration(disk),
+            generation,
+            extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
+        };
+        let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+        for Allocation { namespace, mount, .. } in [place(1), place(2)] {
+            let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
+            let disk = Disk { address: "node:1".into(), host: namespace.to_string(), geometry, write_budget: None };
+            commands.push(Command::Mount { namespace, instance: 1.into(), replaces: None, disk, owner: None });
+            commands.push(Command::Reported { namespace, mount });
+        }
+        commands.push(Command::Save(Save {
+            tenant: name.tenant,
+            identity: Identity { key: name.key, object, size: 100 },
+            replaces: None,
+            places: vec![place(1)].into(),
+            hint: PolicyHint { rank: Rank::default().with_pin(true).0, parent: None },
+            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+        }));
+        commands.push(Command::AddCopy { name, object, place: place(2) });
+        let copies = vec![CopyName { name, copy: CopyId { generation, object } }];
+        commands.push(Command::Drop { namespace: 1.into(), cause: Cause::Surplus, copies });
+
+        let mut catalog = Catalog::new(1);
+        let mut ranking = Ranking::new(0, &catalog, &Ranks::default(), run_in_turn);
+        for (position, command) in (1..).zip(commands) {
+            let mut changes = Vec::new();
+            catalog.apply(position, &command, &mut changes);
+            changes.iter().for_each(|change| ranking.observe(&catalog, change));
+        }
+        let [moved] = Vec::from_iter(catalog.copies(name))[..] else { panic!("it has not moved") };
+        assert_eq!(catalog.namespace(catalog.namespace_of(moved)).mounted.id, 2.into());
+        assert!(ranking.at_hand(Time::default()).policy.rank(moved).is_pinned());
+    }
+}

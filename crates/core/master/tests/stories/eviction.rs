@@ -307,3 +307,16 @@ fn a_block_that_starts_over_is_kept_for_those_that_are_still_being_written() {
     stage.commit(CLIENT, &save.blocks[1], &save.writing[1].1);
     assert_eq!(leading(&stage, &keys), 2);
 }
+
+#[test]
+fn a_chain_whose_tail_was_declined_makes_way_at_once() {
+    let (mut stage, mut rng) = (Stage::with_nodes(NODES), SmallRng::seed_from_u64(0));
+    let [long, later] = [2 * FITS, 4 * FITS].map(|length| Vec::from_iter((0..length).map(|_| rng.random())));
+    let mut save = Saving::of(&mut stage, &long);
+    save.reserve(&mut stage);
+    assert!(save.waiting.is_empty());
+    save.writing.iter().for_each(|(depth, grants)| _ = stage.commit(CLIENT, &save.blocks[*depth], grants));
+    later.iter().for_each(|&key| _ = stage.put(key));
+    let kept = later.iter().filter(|&&key| stage.hits(key..key + 1) == 1).count();
+    assert!(kept > FITS / 2, "{kept}");
+}

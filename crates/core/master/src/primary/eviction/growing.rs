@@ -47,6 +47,13 @@ impl Growing {
         }
     }
 
+    /// No block is expected after this one any more.
+    pub fn end(&mut self, cx: &mut Context, parent: Name) {
+        if self.successors.remove(&parent.key).is_some() {
+            cx.catalog.copies(parent).for_each(|slot| cx.ranking.grown(End::Tail(slot)));
+        }
+    }
+
     pub fn expected_after(&self, parent: KeyDigest) -> Option<KeyDigest> {
         self.successors.get(&parent).map(|&(successor, _)| successor)
     }
@@ -63,9 +70,7 @@ impl Growing {
         }
 
         let Some(parent) = block.save.hint.parent else { return };
-        if self.successors.remove(&parent).is_some() {
-            catalog.copies(Name { key: parent, ..name }).for_each(|slot| cx.ranking.grown(End::Tail(slot)));
-        }
+        self.end(cx, Name { key: parent, ..name });
         if previous != Some(parent) && is_awaited(parent) {
             catalog.copies(name).for_each(|slot| cx.ranking.growing(End::Head(slot), block.deadline));
         }
