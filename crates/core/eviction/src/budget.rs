@@ -41,6 +41,12 @@ impl WriteBudget {
         self.updated = self.updated.max(now);
     }
 
+    /// Takes back a charge for bytes that were never written.
+    pub fn refund(&mut self, now: Time, bytes: u64) {
+        self.credit_bytes = self.credit_at(now) + bytes as f64;
+        self.updated = self.updated.max(now);
+    }
+
     /// Charges `bytes` if it admits them.
     pub fn spend(&mut self, now: Time, standing: f64, bytes: u64) -> bool {
         let admitted = self.admits(now, standing);

@@ -41,7 +41,7 @@ pub enum Effect {
     Send(ConnectionId, ToMaster),
     /// Comes exactly once for each successful [`Node::finish_write`].
     WriteDone(WriteId, WriteReply),
-    /// Read the object from a source, write it here as its tenant, and then call [`Node::finish_copy`].
+    /// Read the object from a source, write it here as its tenant, and then call [`Node::finish_copy`] or [`Node::give_up_copy`].
     Copy(CopyOrder),
 }
 

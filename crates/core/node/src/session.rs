@@ -127,7 +127,15 @@ impl Node {
         }
     }
 
-    /// Reports how an [`Effect::Copy`] ended.
+    /// Reports that an [`Effect::Copy`] was given up before anything was written.
+    pub fn give_up_copy(&mut self, order: &CopyOrder) {
+        self.session.copying -= 1;
+        let Write { identity, grant } = &order.write;
+        let copy = CopyId { generation: grant.generation, object: identity.object };
+        self.send(NodeMessage::CopyNotBegun { tenant: order.tenant, key: identity.key, copy });
+    }
+
+    /// Reports how the write of an [`Effect::Copy`] ended.
     pub fn finish_copy(&mut self, order: &CopyOrder, durable: bool) {
         self.session.copying -= 1;
         let Write { identity, grant } = &order.write;
@@ -254,7 +262,7 @@ impl Node {
                 let order = CopyOrder { tenant, sources, write: Write { identity, grant } };
                 self.session.copying += 1;
                 if self.session.copying > MAX_COPYING {
-                    self.finish_copy(&order, false);
+                    self.give_up_copy(&order);
                 } else {
                     self.effects.push(Effect::Copy(order));
                 }

@@ -79,6 +79,12 @@ pub enum NodeMessage {
     IndexUnreadable {
         mount: MountGeneration,
     },
+    /// In place of `Copied`: the order was given up before anything was written.
+    CopyNotBegun {
+        tenant: TenantId,
+        key: KeyDigest,
+        copy: CopyId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

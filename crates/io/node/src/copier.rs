@@ -1,11 +1,19 @@
 //! Carries out the primary's orders to copy an object from another node.
+//!
+//! Copies share connections. A closed one holds its port for a minute, so one for each object would use up the machine's.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    error::Error,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
+use kvkeep_net::Lane;
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
-    Principal,
-    data::{Begin, DataRequest, FromNode, Read, ToNode, TransferId},
+    Address, Principal, TenantId,
+    data::{Begin, DataRequest, FromNode, Read, Refusal, ToNode, TransferId},
     limits::CHUNK_BYTES,
     objects::CopyAt,
 };
@@ -18,76 +26,148 @@ use crate::{
 const MAX_COPIERS: usize = 8;
 /// How long a source may be silent before the next is tried.
 const SOURCE_WAIT: Duration = Duration::from_secs(2);
+const MAX_IDLE: usize = 2 * MAX_COPIERS;
+/// The idle connections are closed once no order has come for this long.
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// A session of one lane, which carries one read at a time.
+struct Connection {
+    address: Address,
+    lane: Lane,
+    reads: u64,
+}
+
+/// The connections that no copy is using, the longest idle first.
+#[derive(Default)]
+struct Idle(Mutex<VecDeque<Connection>>);
+
+impl Idle {
+    fn take(&self, address: &Address, tenant: TenantId) -> Option<Connection> {
+        let mut idle = self.0.lock().unwrap();
+        let may_serve = |peer: &Principal| *peer == Principal::Node || *peer == Principal::Tenant(tenant);
+        let place = idle.iter().rposition(|it| it.address == *address && may_serve(&it.lane.peer))?;
+        idle.remove(place)
+    }
+
+    fn keep(&self, connection: Connection) {
+        let mut idle = self.0.lock().unwrap();
+        if idle.len() == MAX_IDLE {
+            idle.pop_front();
+        }
+        idle.push_back(connection);
+    }
+}
 
 pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, threads: Spawner) {
-    let copiers = Arc::new(Semaphore::new(MAX_COPIERS));
-    while let Some((namespace, order)) = orders.recv().await {
-        let (shared, permit) = (shared.clone(), copiers.clone().acquire_owned().await);
+    let (copiers, idle) = (Arc::new(Semaphore::new(MAX_COPIERS)), Arc::new(Idle::default()));
+    loop {
+        let (namespace, order) = match timeout(IDLE_LIMIT, orders.recv()).await {
+            Ok(Some(next)) => next,
+            Ok(None) => return,
+            Err(_) => {
+                idle.0.lock().unwrap().clear();
+                continue;
+            }
+        };
+        let (shared, idle, permit) = (shared.clone(), idle.clone(), copiers.clone().acquire_owned().await);
         threads.spawn(async move {
-            let durable = copy(&shared, &order).await;
-            metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable { "saved" } else { "failed" })
+            let durable = copy(&shared, &idle, &order).await;
+            metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable == Some(true) { "saved" } else { "failed" })
                 .increment(1);
             if let Ok(volume) = shared.volume(namespace) {
-                volume.step(|node, _| node.finish_copy(&order, durable));
+                volume.step(|node, _| match durable { Some(durable) => node.finish_copy(&order, durable), None => node.give_up_copy(&order) });
             }
             drop(permit);
         });
     }
 }
 
-async fn copy(shared: &Arc<Shared>, order: &CopyOrder) -> bool {
+/// Says whether the copy is durable, unless its write never began.
+async fn copy(shared: &Arc<Shared>, idle: &Idle, order: &CopyOrder) -> Option<bool> {
     for source in &order.sources {
         let mut writing = None;
-        let fetched = fetch(shared, order, source, &mut writing).await;
+        let fetched = fetch(shared, idle, order, source, &mut writing).await;
         match (fetched, writing) {
-            (Ok(()), Some(writing)) => return writing.finish().await.is_ok(),
+            (Ok(()), Some(writing)) => return Some(writing.finish().await.is_ok()),
             // A grant is good for one write, so only a source that has sent nothing can be followed by another.
-            (_, Some(_)) => break,
+            (_, Some(_)) => return Some(false),
             (outcome, None) => tracing::debug!(source = %source.address, ?outcome, "a source gave nothing to copy"),
         }
     }
-    false
+    None
 }
 
 async fn fetch(
     shared: &Arc<Shared>,
-    CopyOrder { tenant, write, .. }: &CopyOrder,
+    idle: &Idle,
+    order: &CopyOrder,
     source: &CopyAt,
     writing: &mut Option<Writing>,
-) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let mut lane = timeout(SOURCE_WAIT, shared.endpoint.connect_data(&source.address, *tenant)).await??;
-    let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
-    // A copy has no deadline: it ends when the source falls silent.
-    let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
-    lane.sender.send(&ToNode::Join { session: random_id()?, lane: 0 }).await?;
-    lane.sender
-        .send(&ToNode::Begin(Begin {
-            id: TransferId(0),
-            call: 0,
-            bytes_ahead: 0,
-            time_left_ms,
-            may_refer: false,
-            request,
-        }))
-        .await?;
-    lane.sender.flush().await?;
-    // On a single lane the chunks come in order.
-    while !writing.as_mut().is_some_and(Writing::is_complete) {
-        match timeout(SOURCE_WAIT, lane.receiver.next()).await?? {
-            FromNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
-                let writing = match writing {
-                    Some(writing) => writing,
-                    None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write, SPAN)?),
-                };
-                let chunk = writing.receive(header, &mut lane.receiver).await?;
-                writing.store(chunk).await?;
+) -> Result<(), Failure> {
+    let mut kept = idle.take(&source.address, order.tenant);
+    loop {
+        let was_idle = kept.is_some();
+        let mut connection = match kept.take() {
+            Some(connection) => connection,
+            None => Connection::open(shared, &source.address, order.tenant).await?,
+        };
+        match connection.read(shared, order, source, writing).await {
+            Ok(answer) => {
+                idle.keep(connection);
+                return Ok(answer?);
             }
-            FromNode::Alive { .. } | FromNode::Queued(..) => {}
-            other => return Err(format!("the source said {other:?}").into()),
+            // The source may have closed it, or restarted, while it was idle.
+            Err(_) if was_idle && writing.is_none() => {}
+            Err(failure) => return Err(failure),
         }
     }
-    lane.sender.send(&ToNode::End(TransferId(0))).await?;
-    // The copy is whole, whether or not the source hears so.
-    _ = lane.sender.flush().await;
-    Ok(())
+}
+
+impl Connection {
+    async fn open(shared: &Shared, address: &Address, tenant: TenantId) -> Result<Self, Failure> {
+        let mut lane = timeout(SOURCE_WAIT, shared.endpoint.connect_data(address, tenant)).await??;
+        lane.sender.send(&ToNode::Join { session: random_id()?, lane: 0 }).await?;
+        Ok(Self { address: address.clone(), lane, reads: 0 })
+    }
+
+    /// After a refusal the connection can be used again, and after a failure it can't.
+    async fn read(
+        &mut self,
+        shared: &Arc<Shared>,
+        CopyOrder { tenant, write, .. }: &CopyOrder,
+        source: &CopyAt,
+        writing: &mut Option<Writing>,
+    ) -> Result<Result<(), Refusal>, Failure> {
+        self.reads += 1;
+        let (lane, id) = (&mut self.lane, TransferId(self.reads));
+        let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
+        // A copy has no deadline: it ends when the source falls silent.
+        let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
+        let begin = Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request };
+        lane.sender.send(&ToNode::Begin(begin)).await?;
+        lane.sender.flush().await?;
+        // On a single lane the chunks come in order.
+        while !writing.as_mut().is_some_and(Writing::is_complete) {
+            match timeout(SOURCE_WAIT, lane.receiver.next()).await?? {
+                FromNode::Chunk(header) if header.transfer == id && header.length as usize <= CHUNK_BYTES => {
+                    let writing = match writing {
+                        Some(writing) => writing,
+                        None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write, SPAN)?),
+                    };
+                    let chunk = writing.receive(header, &mut lane.receiver).await?;
+                    writing.store(chunk).await?;
+                }
+                FromNode::Ended(ended, Err(refusal)) if ended == id => return Ok(Err(refusal)),
+                FromNode::Ended(ended, _) if ended != id => {}
+                FromNode::Alive { .. } | FromNode::Queued(..) => {}
+                other => return Err(format!("the source said {other:?}").into()),
+            }
+        }
+        lane.sender.send(&ToNode::End(id)).await?;
+        // The copy is whole, whether or not the source hears so. If it can't, the next read finds the connection broken.
+        _ = lane.sender.flush().await;
+        Ok(Ok(()))
+    }
 }

@@ -117,6 +117,7 @@ impl Draw {
             1 => NodeMessage::Fenced { epoch: Epoch(self.or(1) as u32), mount },
             2 => self.report(mount),
             3 => NodeMessage::Lost { mount, tenant, key, copy },
+            4 if self.0.random_ratio(1, 3) => NodeMessage::CopyNotBegun { tenant, key, copy },
             4 => NodeMessage::Copied { tenant, key, copy, durable: self.0.random() },
             5 => NodeMessage::Pong(self.number()),
             6 => NodeMessage::Erased(copy.generation),

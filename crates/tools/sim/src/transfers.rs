@@ -237,7 +237,7 @@ impl World {
 
     pub fn fetch_for_copy(&mut self, host: HostId, order: CopyOrder, source: usize) {
         let Some(copy) = order.sources.get(source) else {
-            return self.drive_node(host, |node, _| node.finish_copy(&order, false));
+            return self.drive_node(host, |node, _| node.give_up_copy(&order));
         };
         let read = Read { namespace: copy.namespace, identity: order.write.identity, generation: copy.generation };
         let (node, request) = (host_at(&copy.address), DataRequest::Read(read));

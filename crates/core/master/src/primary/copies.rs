@@ -28,7 +28,7 @@ use self::{
     found::{Found, cannot_open, disk_of, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
 };
-use super::{grants::allocate, loads::DiskLoad};
+use super::{eviction::Evictions, grants::allocate, loads::DiskLoad};
 use crate::context::Context;
 
 const CONCURRENT_COPIES: usize = 32;
@@ -51,9 +51,19 @@ struct Failure {
     why: String,
 }
 
+/// A node's answer to an order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CopyOutcome {
+    Durable,
+    /// It may have been written in part.
+    Failed,
+    NotBegun,
+}
+
 /// A copy that a node has been ordered to make.
 struct Ordered {
     hold: Hold,
+    bytes: u64,
     /// The order or its answer may be lost with this connection.
     link: ConnectionId,
     room: Admitted,
@@ -131,12 +141,22 @@ impl Copies {
     }
 
     /// A record has gone, for any cause.
-    pub fn removed(&mut self, catalog: &Catalog, removal @ Removal { record, heir, .. }: &Removal) {
+    pub fn removed(
+        &mut self,
+        catalog: &Catalog,
+        evictions: &Evictions,
+        removal @ Removal { record, heir, .. }: &Removal,
+    ) {
         if record.copies_asked() > 1 {
             let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
+            let is_left_short = |heir| {
+                removal.cause == Cause::Evicted
+                    && !evictions.is_victim(heir)
+                    && catalog.copies(name).count() < record.copies_asked()
+            };
             if heir.is_none() {
                 self.gate.forget(name);
-            } else if removal.bereaves() {
+            } else if removal.bereaves() || heir.is_some_and(is_left_short) {
                 self.check(name);
             }
         }
@@ -209,11 +229,14 @@ impl Copies {
                 continue;
             }
             match self.settle(cx, parts, name) {
-                Ok(()) => {}
+                Ok(()) | Err(NotAdmitted::Displaced) => {}
                 Err(NotAdmitted::DisksAreAway)
                     if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
                 {
-                    self.failed(cx.now, "the disks that could take the object are away or behind".into());
+                    self.failed(
+                        cx.now,
+                        "the disks that could take the object are away, behind, or unreachable for clients".into(),
+                    );
                 }
                 Err(NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway) => self.postponed.push(name),
                 Err(NotAdmitted::TooFewHosts(draining)) => {
@@ -336,7 +359,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(name, room.charge);
-        self.ordered.insert(name, Ordered { hold, link, room, last_progress: cx.now });
+        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
         true
     }
 
@@ -348,14 +371,17 @@ impl Copies {
         home: NamespaceNumber,
         name: Name,
         copy: CopyId,
-        durable: bool,
+        outcome: CopyOutcome,
     ) {
         let Entry::Occupied(entry) = self.ordered.entry(name) else { return };
         if entry.get().hold.home(cx.catalog) != Some(home) || entry.get().hold.copy_id() != copy {
             return;
         }
         let ordered = entry.remove();
-        if !durable {
+        if outcome == CopyOutcome::NotBegun {
+            parts.placement.refund(cx.now, home, ordered.bytes);
+        }
+        if outcome != CopyOutcome::Durable {
             ordered.cancel(parts);
             return self.not_made(cx.now, name);
         }

@@ -234,6 +234,11 @@ impl Placement {
         self.pools[home].budget.iter_mut().for_each(|budget| budget.charge(now, bytes));
     }
 
+    /// Undoes a [`Self::spend`], since nothing was written.
+    pub fn refund(&mut self, now: Time, home: NamespaceNumber, bytes: u64) {
+        self.pools[home].budget.iter_mut().for_each(|budget| budget.refund(now, bytes));
+    }
+
     /// This copy of the key needs no more room: it has been granted, or declined.
     pub fn release_claim(&mut self, name: Name, copy: usize) {
         self.take_claim(name, copy);

@@ -667,3 +667,146 @@ fn a_new_primary_waits_for_the_node_that_has_the_room() {
     let waiting = stage.wanted(192, SMALL);
     assert_eq!((stage.reserve(CLIENT, &waiting), evicted(&stage)), (Reserved::Later, 0));
 }
+
+/// Two nearly empty nodes, and a lent disk that keys 0 to 59 nearly fill.
+fn beside_a_full_lent_disk() -> Stage {
+    let mut stage = Stage::with_nodes(0);
+    (0..2).for_each(|disk: u128| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+    lend(&mut stage);
+    for key in 0..60 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    stage
+}
+
+#[test]
+fn a_lent_disk_evicts_for_no_other_client_while_a_node_that_has_room_restarts() {
+    let mut stage = beside_a_full_lent_disk();
+    stop(&mut stage, 0);
+    let waiting = (100..200).find_map(|key| {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &twice) else { return Some(twice) };
+        stage.commit(CLIENT, &twice, &grants);
+        None
+    });
+    assert_eq!((stage.hits(0..60), evicted(&stage)), (60, 0));
+    start(&mut stage, 0);
+    assert!(stage.save(CLIENT, &waiting.unwrap()).iter().all(|grant| grant.namespace != LENT.into()));
+
+    // A node that stays away is not waited for.
+    stop(&mut stage, 0);
+    stage.pass_ms(11_000);
+    put_twice(&mut stage, 200..220);
+    assert_eq!(with_copies(&mut stage, 200..220, 2), 20);
+}
+
+#[test]
+fn a_lent_disk_evicts_for_no_other_client_that_only_avoids_the_nodes() {
+    let mut stage = beside_a_full_lent_disk();
+    for key in 100..200 {
+        let put = Reserve { avoid: vec![0.into(), 1.into()], ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &put);
+    }
+    assert_eq!((stage.hits(0..200), evicted(&stage)), (160, 0));
+}
+
+/// Keys 0 to 19 have two copies on three hosts. A worker can't reach disk 1, and disk 0 drains.
+fn drain_onto_a_reported_disk() -> Stage {
+    let mut stage = Stage::with_nodes(3);
+    put_twice(&mut stage, 0..20);
+    let address = stage.node(1).mount.disk.address.clone();
+    stage.try_ask(CLIENT, Request::Unreachable(vec![(1.into(), address)]));
+    drain(&mut stage, 0);
+    for _ in 0..12 {
+        stage.pass_ms(1000);
+        assert!(stage.master.status().problems.iter().all(|it| !it.message.contains("too few hosts")));
+    }
+    assert!(stage.namespace(0).objects > 0);
+    let says_why = |it: &Problem| it.kind == "copies_stuck" && it.message.contains("unreachable");
+    assert!(stage.master.status().problems.iter().any(says_why));
+    stage
+}
+
+#[test]
+fn a_drain_goes_on_once_the_worker_reaches_the_disk_again() {
+    let mut stage = drain_onto_a_reported_disk();
+    stage.try_ask(CLIENT, Request::Unreachable(Vec::new()));
+    stage.pass_ms(6000);
+    assert_eq!((stage.namespace(0).objects, with_copies(&mut stage, 0..20, 2)), (0, 20));
+}
+
+#[test]
+fn a_drain_goes_on_once_another_worker_has_reached_the_disk() {
+    let (mut stage, other) = (drain_onto_a_reported_disk(), ConnectionId(3));
+    stage.master.connected(other, Principal::Tenant(tenant()));
+    let twice = Reserve { copies: 2, ..stage.wanted(20, SMALL) };
+    stage.save(other, &twice);
+    let address = stage.node(1).mount.disk.address.clone();
+    stage.try_ask(CLIENT, Request::Unreachable(vec![(1.into(), address)]));
+    stage.pass_ms(6000);
+    assert_eq!((stage.namespace(0).objects, with_copies(&mut stage, 0..21, 2)), (0, 21));
+}
+
+/// The lender saves these keys with two copies, of which its disk can hold only the last few.
+fn lender_puts_twice(stage: &mut Stage, keys: Range<u128>) {
+    for key in keys {
+        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+}
+
+#[test]
+fn a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room() {
+    let mut stage = beside_a_full_lent_disk();
+    stage.pass_ms(2000);
+    lender_puts_twice(&mut stage, 100..400);
+    stage.pass_ms(2000);
+    assert_eq!(with_copies(&mut stage, 100..400, 2), 300);
+}
+
+#[test]
+fn on_full_disks_the_repair_of_an_evicted_copy_waits_for_puts_and_is_no_problem() {
+    for nodes in 0..4 {
+        let mut stage = Stage::with_nodes(nodes);
+        lend(&mut stage);
+        stage.lent.push(8.into());
+        stage.add_node(8.into());
+        stage.pass_ms(2000);
+        lender_puts_twice(&mut stage, 0..600);
+        stage.pass_ms(1000);
+        let totals = stage.master.status().totals;
+        assert!(totals.copied <= 600 && (totals.copied > 0) == (nodes > 1), "{nodes}: {}", totals.copied);
+        stage.pass_ms(20_000);
+        assert_eq!((evicted(&stage), problems(&stage)), (totals.evicted, vec![]), "{nodes}");
+        assert!(stage.hits(500..600) >= 50, "{nodes}");
+    }
+}
+
+#[test]
+fn a_copy_spends_the_write_budget_only_if_it_was_begun() {
+    for is_begun in [false, true] {
+        let mut stage = beside_a_budget();
+        let target = stage.nodes.remove(&1.into()).unwrap();
+        drain(&mut stage, 0);
+        let send = |stage: &mut Stage, message| stage.send(target.link, ToMaster::Node(1.into(), message));
+        for beat in 0..20 {
+            send(&mut stage, NodeMessage::Heartbeat(Health::Good, Load::default()));
+            stage.pass_ms(200);
+            if beat == 19 {
+                stage.admin(AdminRequest::Drain { namespace: 0.into(), on: false });
+            }
+            for (_, order) in std::mem::take(&mut stage.unobeyed) {
+                let NodeOrder::Copy { tenant, identity: Identity { key, object, .. }, grant, .. } = order else {
+                    continue;
+                };
+                let copy = CopyId { generation: grant.generation, object };
+                let failed = NodeMessage::Copied { tenant, key, copy, durable: false };
+                send(&mut stage, if is_begun { failed } else { NodeMessage::CopyNotBegun { tenant, key, copy } });
+            }
+        }
+        stage.nodes.insert(1.into(), target);
+        let put = Reserve { avoid: vec![0.into()], ..stage.wanted(100, SMALL) };
+        assert_eq!(stage.reserve(CLIENT, &put) == Reserved::Declined, is_begun);
+    }
+}

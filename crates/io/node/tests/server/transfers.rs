@@ -1,9 +1,17 @@
 //! Over real sockets and files, a reader gets its object or a refusal.
 
-use std::{fs::File, os::unix::fs::FileExt, thread};
+use std::{
+    fs::File,
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    os::unix::fs::FileExt,
+    sync::mpsc,
+    thread,
+};
 
 use kvkeep_protocol::{
-    data::{Refusal, Write},
+    Address,
+    data::{Grant, Refusal, Write},
     mount::{NodeMessage, NodeOrder},
     objects::CopyAt,
 };
@@ -101,7 +109,49 @@ fn a_copy_order_skips_a_source_that_lacks_the_object() {
     let copy = target.grant(0, 3 * CHUNK + 1);
     for (sources, saved) in [(vec![at(&never_written)], false), (vec![at(&never_written), at(&original)], true)] {
         target.order(NodeOrder::Copy { tenant: tenant(), identity: copy.identity, sources, grant: copy.grant.clone() });
-        assert!(matches!(target.next_message(), NodeMessage::Copied { durable, .. } if durable == saved));
+        match target.next_message() {
+            NodeMessage::Copied { durable, .. } => assert!(durable && saved),
+            other => assert!(matches!(other, NodeMessage::CopyNotBegun { .. }) && !saved),
+        }
     }
     assert_eq!(target.get(&copy), Ok(()));
+}
+
+/// Passes connections on to a node. Gives its own address, and each connection that it takes.
+fn relay(to: Address) -> (Address, mpsc::Receiver<TcpStream>) {
+    let (listener, (taken, connections)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap().to_string().as_str().into();
+    thread::spawn(move || {
+        for near in listener.incoming().map(Result::unwrap) {
+            let far = TcpStream::connect(to.as_str()).unwrap();
+            taken.send(near.try_clone().unwrap()).unwrap();
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    (address, connections)
+}
+
+#[test]
+fn copies_share_a_connection_and_replace_it_once_it_is_closed() {
+    let [dir, _] = both_kinds();
+    let (mut source, mut target) = (Rig::open(&dir.path().join("source")), Rig::open(&dir.path().join("target")));
+    let (address, connections) = relay(source.node.address().unwrap().clone());
+    for round in 0..2 {
+        for number in 0..10 {
+            let (offset, is_there) = ((10 * round + number) * 2 * CHUNK, number != 5);
+            let original = if is_there { source.put(offset, CHUNK + 1) } else { source.grant(offset, CHUNK + 1) };
+            let Grant { namespace, generation, .. } = original.grant;
+            let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
+            let copy = target.grant(offset, CHUNK + 1);
+            let grant = copy.grant.clone();
+            target.order(NodeOrder::Copy { tenant: tenant(), identity: copy.identity, sources, grant });
+            assert_eq!(matches!(target.next_message(), NodeMessage::Copied { durable: true, .. }), is_there);
+            assert!(!is_there || target.get(&copy).is_ok());
+        }
+        let taken = Vec::from_iter(connections.try_iter());
+        assert_eq!(taken.len(), 1);
+        taken[0].shutdown(Shutdown::Both).unwrap();
+    }
 }

@@ -39,11 +39,13 @@ pub(super) struct Admitted {
 
 pub(super) enum NotAdmitted {
     RoomIsComing,
-    /// The disks that could take it are restarting or behind.
+    /// The disks that could take it are restarting or behind, or clients can't reach them.
     DisksAreAway,
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
     Stuck(String),
+    /// The missing copy was evicted, and there is no room for another. That is how a full cache is, and no problem.
+    Displaced,
 }
 
 impl From<Reserved> for NotAdmitted {
@@ -109,6 +111,7 @@ impl Gate {
         // One that stands in for a hidden or draining copy counts once with that.
         let is_counted = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_counted && record.is_bereft();
+        let was_evicted = is_counted && !is_bereft && !is_move;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = !is_counted || evictions.has_free_room(cx, charge);
 
@@ -119,6 +122,11 @@ impl Gate {
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
+            Err(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
+            // A lent disk would evict another lone copy for it, whose repair would evict the next.
+            Ok(home) if was_evicted && (!is_within_limits || cx.catalog.namespace(home).mounted.owner.is_some()) => {
+                return Err(NotAdmitted::Displaced);
+            }
             Err(Reserved::Refused(NoRoom::TooFewHosts)) => {
                 let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
                 return Err(NotAdmitted::TooFewHosts(draining.collect()));
@@ -140,7 +148,7 @@ impl Gate {
             if !is_move && self.starved.len() < MAX_UNCHECKED {
                 self.starved.insert(name);
             }
-            return Err(NotAdmitted::Stuck(why.into()));
+            return Err(if was_evicted { NotAdmitted::Displaced } else { NotAdmitted::Stuck(why.into()) });
         }
         if is_counted {
             evictions.make_room_within_limits(cx, name, charge, MAX_RESERVATION)?;

@@ -6,7 +6,14 @@ use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mo
 use crate::{
     context::Context,
     job::{Finished, Outcome},
-    primary::{Primary, copies::Parts, leases, mounts::MountRequest, reads::Read, relief},
+    primary::{
+        Primary,
+        copies::{CopyOutcome, Parts},
+        leases,
+        mounts::MountRequest,
+        reads::Read,
+        relief,
+    },
 };
 
 impl Primary {
@@ -61,7 +68,18 @@ impl Primary {
             }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
                 let (copies, mut parts) = self.copying();
-                copies.copied(cx, &mut parts, number, Name { tenant, key }, copy, durable);
+                copies.copied(
+                    cx,
+                    &mut parts,
+                    number,
+                    Name { tenant, key },
+                    copy,
+                    if durable { CopyOutcome::Durable } else { CopyOutcome::Failed },
+                );
+            }
+            (NodeMessage::CopyNotBegun { tenant, key, copy }, Some(number)) => {
+                let (copies, mut parts) = self.copying();
+                copies.copied(cx, &mut parts, number, Name { tenant, key }, copy, CopyOutcome::NotBegun);
             }
             // As with any copy, none begins while a purge is in the log.
             (NodeMessage::MostRead(objects), Some(number)) if !self.admin.is_purge_in_log() => {

@@ -170,6 +170,11 @@ impl Pools {
         &self.by_owner[&self[number].owner]
     }
 
+    /// The nodes' disks, if there are any.
+    pub fn of_nodes(&self) -> Option<&Pool> {
+        self.by_owner.get(&None)
+    }
+
     pub fn take_turn(&mut self, number: NamespaceNumber, &Need { bytes, prefer, .. }: &Need, rng: &mut impl Rng) {
         let in_turn = match prefer {
             Prefer::OwnDisk(own) => own != number,

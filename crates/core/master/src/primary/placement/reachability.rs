@@ -28,6 +28,8 @@ pub(in crate::primary) struct Reachability {
 struct Reported {
     tenants: BTreeMap<TenantId, Doubt>,
     proven_until: Time,
+    /// Whether a put has committed there since a client last began to report it.
+    is_reached_by_some: bool,
 }
 
 #[derive(Default)]
@@ -53,8 +55,11 @@ impl Reachability {
         };
         let mut disks: Vec<_> = tried.iter().filter_map(still_there).filter(may_use).collect();
         disks.sort_unstable();
+        let earlier = self.reports.remove(&client).unwrap_or_default().0;
         for &disk in &disks {
-            self.reported.entry(disk).or_default().tenants.entry(tenant).or_default().until = now + REPORT_LIFETIME;
+            let reported = self.reported.entry(disk).or_default();
+            reported.tenants.entry(tenant).or_default().until = now + REPORT_LIFETIME;
+            reported.is_reached_by_some &= earlier.binary_search(&disk).is_ok();
         }
         self.reports.insert(client, (disks, now + REPORT_LIFETIME));
     }
@@ -77,6 +82,11 @@ impl Reachability {
         self.reports.values().any(|(disks, _)| disks.binary_search(&disk).is_ok())
     }
 
+    /// Whether an object that is moved to the disk may be out of every client's reach.
+    pub fn may_be_cut_off(&self, disk: NamespaceNumber) -> bool {
+        self.reported.get(&disk).is_some_and(|reported| !reported.is_reached_by_some) && self.is_reported(disk)
+    }
+
     /// Whether the other disks may evict as if this one had no room.
     pub fn is_written_off(&self, now: Time, catalog: &Catalog, disk: NamespaceNumber) -> bool {
         if !self.is_in_doubt(now, disk) || !self.is_reported(disk) {
@@ -96,6 +106,7 @@ impl Reachability {
     pub fn committed(&mut self, now: Time, disk: NamespaceNumber) {
         if let Some(reported) = self.reported.get_mut(&disk) {
             reported.proven_until = now + TRIAL;
+            reported.is_reached_by_some = true;
         }
     }
 

@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use kvkeep_catalog::{Catalog, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespace, Namespaces, Serving, Visibility};
 use kvkeep_protocol::{
-    Time,
+    TenantId, Time,
     mount::Health,
     objects::{NoRoom, Reserved},
 };
@@ -60,7 +60,23 @@ impl<'a> Search<'a> {
             None => self.first_choice()?,
         };
         let room = self.free_room(first, claim.is_some());
-        if room.is_none() && self.is_room_opening(first) {
+        if self.need.is_own(first) {
+            return Ok(Choice { first, claim, room });
+        }
+        let (owner, is_full) = (self.mounted(first).owner, self.pools.beside(first).is_full);
+        // A lent disk evicts for no other client while the nodes have room.
+        if owner.is_some()
+            && (room.is_none() || is_full)
+            && let Some(nodes) = self.pools.of_nodes().filter(|nodes| !nodes.is_full)
+        {
+            if let Some(disk) = nodes.in_turn().find(|&disk| self.has_room(disk)) {
+                return Ok(Choice { first: disk, claim: None, room: Some(disk) });
+            }
+            if self.is_room_opening(None) {
+                return Err(Reserved::Later);
+            }
+        }
+        if room.is_none() && !is_full && self.is_room_opening(owner) {
             return Err(Reserved::Later);
         }
         Ok(Choice { first, claim, room })
@@ -118,10 +134,10 @@ impl<'a> Search<'a> {
         if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
     }
 
-    /// Whether to wait for a disk that has room and is in quarantine, restarting or stalled, rather than evict on `first`.
-    fn is_room_opening(&self, first: NamespaceNumber) -> bool {
+    /// Whether a disk of this owner's pool has room worth waiting for, and is in quarantine, restarting or stalled.
+    fn is_room_opening(&self, owner: Option<TenantId>) -> bool {
         let is_opening_with_room = |(number, namespace): (_, &Namespace)| {
-            let (logged, owner) = (self.catalog.namespace(number), self.mounted(first).owner);
+            let logged = self.catalog.namespace(number);
             let is_held_up = (namespace.silent || namespace.health != Health::Good)
                 && !is_broken(namespace.health)
                 && !logged.mounted.is_dormant();
@@ -136,9 +152,7 @@ impl<'a> Search<'a> {
                 && self.need.bytes <= free
                 && !(namespace.silent && self.is_replaced(&logged.mounted))
         };
-        !self.need.is_own(first)
-            && !self.pools.beside(first).is_full
-            && self.namespaces.iter().any(is_opening_with_room)
+        self.namespaces.iter().any(is_opening_with_room)
     }
 
     /// Whether the node of a silent disk is back, with another in its place.
@@ -211,7 +225,7 @@ impl<'a> Search<'a> {
         let serving = self.namespaces.get(number)?.writable(self.mounted(number))?;
         let is_cut_off = self.reachability.is_some_and(|reach| match self.need.writer {
             Some(writer) => reach.excludes(self.now, writer, self.need.name.tenant, number),
-            None => self.need.needs_reach && reach.is_in_doubt(self.now, number),
+            None => self.need.needs_reach && reach.may_be_cut_off(number),
         });
         (self.allows(self.mounted(number)) && !is_cut_off).then_some(serving)
     }
@@ -258,7 +272,9 @@ impl<'a> Search<'a> {
                 && self.allows(self.mounted(number))
         });
         let any_size = Search { need: &Need { bytes: 0, ..*self.need }, ..*self };
-        if is_returning || self.catalog.namespaces().len() == 0 {
+        let if_reachable = Search { reachability: None, ..*self };
+        let is_out_of_reach = self.namespaces.iter().any(|(number, _)| if_reachable.open(number).is_some());
+        if is_returning || is_out_of_reach || self.catalog.namespaces().len() == 0 {
             Reserved::Later
         } else if self.namespaces.iter().any(|(number, _)| any_size.open(number).is_some()) {
             Reserved::Refused(NoRoom::LargerThanDisks)
