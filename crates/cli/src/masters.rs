@@ -5,14 +5,17 @@ use std::{collections::BTreeSet, thread, time::Instant};
 use anyhow::{Context, bail};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, Role},
+    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus, Role},
     limits::HEARTBEAT,
 };
 
 use crate::{
+    exit::Failure,
     operator::{Operator, OperatorArgs, explain},
     output,
 };
+
+const RECOVERY_TRIES: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct HandoverArgs {
@@ -122,9 +125,8 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
     }
     // Whether a disk is ahead shows only once it has tried to mount on the new primary, which may have forgotten it.
-    let in_service =
-        status.namespaces.iter().filter(|disk| disk.state != NamespaceState::Dormant && disk.owner.is_none());
-    let awaited = BTreeSet::from_iter(in_service.map(|disk| disk.id).filter(|_| status.primary.is_none()));
+    let is_expected = |disk: &&NamespaceStatus| disk.owner.is_none() && (disk.ahead || !disk.silent);
+    let awaited = BTreeSet::from_iter(status.namespaces.iter().filter(is_expected).map(|disk| disk.id));
     let settled = |status: &ClusterStatus| {
         let back =
             status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && awaited.contains(&disk.id));
@@ -132,11 +134,20 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
         ahead(status) > 0 || are_back && have_mounted && !status.withholding
     };
-    let _ = operator.wait_until("the disks", settled);
-    if ahead(&operator.status()?) > 0 {
+    let mut tries = 0..RECOVERY_TRIES;
+    // A disk that mounts late can show a mark beyond the epoch to which the last try leapt.
+    loop {
+        let _ = operator.wait_until("the disks", settled);
+        let before = operator.status()?;
+        if ahead(&before) == 0 {
+            return say_who_leads(&before);
+        }
+        if tries.next().is_none() {
+            bail!(Failure::Unavailable("disks still show lost history; watch `kvkeep status`".into()));
+        }
         operator.request(AdminRequest::Recover)?;
+        operator.wait_until("the disks to be emptied", |now| ahead(now) == 0 || now.epoch > before.epoch)?;
     }
-    say_who_leads(&operator.wait_until("the disks to be emptied", |status| ahead(status) == 0)?)
 }
 
 /// A node takes a few seconds to notice that its primary has gone silent.

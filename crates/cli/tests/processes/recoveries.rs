@@ -37,6 +37,41 @@ fn one_backup_can_be_restored_again_and_again() -> Result<()> {
 }
 
 #[test]
+fn a_recovery_outlasts_a_disk_that_shows_its_mark_late() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 1))?;
+    let backup = rig.path("backup");
+    rig.masters[0].stop();
+    rig.masters[0].save_copy(&backup)?;
+    rig.revive()?;
+    for round in 0..3 {
+        rig.put(&format!("round{round}"), 10, &[KB])?;
+        rig.masters[0].stop();
+        rig.masters[0].restore_copy(&backup)?;
+        rig.masters[0].start()?;
+        rig.wait_for("the alarm", is_alarmed)?;
+        if round < 2 {
+            rig.recover();
+            rig.disk_of(0)?;
+        }
+    }
+    // The log keeps the alarm, but not how far the disk's epoch had leapt.
+    rig.nodes[0].stop();
+    rig.masters[0].stop();
+    rig.masters[0].start()?;
+    rig.wait_for("the alarm again", |status| status.primary.is_some() && is_alarmed(status))?;
+    let masters = rig.masters_flag();
+    let command = std::thread::spawn(move || {
+        kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"]).succeeds();
+    });
+    rig.wait_for("the first leap", |status| status.epoch.0 > 1000)?;
+    rig.nodes[0].start()?;
+    command.join().unwrap();
+    rig.disk_of(0)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
 fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 1))?;
     let lend = |rig: &Rig| {
