@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import logging
+import math
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, Self
 
@@ -15,6 +17,9 @@ from kvkeep._queue import Completion, new_id
 from kvkeep._types import Buffer, Key, Request, Status
 
 _log = logging.getLogger("kvkeep")
+
+#: A signal's handler that waits for the saver takes the notice that the wait which it interrupted was about to need.
+_LOOK_AGAIN_S = 0.1
 
 OnDone = Callable[[list[Status]], object]
 
@@ -144,25 +149,38 @@ class BackgroundSaver:
             _log.exception("a background save's callback raised")
         self._strike(completion.id)
 
-    def flush(self, timeout: float | None = None) -> bool:
-        """Waits until no save is under way. False if some still are after `timeout` seconds."""
-        self._check_process()
+    def _wait_for(self, condition: Callable[[], bool], timeout: float | None = None) -> bool:
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         with self._lock:
-            return self._changed.wait_for(self._is_idle, timeout)
+            while not condition():
+                if (remaining := deadline - time.monotonic()) <= 0:
+                    return False
+                self._changed.wait(min(remaining, _LOOK_AGAIN_S))
+            return True
+
+    def flush(self, timeout: float | None = None) -> bool:
+        """Waits until no save is under way. False if some are after `timeout` seconds, and at once in a callback."""
+        self._check_process()
+        return threading.current_thread() is not self._thread and self._wait_for(self._is_idle, timeout)
 
     def close(self, timeout: float | None = None) -> None:
-        """Lets the saves under way finish, and cancels those that outlast `timeout`. The `Client` stays open."""
+        """Lets the saves under way finish, and cancels those that outlast `timeout`. The `Client` stays open.
+
+        In a callback it returns at once, and cancels none.
+        """
         if os.getpid() != self._process:
             return
         with self._lock:
             self._closed = True
             self._changed.notify_all()
+        if threading.current_thread() is self._thread:
+            return
         self.flush(timeout)
         self._queue.close()
-        with self._lock:
-            # A handler's thread may hold the lock already. Waiting gives it up, as `join` would not.
-            self._changed.wait_for(lambda: self._has_ended or threading.current_thread() is self._thread)
-        self._thread.join()
+        # A handler's thread may hold the lock already. Waiting gives it up, as `join` would not.
+        self._wait_for(lambda: self._has_ended)
+        # The thread has only to return, but a handler may have interrupted a `join`, which holds the thread's lock.
+        self._thread.join(1)
 
     def __enter__(self) -> Self:
         return self

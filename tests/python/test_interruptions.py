@@ -23,10 +23,10 @@ class Interruption:
     """Raises, or runs `handler`, at one of the points in the package where Python runs a signal's handler."""
 
     def __init__(self, point):
-        self.left, self.has_come, self.handler = point, False, None
+        self.left, self.has_come, self.handler, self.files = point, False, None, PACKAGE
 
     def watch(self, frame, event, _):
-        if event in ("call", "c_return") and frame.f_code.co_filename.startswith(PACKAGE):
+        if event in ("call", "c_return") and frame.f_code.co_filename.startswith(self.files):
             self.left -= 1
             if self.left == -1:
                 self.has_come = True
@@ -111,6 +111,37 @@ def test_a_handler_may_wait_for_a_saver(cache, method):
         assert not thread.is_alive()
         assert accepted == [True] * len(reports) and [Status.SAVED] in reports and saver.pending_bytes == 0
         assert method == "close" or reports == [[Status.SAVED]] * 2
+
+
+@pytest.mark.parametrize("method", ["flush", "close"])
+def test_a_wait_ends_after_a_handler_has_seen_the_last_save_out(cache, method):
+    def work(saver, interruption):
+        may_end, interruption.files = threading.Event(), (PACKAGE, threading.__file__)
+        interruption.handler = lambda: may_end.set() or saver.close()
+        saver.put_many(["key"], [b"body"], on_done=lambda statuses: may_end.wait(0.05))
+        with interruption:
+            getattr(saver, method)()
+        saver.close()
+
+    for interruption in every_interruption():
+        (thread := threading.Thread(target=work, args=(BackgroundSaver(cache), interruption), daemon=True)).start()
+        thread.join(PATIENCE)
+        assert not thread.is_alive()
+
+
+def test_a_callback_may_flush_and_close_its_saver(cache):
+    saver, has_both, reports = BackgroundSaver(cache), threading.Event(), []
+
+    def end(statuses):
+        has_both.wait()
+        reports.append((statuses, saver.flush(), saver.close()))
+
+    assert all(saver.put_many([key], [b"body"], on_done=end) for key in ("first", "second"))
+    has_both.set()
+    assert saver.flush(PATIENCE / 4)
+    assert reports == [([Status.SAVED], False, None)] * 2
+    with pytest.raises(ClosedError):
+        saver.put_many(["third"], [b"body"])
 
 
 def test_a_saver_outlives_a_callback_that_exits(cache):
