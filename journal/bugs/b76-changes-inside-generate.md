@@ -17,7 +17,7 @@
 - **Edits by hand.** Another thread could still write to a weight and restore it within one pass, and Python has no hook on that. Now the other threads' CPU clocks show whether
   any ran. If one did, `save` computes the blocks again, reading each tensor from a copy that must have the right checksum. Unless that pass ran alone, it must also agree with the first.
   The tests are `test_another_thread_edits_the_model_by_hand_within_a_pass` and `test_only_a_pass_beside_a_running_thread_is_computed_again`.
-  In a program whose threads run meanwhile, each saved block is computed once more, one such pass at a time, and compiled code in the whole process runs eagerly during it.
+  In a program whose threads run meanwhile, each saved block is computed once more, one such pass at a time, and compiled code in the whole process runs eagerly during it. If a pass in `save` fails, its blocks are left out.
 - **What is left.** A setting or a function that another thread changes and restores within both passes, to the same effect. A script in tests/known_bugs shows it.
   Saving nothing beside a running thread would end that, but a threaded server would then always miss.
   A `generate` that was bound before the first `PrefixCache`, and is called directly, shows the guards only the tokens after the prefix.

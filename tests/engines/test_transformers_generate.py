@@ -323,6 +323,15 @@ def test_generated_tokens_are_saved(options, more):
     assert_loads(tiny_model(), options, output, 512)
 
 
+def test_a_save_that_cannot_compute_the_generated_tokens_keeps_the_prompt(options, caplog):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+        output = model.generate(IDS, past_key_values=(past := cache.load(IDS)), **LONG)
+        with mock.patch.object(transformers.DynamicCache, "update", side_effect=RuntimeError("can't allocate memory")):
+            assert cache.save(output, past) == 384
+    assert "could not compute again (RuntimeError)" in caplog.text
+
+
 def embedded(call):
     """What `call` returns, and how many tokens the model computed in each of its passes."""
     with mock.patch("torch.embedding", wraps=torch.embedding) as embed:

@@ -18,11 +18,11 @@ from .weights import TouchedWeights
 
 class Places:
     def __init__(self, paths: Iterable[object] = ()) -> None:
-        self._places = {path: _place(path) for path in paths if isinstance(path, str)}
+        self._places = {str(path): _place(str(path)) for path in paths if isinstance(path, (str, os.PathLike))}
 
     def require_same(self, path: str) -> None:
         """Call it after the files have been hashed. A name on the Hub leads nowhere, both times."""
-        if (place := _place(path)) and path not in self._places:
+        if (place := _place(path := str(path))) and path not in self._places:
             raise TouchedWeights(f"kvkeep's plug-in for vLLM did not see {path} before it was read (see VLLM_PLUGINS)")
         if place != self._places.get(path, {}):
             raise TouchedWeights(f"{path} led elsewhere when the engine began to read it")

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -120,7 +120,7 @@ class PrefixCache:
         self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str, is_second: bool = False
     ) -> TrackedCache | None:
         """Runs the tokens that `generate` decoded unchecked, or all that are not sure, through one checked pass."""
-        with past.autocast(), contextlib.suppress(PrefixMismatch, torch.OutOfMemoryError):
+        with past.autocast(), self._surviving_failure():
             if self._state.look() != trial.keyspace:
                 return None
             sources = [past.known_part(is_sure=is_second)]
@@ -134,6 +134,16 @@ class PrefixCache:
             if source.trial is trial and source.known_tokens() == tokens:
                 return source
         return None
+
+    @contextlib.contextmanager
+    def _surviving_failure(self) -> Iterator[None]:
+        """The caller did not ask for the pass, which may lack memory, or be one that the model can't make."""
+        try:
+            yield
+        except PrefixMismatch:
+            pass
+        except Exception as error:
+            self._state.warn(f"tokens that `save` could not compute again ({type(error).__name__})")
 
     def close(self) -> None:
         for mover in self._movers.values():
