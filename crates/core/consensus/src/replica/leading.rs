@@ -248,12 +248,18 @@ impl Consensus {
 
     /// Whether a quorum is answering and counts, or soon will. If not, only a new election can help.
     fn can_commit(&self) -> bool {
+        self.can_commit_without(None)
+    }
+
+    pub(super) fn can_commit_without(&self, absent: Option<&Address>) -> bool {
         let Some(lead) = &self.lead else { return false };
         self.members.has_quorum(|who| {
-            lead.followers.get(who).is_none_or(|follower| {
-                let will_count = follower.counts || follower.boot.is_none_or(|boot| lead.voted.get(who) == Some(&boot));
-                will_count && self.clock - follower.heard < 2 * self.config.timings.election
-            })
+            Some(who) != absent
+                && lead.followers.get(who).is_none_or(|follower| {
+                    let will_count =
+                        follower.counts || follower.boot.is_none_or(|boot| lead.voted.get(who) == Some(&boot));
+                    will_count && self.clock - follower.heard < 2 * self.config.timings.election
+                })
         })
     }
 

@@ -61,8 +61,9 @@ impl Consensus {
         }
         // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
         let forced = self.log().membership_at(self.applied).map_or(0, |(_, membership)| membership.forced);
-        // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms.
-        let least_term = if self.gives_way(to) { self.raft.term } else { 0 };
+        // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms. But there is none of this
+        // term until something commits, which may need that very master.
+        let least_term = if self.gives_way(to) && self.can_commit_without(Some(to)) { self.raft.term } else { 0 };
         let usable = |(meta, _): &(SnapshotMeta, u64)| {
             meta.membership.forced == forced && meta.last.term >= least_term && !self.snapshots.wanted
         };

@@ -579,6 +579,29 @@ fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
 }
 
 #[test]
+fn after_a_recovery_a_leader_that_needs_an_emptied_master_can_still_fill_it() {
+    let mut world = World::healthy(3);
+    let primary = world.primary().unwrap();
+    world.consensus(primary).accept_loss().unwrap();
+    world.run(500);
+    for _ in 0..3 {
+        world.consensus(primary).snapshot_now();
+        world.run(500);
+    }
+    let [emptied, slow] = [1, 2].map(|step| (primary + step) % 3);
+    (0..3).for_each(|master| world.kill(master));
+    world.restart_with(emptied, BTreeMap::new());
+    world.start(primary);
+    world.start(slow);
+    // The other voter restarts before it has stored the winner's first entries.
+    world.wait_until("a winner", |world| [primary, slow].iter().any(|&it| world.consensus(it).log_end().is_some()));
+    let loser = if world.consensus(primary).log_end().is_some() { slow } else { primary };
+    world.cut_power(loser);
+    world.start(loser);
+    world.wait_until_healthy();
+}
+
+#[test]
 fn a_standby_tells_of_its_leader_however_far_their_terms_have_leapt() {
     for seed in 0..12 {
         let (mut world, [primary, standby, lone]) = with_one_cut_off(seed);
