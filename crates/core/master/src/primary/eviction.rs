@@ -71,6 +71,10 @@ pub(super) struct Evictions {
     nodes_pin_bytes: Option<u64>,
 }
 
+fn pin_share(disk: &Mounted) -> u64 {
+    disk.disk.geometry.data.length / PINNED_PART
+}
+
 impl Evictions {
     pub fn new(hash_seed: u64) -> Self {
         Self {
@@ -220,14 +224,17 @@ impl Evictions {
                 };
             }
         };
-        let share = |disk: &Mounted| disk.disk.geometry.data.length / PINNED_PART;
-        let nodes_disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
         // A chain lies on few disks, so one of a node's may hold more than its share while they all together do not.
         let cluster_bytes = match (effort, disk.owner) {
-            (Effort::Usual, None) => *self.nodes_pin_bytes.get_or_insert_with(|| nodes_disks.map(share).sum()),
+            (Effort::Usual, None) => self.nodes_pin_bytes(catalog),
             _ => 0,
         };
-        PinLimit { bytes: share(disk), cluster_bytes }
+        PinLimit { bytes: pin_share(disk), cluster_bytes }
+    }
+
+    fn nodes_pin_bytes(&mut self, catalog: &Catalog) -> u64 {
+        let nodes_disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        *self.nodes_pin_bytes.get_or_insert_with(|| nodes_disks.map(pin_share).sum())
     }
 
     /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which

@@ -170,3 +170,15 @@ fn a_pinned_object_with_a_spare_outlasts_the_loss_of_either_node() {
         assert_eq!(stage.hits(0..1), 1, "{lost}, {restarts}");
     }
 }
+
+#[test]
+fn the_record_limit_lifts_no_pin_while_the_nodes_together_have_room_for_them() {
+    let mut stage = Stage::new(1, |config| config.max_records = 80);
+    for key in 0..50 {
+        let request = pinned(&mut stage, key);
+        stage.save(CLIENT, &request);
+    }
+    (1..8u128).for_each(|node| stage.add_node(node.into()));
+    flood(&mut stage, 2000);
+    assert_eq!(stage.hits(0..50), 50);
+}

@@ -307,12 +307,13 @@ impl Evictions {
                 true => drawn().map(|it| it.usage.bytes).sum(),
                 false => drawn().map(|it| it.mounted.disk.geometry.data.length).sum(),
             };
+            let cluster_bytes = if lacked_victims { 0 } else { self.nodes_pin_bytes(catalog) };
             cx.ranking.order(Order {
                 scopes: disks.into_iter().map(Scope::Namespace).collect(),
                 goal: Goal::RecordLimit,
                 most_victims: batch as usize,
                 effort: Effort::Usual,
-                pins: PinLimit { bytes: bytes / PINNED_PART, cluster_bytes: 0 },
+                pins: PinLimit { bytes: bytes / PINNED_PART, cluster_bytes },
             });
         }
     }
