@@ -114,8 +114,12 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         if !args.nodes_lost {
             rule_out_rival(&mut operator, &master)?;
         }
-        consent("the masters within reach would go on alone. Unless they are a majority with their files intact, the cache would be emptied".into())?;
-        operator.admin.request_at(&master, AdminRequest::Recover, operator.timeout).map_err(explain)?;
+        let (order, unless) = match args.nodes_lost {
+            true => (AdminRequest::Recover, "they are a majority with their files intact"),
+            false => (AdminRequest::RecoverWitnessed, "their log has all that the disks have seen"),
+        };
+        consent(format!("the masters within reach would go on alone. Unless {unless}, the cache would be emptied"))?;
+        operator.admin.request_at(&master, order, operator.timeout).map_err(explain)?;
     } else if ahead(&status) > 0 {
         consent(format!(
             "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied",

@@ -123,7 +123,7 @@ fn a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary() -> Res
     rig.nodes[2].start()?;
     recover().succeeds();
     rig.revive()?;
-    rig.all_miss(&old)?;
+    rig.all_hit(&old)?;
     rig.all_hit(&rig.put("new", 10, &[KB])?)?;
     rig.finish()
 }
@@ -176,6 +176,40 @@ fn force_apart_and_meet(stops_first: bool) -> Result<()> {
 }
 
 #[test]
+fn a_lone_master_that_has_every_commit_recovers_with_every_object() -> Result<()> {
+    recover_alone(false)
+}
+
+#[test]
+fn a_lone_master_that_missed_a_removal_recovers_without_its_value() -> Result<()> {
+    recover_alone(true)
+}
+
+fn recover_alone(misses_the_removal: bool) -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let (kept, removed) = (rig.put("kept", 30, &[KB])?, rig.put("removed", 30, &[KB])?);
+    let [primary, standby, lone] = rig.roles()?;
+    rig.masters[if misses_the_removal { lone } else { standby }].kill();
+    removed.remove(&rig.client)?;
+    rig.masters[primary].kill();
+    if misses_the_removal {
+        rig.masters[standby].kill();
+        rig.masters[lone].start()?;
+    }
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    rig.recover();
+    assert!(!is_alarmed(&rig.status()?));
+    let new = rig.put("new", 10, &[KB])?;
+    for _ in 0..2 {
+        rig.all_miss(&removed)?;
+        rig.all_hit(&new)?;
+        if misses_the_removal { rig.all_miss(&kept) } else { rig.all_hit(&kept) }?;
+        rig.revive()?;
+    }
+    rig.finish()
+}
+
+#[test]
 fn a_second_recovery_on_another_master_ends_its_alarm_and_outlasts_the_first_ones_return() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 2))?;
     rig.masters[1..].iter_mut().for_each(|master| master.kill());
@@ -216,7 +250,9 @@ fn move_and_recover(are_copies_of_one: bool) -> Result<()> {
         moved.masters.iter().try_for_each(|to| to.restore_copy(&old.masters[0].data))?;
     }
     moved.start_all()?;
-    kvkeep(["recover", "--accept-loss", "--masters", &moved.masters_flag(), "--timeout", "20s"]).succeeds();
+    // Without the second flag the witnesses would vouch for the log, whatever the folders say.
+    let masters = moved.masters_flag();
+    kvkeep(["recover", "--accept-loss", "--nodes-lost", "--masters", &masters, "--timeout", "20s"]).succeeds();
     let client = Client::new(Config::new(moved.addresses(), TENANT))?;
     let new = Objects::new("new", 10, &[KB]);
     new.put(&client)?;

@@ -122,6 +122,7 @@ pub(crate) enum Body {
     /// An operator told these masters to go on without the others.
     Force {
         survivors: BTreeSet<Address>,
+        is_witnessed: bool,
     },
 }
 
@@ -141,7 +142,7 @@ impl PeerMessage {
                 }
                 Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
-                Body::Force { survivors } => (1..=MAX_MASTERS).contains(&survivors.len()),
+                Body::Force { survivors, .. } => (1..=MAX_MASTERS).contains(&survivors.len()),
                 // The library takes a message of term 0 for one of its own.
                 _ if self.term == 0 => false,
                 Body::Vote { last } | Body::Appended { last } => within_term(last),

@@ -8,6 +8,7 @@ use kvkeep_consensus::{Bytes, Refused};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
+    probe,
 };
 use rand::Rng;
 
@@ -49,6 +50,19 @@ impl Master {
         }
         let nodes = self.connections.iter().filter(|(_, peer)| **peer == Principal::Node).map(|(&node, _)| node);
         self.leaderless.rule_out_rival(&self.catalog(), nodes)
+    }
+
+    /// With no rival, this log is no worse than a restored folder, so the roll call can judge it. One that names no
+    /// witnesses would end that on silence.
+    pub(crate) fn recover_witnessed(&mut self) -> Result<(), Refused> {
+        self.rule_out_rival().map_err(Refused::Invalid)?;
+        if self.catalog().doubts().seats.is_empty() {
+            return self.consensus.force_recovery();
+        }
+        if !self.consensus.reaches_a_majority() {
+            probe::reached("master: left a minority's recovery to the witnesses");
+        }
+        self.consensus.force_witnessed_recovery()
     }
 
     /// On a primary. The promotion finds the count of forced recoveries raised, and forgets every disk.

@@ -164,6 +164,7 @@ impl Master {
                 let reply = self.rule_out_rival().map_or_else(AdminReply::Busy, |()| AdminReply::Done);
                 return self.out.answer(caller, reply);
             }
+            (AdminRequest::RecoverWitnessed, _) => self.recover_witnessed(),
             (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
             (AdminRequest::Recover, _) => self.accept_loss(now),
             (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {

@@ -19,7 +19,7 @@ pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// From this share of what it can do, a link, drive or thread keeps a queue.
 pub const SATURATED: f64 = 0.9;
 
-/// Any master answers `Status`, `RuleOutRival` and `Recover`. The rest are for the primary.
+/// Any master answers `Status`, `RuleOutRival`, `Recover` and `RecoverWitnessed`. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum AdminRequest {
     Status,
@@ -54,6 +54,8 @@ pub enum AdminRequest {
     NameTenant(String),
     /// Before a `Recover` with no primary. `Done` if no other part of the cluster seems to be running, and otherwise `Busy`.
     RuleOutRival,
+    /// `Recover` with no primary, if `RuleOutRival` would be `Done`. The records are kept unless a witness shows a loss.
+    RecoverWitnessed,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -44,9 +44,10 @@ impl World {
             world.bounce_some_nodes(away);
             away.into_iter().for_each(|host| world.start(host));
 
-            // One master may be lost for good, so that the rest need an operator's order.
+            // One master, or all but one, may be lost for good, so that the rest need an operator's order.
             let lost = (is_group && world.rng.random_ratio(1, 3)).then(|| world.rng.random_range(world.master_hosts()));
-            if let Some(host) = lost {
+            let is_lone = lost.is_some() && world.rng.random();
+            for host in world.master_hosts().filter(|&host| (Some(host) == lost) != is_lone) {
                 world.kill(host, false);
                 world.hosts[host].lost = true;
             }
@@ -82,7 +83,9 @@ impl World {
             None if self.now >= force_at && self.oracle.is_forked() => {
                 let host = self.rng.random_range(self.master_hosts());
                 if self.others_are_down_or_near(host) {
-                    self.ask(host, AdminRequest::Recover);
+                    // It is refused while a disk is away, and in the end the operator says that those are lost.
+                    let is_patient = self.now < force_at + PATIENCE;
+                    self.ask(host, if is_patient { AdminRequest::RecoverWitnessed } else { AdminRequest::Recover });
                 }
             }
             None => {}

@@ -40,7 +40,9 @@ fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --turn-back --replay {seed}");
     }
-    assert!(reports.iter().filter(|report| report.reached.contains_key("sim: recovered after an alarm")).count() > 10);
+    let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
+    assert!(runs_with("sim: recovered after an alarm") > 10);
+    assert!(runs_with("master: left a minority's recovery to the witnesses") > 0);
 }
 
 #[test]

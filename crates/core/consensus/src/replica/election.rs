@@ -64,6 +64,8 @@ struct Ballot {
 
 struct Forced {
     survivors: BTreeSet<Address>,
+    /// The state machine has its own way to find any loss, so the election reports none.
+    is_witnessed: bool,
     until: Duration,
     ordered_here: bool,
 }
@@ -78,6 +80,15 @@ impl Consensus {
     /// Goes on with the masters that are reachable now. What only the others hold is lost, and is dropped from them
     /// when they return.
     pub fn force_recovery(&mut self) -> Result<(), Refused> {
+        self.force(false)
+    }
+
+    /// The same, for a caller that will find out from its witnesses whether anything was lost.
+    pub fn force_witnessed_recovery(&mut self) -> Result<(), Refused> {
+        self.force(true)
+    }
+
+    fn force(&mut self, is_witnessed: bool) -> Result<(), Refused> {
         if self.lead.is_some() || self.election.leader.is_some() {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
@@ -92,32 +103,32 @@ impl Consensus {
             |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who) && has_joined(who);
         let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));
         let survivors = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned().collect();
-        self.begin_force(survivors, true);
+        self.begin_force(survivors, is_witnessed, true);
         self.repeat_force();
         Ok(())
     }
 
-    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>) {
+    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, is_witnessed: bool) {
         let leaderless = self.lead.is_none() && self.election.leader.is_none();
         if leaderless && survivors.contains(&self.config.me) && self.election.forced.is_none() {
-            self.begin_force(survivors, false);
+            self.begin_force(survivors, is_witnessed, false);
         }
     }
 
-    fn begin_force(&mut self, survivors: BTreeSet<Address>, ordered_here: bool) {
+    fn begin_force(&mut self, survivors: BTreeSet<Address>, is_witnessed: bool, ordered_here: bool) {
         tracing::warn!(?survivors, "an operator forced recovery: history that only other masters hold will be lost");
         let until = self.clock + FORCE_LASTS * self.config.timings.election;
-        self.election.forced = Some(Forced { survivors, until, ordered_here });
+        self.election.forced = Some(Forced { survivors, is_witnessed, until, ordered_here });
         (self.election.poll, self.election.ballot, self.election.due) = (None, None, self.clock);
         self.refresh_members();
     }
 
     pub(super) fn repeat_force(&mut self) {
-        let Some(Forced { survivors, ordered_here: true, .. }) = &self.election.forced else { return };
-        let survivors = survivors.clone();
+        let Some(Forced { survivors, is_witnessed, ordered_here: true, .. }) = &self.election.forced else { return };
+        let (survivors, is_witnessed) = (survivors.clone(), *is_witnessed);
         for who in &survivors {
             if *who != self.config.me {
-                self.send(who, Body::Force { survivors: survivors.clone() });
+                self.send(who, Body::Force { survivors: survivors.clone(), is_witnessed });
             }
         }
     }
@@ -383,9 +394,9 @@ impl Consensus {
             probe::reached("consensus: every-voter election");
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
-        let survivors = self.election.forced.take().map(|forced| forced.survivors);
-        let is_lossless = survivors.is_some() && self.hold_every_commit(&ballot.votes);
-        let opening = self.opening_membership(survivors);
+        let forced = self.election.forced.take();
+        let is_lossless = forced.as_ref().is_some_and(|it| it.is_witnessed || self.hold_every_commit(&ballot.votes));
+        let opening = self.opening_membership(forced.map(|it| it.survivors));
         self.begin_leading(voted, opening, !by_majority, is_lossless);
     }
 }

@@ -218,7 +218,7 @@ impl Consensus {
             | Body::SnapshotChunk { .. } => self.on_leader_message(from, term, for_this_boot, body),
             // The rest answer something, and an earlier boot's questions died with it.
             _ if !for_this_boot => {}
-            Body::Force { survivors } => self.on_force(survivors),
+            Body::Force { survivors, is_witnessed } => self.on_force(survivors, is_witnessed),
             Body::PollGranted { round } => self.on_poll_granted(from, term, sender, round),
             Body::VoteGranted => self.on_vote_granted(from, term, sender),
             _ => self.on_follower_message(from, term, sender, body),
