@@ -9,10 +9,10 @@
 | | Question | What the code does, and the pages now say | State |
 |---|---|---|---|
 | D1 | Can a removed value return? | Not through any crash, pause, partition or failover, since [B27](b27-removed-value-returns.md). It takes lost history and an older copy of a witness too | **Partly** |
-| D2 | Does a promise depend on a clock? | No silence ends a roll call that lacks its majority. The retention still forgets a disk by time alone | **Partly** |
+| D2 | Does a promise depend on a clock? | No silence ends a roll call that lacks its majority. Only the retention and times to live go by time, and both give a miss | Settled |
 | D3 | Does one bad master disk lose history? | Not among three or more. A sole master has the only copy, and `recover` goes on without the others | Settled |
-| D4 | What may lose an object? | A time to live is a removal that the writer asked for. An intact disk is still forgotten after the retention, or with lost history | **Open** |
-| D5 | What do two lost master disks cost? | The log loses what only they held. `recover` then empties the whole cache | **Open** |
+| D4 | What may lose an object? | A time to live is a removal that the writer asked for. An intact disk is forgotten after the retention, as the design says, or once history is shown to be lost | Settled |
+| D5 | What do two lost master disks cost? | The log loses what only they held. `recover` empties the cache only if a disk has seen any of it, since [B102](b102-minority-recovery-empties-cache.md) | Code fixed |
 | D6 | What ends `history_lost`? | `recover`, the masters' current folders, or for a lender's alarm a purge, which lasts since [B14](b14-recovery-loses-or-fails.md) | Settled |
 | D7 | A remove with no node up? | `UNAVAILABLE`. Lent disks are witnesses only in a cluster with no node | Settled |
 | D8 | When do three masters wait? | The README lists every case. [K25](k25-masters-wait.md) says why | Settled |
@@ -32,10 +32,4 @@
 
 **Cost.** None.
 
-**What is left.**
-
-- D1: the first roll call after an upgrade still ends on a lease of silence, and [two clusters](b28-two-clusters-after-recover.md) can still run after a `recover`.
-  A later test found one more way for a value to return, B85 in the README's [known issues](../../README.md#known-issues).
-- D2 and D4: a partition or a stopped node that outlasts `--retention` loses that disk's objects, though the disk is intact. [B11](b11-older-copy-displaces-a-disk.md) and
-  [B12](b12-drive-faults-on-nodes.md) each leave another such loss.
-- D4 and D5: `recover` from a minority empties the cache even if the master that is left had every commit. That is [B102](b102-minority-recovery-empties-cache.md).
+**What is left.** D1: the README's [known issues](../../README.md#known-issues) list the ways in which a removed value can still return.
