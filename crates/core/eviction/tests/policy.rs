@@ -340,3 +340,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_chain_of_thousands_of_blocks_goes_tail_first() {
+    let mut policy = Policy::new(0);
+    for slot in 0..3000u32 {
+        let hint = Hint { key: key(slot), rank: Rank(0), parent: slot.checked_sub(1).map(Slot) };
+        policy.insert(Time::default(), Slot(slot), QUEUE, BYTES, &hint);
+    }
+    for slot in (0..3000).rev() {
+        assert_eq!(policy.victims(&[QUEUE], |_| false).next(), Some(Slot(slot)));
+        policy.evicted(Slot(slot), &key(slot));
+    }
+}

@@ -24,6 +24,8 @@ const CLEARLY_MORE: u32 = 1 << 19;
 const ATTEMPTS: usize = 8;
 /// Bounds the work of one search, after which growing chains are no longer passed over.
 const MAX_SKIPPED: usize = 16_384;
+/// The longest chain that is sure to go tail first, which bounds the work of one choice.
+const MAX_CHAIN: usize = 16_384;
 const PINNED: u32 = u32::MAX;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
@@ -249,6 +251,14 @@ impl Policy {
     fn choose(&mut self, queues: &[Queue], slot: Slot, value: Value, descendants: &[Descendant]) {
         self.table.set_state(slot, State::Expendable);
         descendants.iter().for_each(|descendant| self.table.set_state(descendant.slot, State::Expendable));
+        // The walk may have stopped in the middle of a long chain, whose rest would be lost with the first victim.
+        let mut last = descendants.last().map_or(slot, |descendant| descendant.slot);
+        for _ in 0..MAX_CHAIN {
+            let is_free = |&child: &Slot| self.table.get(child).list() == Some(List::Unpinned);
+            let Some(child) = self.table.get(last).child().filter(is_free) else { break };
+            self.table.set_state(child, State::Expendable);
+            (last, self.looks) = (child, self.looks + 1);
+        }
         let left = &mut self.shortlists.entry(queues[0]).or_default().victims_left;
         *left = left.saturating_sub(descendants.len() + 1);
         if !self.table.get(slot).history().last && !self.shadow.is_winning() {
