@@ -82,10 +82,10 @@ impl Copies {
         self.unread.blocks.iter().copied()
     }
 
-    /// Takes in such a block. As at a start, of two entries that overlap only the later can be live.
-    pub fn adopt(&mut self, superblock: &Superblock, first: u32, block: &[u8]) {
+    /// Takes in such a block. As at a start, of two entries that overlap only the later can be live. Gives the copies gained.
+    pub fn adopt(&mut self, superblock: &Superblock, first: u32, block: &[u8]) -> Vec<ExtentGeneration> {
         self.unread.blocks.remove(&first);
-        let (mut found, mut unused) = (Vec::new(), Vec::new());
+        let (mut found, mut unused, mut gained) = (Vec::new(), Vec::new(), Vec::new());
         let mut keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
         for (bytes, number) in block.as_chunks().0.iter().zip(first..) {
             if !self.unread.decode(superblock, (bytes, number), &mut keep) {
@@ -104,12 +104,14 @@ impl Copies {
             rivals.into_iter().for_each(|rival| _ = self.remove(rival));
             entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
             slots.iter().for_each(|slot| self.slot_owners[*slot as usize] = entry.generation);
+            gained.push(entry.generation);
             self.held.insert(entry.generation, copy);
         }
         for slot in unused {
             self.free.give_back(slot);
             self.dirty.insert(slot, CLEARED);
         }
+        gained
     }
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
@@ -137,6 +139,12 @@ impl Copies {
 
     pub fn used_slots(&self) -> u32 {
         self.free.used()
+    }
+
+    /// How many slots are written once the dirty ones are, if `known` were. An unread block beyond those may be all zeros.
+    pub fn written_slots(&self, known: u32) -> u32 {
+        let unread = self.unread.blocks.range(known - known % BLOCK_SLOTS..).next();
+        unread.map_or(self.used_slots(), |&first| first.max(known))
     }
 
     /// Durable copies in the order of their first extents, from this offset on.

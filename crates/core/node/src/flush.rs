@@ -97,6 +97,7 @@ impl Node {
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
             || self.monitor.is_failing()
+            || self.is_report_due(now)
             || (lazy && now >= self.flusher.lazy_due);
         !self.flusher.waiting.is_empty() || (wanted && !self.monitor.is_resting(now))
     }
@@ -107,7 +108,7 @@ impl Node {
         }
         let used_slots = self.copies.used_slots().next_multiple_of(SEGMENT_SLOTS).min(self.superblock.slots);
         self.superblock.used_slots = self.superblock.used_slots.max(used_slots);
-        self.superblock.written_slots = self.copies.used_slots();
+        self.superblock.written_slots = self.copies.written_slots(self.superblock.written_slots);
         let generations = self.flusher.waiting.iter().map(|access| access.generation);
         self.superblock.newest = generations.fold(self.superblock.newest, Ord::max);
         let lazy_due = now >= self.flusher.lazy_due;
@@ -121,6 +122,7 @@ impl Node {
         let superblock = (!self.fence_is_durable()
             || is_mark_due
             || self.monitor.is_failing()
+            || self.is_report_due(now)
             || self.superblock.used_slots != self.flusher.durable.used_slots
             || ((lazy_due || covers_writes) && self.superblock != self.flusher.durable))
             .then(|| Superblock { sequence: self.superblock.sequence + 1, ..self.superblock.clone() });
@@ -167,6 +169,9 @@ impl Node {
             self.superblock.sequence = superblock.sequence;
             self.flusher.durable = superblock;
             self.answer_witness();
+            if self.is_report_due(now) {
+                self.report_afresh(now);
+            }
         }
         for access in flush.covers {
             if self.held(&access).is_some() {

@@ -30,7 +30,7 @@ pub(crate) struct Session {
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
     settled: bool,
     owes_fenced: bool,
-    /// The primary may be hiding copies that can be read.
+    /// The index has entries that no report has listed.
     owes_report: bool,
     is_displaced: bool,
     next_heartbeat: Time,
@@ -88,9 +88,6 @@ impl Node {
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
-            if self.session.owes_report {
-                self.report_afresh(now);
-            }
             self.report_unread();
             self.say_if_leaderless();
         }
@@ -219,6 +216,11 @@ impl Node {
         self.session.owes_report = true;
     }
 
+    /// A new mount closes the disk until it has stored a fence, so this report waits until a superblock has been written.
+    pub(crate) fn is_report_due(&self, now: Time) -> bool {
+        self.session.owes_report && self.session.settled && now >= self.session.next_afresh
+    }
+
     /// Mounts as a new instance, so that the primary asks for a report and releases what it does not know.
     pub(crate) fn report_afresh(&mut self, now: Time) {
         if self.session.settled && now >= self.session.next_afresh {
@@ -242,7 +244,7 @@ impl Node {
                 {
                     fence.open = true;
                     self.session.settled = true;
-                    self.session.owes_report |= self.trials.has_recovered_some;
+                    self.repeat_trials_news();
                     tracing::info!(namespace = %self.namespace(), %epoch, %mount, objects = self.objects(), "open");
                 }
             }
@@ -296,6 +298,7 @@ impl Node {
             Some(fence) if fence.mark.is_same_epoch(mark) && fence.mount == mount => fence.key = key,
             _ => {
                 self.stop_writers(Refusal::Fenced);
+                self.trials.may_clear_index = false;
                 self.fence = Some(Fence::new(mark, mount, key));
                 let seen = self.superblock.mark.filter(|seen| seen.is_same_epoch(mark));
                 self.superblock.mark = seen.max(Some(mark));
@@ -323,7 +326,8 @@ impl Node {
     fn report(&mut self, mount: MountGeneration, from: u64, page: usize) {
         if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
             if from == 0 {
-                (self.session.owes_report, self.trials.has_recovered_some) = (false, false);
+                self.session.owes_report = false;
+                self.trials.reported();
                 self.say_if_index_is_unread();
             }
             let (copies, next) = self.copies.report_page(from, page);
@@ -358,7 +362,8 @@ impl Node {
                 | MountRefusal::Invalid
                 | MountRefusal::TooManyDisks
                 | MountRefusal::InUse
-                | MountRefusal::OlderCopy,
+                | MountRefusal::OlderCopy
+                | MountRefusal::SmallerCopy,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),
         }

@@ -168,7 +168,7 @@ impl Node {
         }
         let Some(held) = self.copies.get(generation) else {
             if let Principal::Tenant(tenant) = *principal {
-                self.report_lost(tenant, identity.key, CopyId { generation, object: identity.object });
+                self.report_lost(tenant, identity.key, CopyId { generation, object: identity.object }, false);
             }
             return Err(Refusal::Absent);
         };
@@ -256,13 +256,20 @@ impl Node {
             (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
         probe::reached("node: a corrupt copy");
         tracing::warn!(namespace = %self.namespace(), object = %copy.object, "dropped a corrupt copy");
+        self.trials.found_corrupt(tenant, key, copy);
         self.drop_copy(copy.generation, Refusal::Corrupt);
-        self.report_lost(tenant, key, copy);
+        self.report_lost(tenant, key, copy, true);
     }
 
-    fn report_lost(&mut self, tenant: TenantId, key: kvkeep_protocol::KeyDigest, copy: CopyId) {
+    pub(crate) fn report_lost(
+        &mut self,
+        tenant: TenantId,
+        key: kvkeep_protocol::KeyDigest,
+        copy: CopyId,
+        is_corrupt: bool,
+    ) {
         if let Some(Fence { mount, open: true, .. }) = self.fence {
-            self.send(NodeMessage::Lost { mount, tenant, key, copy });
+            self.send(NodeMessage::Lost { mount, tenant, key, copy, is_corrupt });
         }
     }
 

@@ -6,10 +6,10 @@
 //!
 //! The whole disk is down only while none of it can be read.
 
-use std::{collections::BTreeMap, ops::Bound, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, MountGeneration, Time,
+    Extent, ExtentGeneration, KeyDigest, MountGeneration, TenantId, Time,
     limits::BLOCK_BYTES,
     mount::{CopyId, NodeMessage},
     probe,
@@ -19,10 +19,13 @@ use crate::{Disk, Node, index, store::Fence};
 
 const SAMPLES: usize = 16;
 const SUSPECTS_PER_TRIAL: usize = 64;
-/// After a trial has failed, the drive rests for this many times as long as that took, within the bounds below.
+/// After a trial has failed, the drive rests for this many times as long as that took, up to the bound below.
 const REST_FACTOR: u32 = 20;
-const SHORTEST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(300);
+/// The least time between two trials of one thing. Short rests are put off until they come to this much.
+const RETRY_GAP: Duration = Duration::from_secs(1);
+/// Most errors pass at once, so a new suspect gets this many trials ahead of the older ones.
+const EARLY_TRIALS: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Suspect {
@@ -31,28 +34,88 @@ enum Suspect {
     Copy(ExtentGeneration),
 }
 
+/// A place in the queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Early(Reverse<u64>),
+    Usual(u64),
+}
+
+struct Case {
+    suspect: Suspect,
+    /// Where the read failed.
+    range: Extent,
+    failures: u32,
+    not_before: Time,
+}
+
 #[derive(Default)]
 pub(crate) struct Trials {
-    /// With the range of each that failed.
-    suspects: BTreeMap<Suspect, Extent>,
-    /// The next trial begins after this one, so that a bad sector keeps no other waiting.
-    last_failed: Option<Suspect>,
+    queue: BTreeMap<Turn, Case>,
+    turns: BTreeMap<Suspect, Turn>,
+    last_turn: u64,
     /// An I/O has failed since the last trial began.
     pub is_drive_in_doubt: bool,
+    /// The primary has said that no record needs the unread blocks of the index.
+    pub may_clear_index: bool,
     is_running: bool,
-    due: Time,
-    /// A copy has become readable since the last report. A primary that has since been replaced may not have logged that.
-    pub has_recovered_some: bool,
+    rested: Time,
+    /// The hidden copies that have become readable since the last report. The primary may not have logged that.
+    recovered: BTreeMap<ExtentGeneration, Extent>,
+    /// Likewise, those that have turned out corrupt.
+    corrupt: Vec<(TenantId, KeyDigest, CopyId)>,
 }
 
 impl Trials {
     pub fn of_index(index_offset: u64, blocks: impl Iterator<Item = u32>) -> Self {
-        let range = |first| Extent { offset: index_offset + index::slot_offset(first), length: BLOCK_BYTES };
-        Self { suspects: blocks.map(|first| (Suspect::IndexBlock(first), range(first))).collect(), ..Self::default() }
+        let mut trials = Self::default();
+        for first in blocks {
+            let range = Extent { offset: index_offset + index::slot_offset(first), length: BLOCK_BYTES };
+            trials.add(Suspect::IndexBlock(first), range);
+        }
+        trials
+    }
+
+    fn add(&mut self, suspect: Suspect, range: Extent) {
+        match self.turns.get(&suspect).and_then(|turn| self.queue.get_mut(turn)) {
+            Some(case) => case.range = range,
+            None => self.enqueue(Case { suspect, range, failures: 0, not_before: Time::default() }),
+        }
+    }
+
+    fn enqueue(&mut self, case: Case) {
+        self.last_turn += 1;
+        let is_early = case.failures < EARLY_TRIALS;
+        let turn = if is_early { Turn::Early(Reverse(self.last_turn)) } else { Turn::Usual(self.last_turn) };
+        self.turns.insert(case.suspect, turn);
+        self.queue.insert(turn, case);
+    }
+
+    fn remove(&mut self, suspect: Suspect) -> Option<Case> {
+        self.queue.remove(&self.turns.remove(&suspect)?)
+    }
+
+    fn due(&self, now: Time) -> impl Iterator<Item = &Case> {
+        let cases = (self.rested <= now + RETRY_GAP).then(|| self.queue.values());
+        cases.into_iter().flatten().filter(move |case| case.not_before <= now)
     }
 
     pub fn forget(&mut self, copy: ExtentGeneration) {
-        self.suspects.remove(&Suspect::Copy(copy));
+        self.remove(Suspect::Copy(copy));
+        self.recovered.remove(&copy);
+    }
+
+    /// Call before the copy is forgotten.
+    pub fn found_corrupt(&mut self, tenant: TenantId, key: KeyDigest, copy: CopyId) {
+        if self.turns.contains_key(&Suspect::Copy(copy.generation)) || self.recovered.contains_key(&copy.generation) {
+            self.corrupt.push((tenant, key, copy));
+        }
+    }
+
+    /// A report makes the primary forget what it has hidden.
+    pub fn reported(&mut self) {
+        self.recovered.clear();
+        self.corrupt.clear();
     }
 }
 
@@ -64,6 +127,8 @@ pub struct TrialRead {
     /// Blocks among the bodies, by offset. A drive can go on serving the superblocks from its cache.
     samples: Vec<u64>,
     suspects: Vec<(Suspect, Extent)>,
+    /// Writing a block afresh mends a bad sector. It is no part of a flush, since it may fail for ever.
+    clears_index: bool,
     drive_works: bool,
     /// For each suspect before the first that failed again: its bytes, if it is of the index.
     recovered: Vec<Vec<u8>>,
@@ -74,9 +139,13 @@ impl TrialRead {
         let can_read = |&offset: &u64| disk.read_at(offset, &mut [0; BLOCK_BYTES as usize]).is_ok();
         self.drive_works = [0, BLOCK_BYTES].iter().any(can_read) && self.samples.iter().any(can_read);
         let read = |(suspect, range): &(Suspect, Extent)| {
+            let is_of_index = matches!(suspect, Suspect::IndexBlock(_));
+            if is_of_index && self.clears_index {
+                disk.write_at(range.offset, &index::CLEARED.repeat(index::BLOCK_SLOTS as usize)).ok()?;
+            }
             let mut bytes = vec![0; range.length as usize];
             disk.read_at(range.offset, &mut bytes).ok()?;
-            Some(if matches!(suspect, Suspect::IndexBlock(_)) { bytes } else { Vec::new() })
+            Some(if is_of_index { bytes } else { Vec::new() })
         };
         if self.drive_works {
             self.recovered = self.suspects.iter().map_while(read).collect();
@@ -87,13 +156,13 @@ impl TrialRead {
 impl Node {
     /// Whether [`Self::begin_trial_read`] would give one.
     pub fn wants_trial_read(&self, now: Time) -> bool {
-        let Trials { ref suspects, is_drive_in_doubt, is_running, due, .. } = self.trials;
+        let trials = &self.trials;
         let is_wanted = if self.monitor.is_unreadable {
-            now >= due
+            now >= trials.rested
         } else {
-            is_drive_in_doubt || now >= due && !suspects.is_empty() && self.is_settled()
+            trials.is_drive_in_doubt || self.is_settled() && trials.due(now).next().is_some()
         };
-        is_wanted && !is_running
+        is_wanted && !trials.is_running
     }
 
     pub fn begin_trial_read(&mut self, now: Time) -> Option<TrialRead> {
@@ -105,45 +174,65 @@ impl Node {
         samples.extend(self.copies.sample(SAMPLES).map(|entry| entry.extents[0].offset));
         let trials = &mut self.trials;
         (trials.is_drive_in_doubt, trials.is_running) = (false, true);
-        let after = trials.last_failed.map_or(Bound::Unbounded, Bound::Excluded);
-        let in_turn = trials.suspects.range((after, Bound::Unbounded)).chain(&trials.suspects);
-        let count = if now >= trials.due { SUSPECTS_PER_TRIAL.min(trials.suspects.len()) } else { 0 };
-        let suspects = in_turn.take(count).map(|(&suspect, &range)| (suspect, range)).collect();
-        Some(TrialRead { began: now, samples, suspects, drive_works: false, recovered: Vec::new() })
+        let suspects = trials.due(now).take(SUSPECTS_PER_TRIAL).map(|case| (case.suspect, case.range)).collect();
+        let clears_index = trials.may_clear_index;
+        Some(TrialRead { began: now, samples, suspects, clears_index, drive_works: false, recovered: Vec::new() })
     }
 
     pub fn finish_trial_read(&mut self, now: Time, trial: TrialRead) {
         self.trials.is_running = false;
         self.monitor.is_unreadable = !trial.drive_works;
         if !trial.drive_works {
-            self.trials.due = now + SHORTEST_REST;
+            self.trials.rested = now + RETRY_GAP;
             return;
         }
         if let Some(&(failed, _)) = trial.suspects.get(trial.recovered.len()) {
-            self.trials.last_failed = Some(failed);
-            self.trials.due = now + ((now - trial.began) * REST_FACTOR).clamp(SHORTEST_REST, LONGEST_REST);
-            // Again, since a message can be lost, and a report makes the primary forget.
-            if let Suspect::Copy(generation) = failed {
-                self.say_if_readable(generation, false);
+            self.trials.rested = self.trials.rested.max(now) + ((now - trial.began) * REST_FACTOR).min(LONGEST_REST);
+            if let Some(case) = self.trials.remove(failed) {
+                let failures = case.failures.saturating_add(1);
+                self.trials.enqueue(Case { failures, not_before: now + RETRY_GAP, ..case });
             }
-            self.say_if_index_is_unread();
+            // Again, since a message can be lost, and a report makes the primary forget.
+            match failed {
+                Suspect::Copy(generation) => self.say_if_readable(generation, false),
+                Suspect::IndexBlock(_) => self.say_if_index_is_unread(),
+            }
         }
         for ((suspect, _), bytes) in trial.suspects.into_iter().zip(trial.recovered) {
+            // No copy is added while the primary waits for a report.
+            if matches!(suspect, Suspect::IndexBlock(_)) && !self.is_settled() {
+                continue;
+            }
+            let Some(Case { range, .. }) = self.trials.remove(suspect) else { continue };
             match suspect {
-                Suspect::Copy(generation) => {
-                    self.trials.has_recovered_some = true;
-                    self.say_if_readable(generation, true);
-                }
-                // No copy is added while the primary waits for a report.
-                Suspect::IndexBlock(_) if !self.is_settled() || !self.trials.suspects.contains_key(&suspect) => {
-                    continue;
-                }
+                Suspect::Copy(generation) => self.copy_recovered(generation, range),
                 Suspect::IndexBlock(first) => {
-                    self.copies.adopt(&self.superblock, first, &bytes);
-                    self.owe_report();
+                    // They are served at once, since the report must wait for as long as the drive takes no writes.
+                    for generation in self.copies.adopt(&self.superblock, first, &bytes) {
+                        self.copy_recovered(generation, range);
+                    }
+                    if !trial.clears_index {
+                        self.owe_report();
+                    }
                 }
             }
-            self.trials.suspects.remove(&suspect);
+        }
+    }
+
+    fn copy_recovered(&mut self, generation: ExtentGeneration, range: Extent) {
+        self.trials.recovered.insert(generation, range);
+        self.say_if_readable(generation, true);
+    }
+
+    /// A link may have lost it, or a primary been replaced before it was logged. The trials set the pace.
+    pub(crate) fn repeat_trials_news(&mut self) {
+        for (generation, range) in std::mem::take(&mut self.trials.recovered) {
+            if !self.trials.turns.contains_key(&Suspect::Copy(generation)) {
+                self.trials.add(Suspect::Copy(generation), range);
+            }
+        }
+        for (tenant, key, copy) in self.trials.corrupt.clone() {
+            self.report_lost(tenant, key, copy, true);
         }
     }
 
@@ -152,7 +241,7 @@ impl Node {
         self.trials.is_drive_in_doubt = true;
         if let Some(range) = range.filter(|_| self.copies.get(generation).is_some()) {
             probe::reached("node: an unreadable copy");
-            self.trials.suspects.insert(Suspect::Copy(generation), range);
+            self.trials.add(Suspect::Copy(generation), range);
             self.say_if_readable(generation, false);
         }
     }
@@ -164,14 +253,8 @@ impl Node {
         }
     }
 
-    /// Writing a block afresh also mends a bad sector.
     pub(crate) fn clear_unread(&mut self, mount: MountGeneration) {
-        if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
-            for first in Vec::from_iter(self.copies.unread_blocks()) {
-                self.copies.adopt(&self.superblock, first, &[0; BLOCK_BYTES as usize]);
-                self.trials.suspects.remove(&Suspect::IndexBlock(first));
-            }
-        }
+        self.trials.may_clear_index |= self.fence.as_ref().is_some_and(|fence| fence.mount == mount);
     }
 
     fn say_if_readable(&mut self, generation: ExtentGeneration, is_readable: bool) {

@@ -44,6 +44,8 @@ pub enum NodeMessage {
         tenant: TenantId,
         key: KeyDigest,
         copy: CopyId,
+        /// It was read and has been dropped. One that is only absent may be in another file, or in an unread part of the index.
+        is_corrupt: bool,
     },
     /// The outcome of a [`NodeOrder::Copy`].
     Copied {
@@ -225,6 +227,12 @@ pub enum MountRefusal {
          in its place, or `kvkeep forget` the disk"
     )]
     OlderCopy,
+    /// Stop for good.
+    #[error(
+        "it is a copy from before the disk grew, and has no room for the objects saved since; start the original, or give \
+         this copy the original's size so that it grows too, or `kvkeep forget` the disk"
+    )]
+    SmallerCopy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

@@ -116,7 +116,7 @@ impl Draw {
             0 => NodeMessage::Mount(self.mount(mount, nowhere)),
             1 => NodeMessage::Fenced { epoch: Epoch(self.or(1) as u32), mount },
             2 => self.report(mount),
-            3 => NodeMessage::Lost { mount, tenant, key, copy },
+            3 => NodeMessage::Lost { mount, tenant, key, copy, is_corrupt: copy.generation.0 % 2 == 0 },
             4 if self.0.random_ratio(1, 3) => NodeMessage::CopyNotBegun { tenant, key, copy },
             4 => NodeMessage::Copied { tenant, key, copy, durable: self.0.random() },
             5 => NodeMessage::Pong(self.number()),

@@ -193,7 +193,9 @@ impl World {
             Fault::FailingDisk if self.rng.random() => {
                 // A part of the drive is away, half of the time from the index on, and perhaps over a restart.
                 let from = if self.rng.random() { 8192 } else { self.rng.random_range(8192..self.plan.disk_bytes) };
-                disk.memory.set_unreadable_range(from..from + self.rng.random_range(1..self.plan.disk_bytes / 2));
+                let bytes = from..from + self.rng.random_range(1..self.plan.disk_bytes / 2);
+                self.oracle.unreadable(namespace, bytes.clone());
+                disk.memory.set_unreadable_range(bytes);
                 self.for_a_while(move |_| disk.memory.set_unreadable(false));
                 if self.rng.random() {
                     self.kill(host, false);
@@ -204,6 +206,7 @@ impl World {
                 disk.memory.set_failing(true);
                 let bodies = self.nodes[&host].node.as_ref()?.geometry().data.offset;
                 let unreadable_from = *[0, bodies, u64::MAX].choose(&mut self.rng)?;
+                self.oracle.unreadable(namespace, unreadable_from..u64::MAX);
                 disk.memory.set_unreadable_range(unreadable_from..u64::MAX);
                 self.for_a_while(move |_| {
                     disk.memory.set_failing(false);

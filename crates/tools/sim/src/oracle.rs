@@ -99,6 +99,8 @@ struct DiskAccount {
     damaged: Moment,
     /// Two files have this id, so a write to one says nothing of the other.
     cloned: bool,
+    /// The bytes that have been unreadable at some time.
+    unreadable: Vec<std::ops::Range<u64>>,
     reports: BTreeMap<MountGeneration, BTreeSet<ExtentGeneration>>,
 }
 
@@ -191,6 +193,10 @@ impl Oracle {
         self.disks.entry(namespace).or_default().damaged = self.moment();
     }
 
+    pub fn unreadable(&mut self, namespace: NamespaceId, bytes: std::ops::Range<u64>) {
+        self.disks.entry(namespace).or_default().unreadable.push(bytes);
+    }
+
     pub fn cloned(&mut self, namespace: NamespaceId) {
         self.disks.entry(namespace).or_default().cloned = true;
     }
@@ -206,6 +212,16 @@ impl Oracle {
 
     fn may_be_gone(&self, place: (NamespaceId, CopyId)) -> bool {
         self.disks.get(&place.0).is_some_and(|disk| self.written[&place] < disk.damaged)
+    }
+
+    /// Whether a read of the copy's body, or of its disk's index, may have failed.
+    fn may_be_unreadable(&self, (namespace, copy): (NamespaceId, CopyId)) -> bool {
+        let (disk, home) =
+            (&self.disks[&namespace], self.catalog.namespace_number(namespace).expect("it has a record"));
+        let bodies = self.catalog.namespace(home).mounted.disk.geometry.data.offset;
+        let body = || disk.extents.values().filter(|(_, it)| *it == copy).map(|(extent, _)| extent);
+        let mut faults = disk.unreadable.iter();
+        faults.any(|bad| bad.start < bodies || body().any(|it| bad.start < it.end() && it.offset < bad.end))
     }
 
     fn record_over(&self, namespace: NamespaceId, extent: Extent) -> Option<CopyId> {
@@ -291,13 +307,14 @@ impl Oracle {
                     format!("{lacking:?} stayed in sight after a report that lacked it")
                 });
             }
-            (
-                Change::AbsenceSet(name),
-                &Command::SetAbsence { namespace, absence: Some(Absence::Lacking), ref copies, .. },
-            ) => {
+            (Change::AbsenceSet(name), &Command::SetAbsence { namespace, absence: Some(absence), ref copies, .. }) => {
                 for named in copies.iter().filter(|named| named.name == name) {
-                    self.require(self.may_be_gone((namespace, named.copy)), Promise::NoLoss, || {
-                        format!("{named:?} on {namespace} was called lacking without cause")
+                    let has_cause = match absence {
+                        Absence::Lacking => self.may_be_gone((namespace, named.copy)),
+                        Absence::Unreadable => self.may_be_unreadable((namespace, named.copy)),
+                    };
+                    self.require(has_cause, Promise::NoLoss, || {
+                        format!("{named:?} on {namespace} was called {absence:?} without cause")
                     });
                 }
             }

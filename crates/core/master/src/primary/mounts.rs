@@ -137,6 +137,17 @@ impl Mounts {
                 contender.is_older = None;
                 return self.contenders.push(contender);
             }
+            if mount.disk.geometry.data.end() < old.disk.geometry.data.end() {
+                // A record can be kept for the original's return only while its range is on the disk.
+                if cx.catalog.freeze(number).extents().any(|(_, range)| range.end() > mount.disk.geometry.data.end()) {
+                    tracing::warn!(%namespace, address = %mount.disk.address, "refused a smaller copy of a disk");
+                    return self.refuse(cx, &contender.request, MountRefusal::SmallerCopy);
+                }
+                // One of these may yet become such a record.
+                if holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
+                    return self.contenders.push(contender);
+                }
+            }
             let is_unmoved = mount.disk.address == old.disk.address && stands_in_its_place(mount, old);
             if !is_unmoved && *contender.is_older.get_or_insert_with(|| is_older(cx.catalog, number, mount)) {
                 if !stands_in_its_place(mount, old) {

@@ -53,7 +53,13 @@ fn what_an_older_copy_lacks_returns_with_the_original_unless_it_was_removed_or_r
         stage.node(0).copies.truncate(4);
         stage.restart_node(0.into());
         // A reader has held this location.
-        tell(&mut stage, 0, |mount| NodeMessage::Lost { mount, tenant: tenant(), key: 4.into(), copy: original[4] });
+        tell(&mut stage, 0, |mount| NodeMessage::Lost {
+            mount,
+            tenant: tenant(),
+            key: 4.into(),
+            copy: original[4],
+            is_corrupt: false,
+        });
         remove(&mut stage, 8);
         stage.put(9);
         for key in 100..130 {
@@ -147,4 +153,17 @@ fn a_drain_waits_for_an_unreadable_copy_and_not_for_one_that_its_disk_lacks() {
     tried(&mut stage, 0, 1, copy, true);
     stage.pass_ms(3000);
     assert_eq!((stage.namespace(0).objects, stage.hits(0..2)), (0, 2));
+}
+
+#[test]
+fn an_unreadable_copy_goes_once_it_is_found_corrupt_and_not_for_being_unlisted() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    let copy = stage.node(0).copies[0];
+    tried(&mut stage, 0, 0, copy, false);
+    for (is_corrupt, found) in [(false, Found::Hidden), (true, Found::Miss)] {
+        tell(&mut stage, 0, |mount| NodeMessage::Lost { mount, tenant: tenant(), key: 0.into(), copy, is_corrupt });
+        stage.pass_ms(1000);
+        assert_eq!((stage.find(0), is_named(&stage, "objects_unreadable")), (found, !is_corrupt));
+    }
 }

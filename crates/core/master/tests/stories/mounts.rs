@@ -61,7 +61,10 @@ fn a_report_replaces_the_old_instances_entries_and_creates_none() {
 
     stage.send(
         old_link,
-        ToMaster::Node(0.into(), NodeMessage::Lost { mount: old_mount, tenant: tenant(), key: 0.into(), copy: kept }),
+        ToMaster::Node(
+            0.into(),
+            NodeMessage::Lost { mount: old_mount, tenant: tenant(), key: 0.into(), copy: kept, is_corrupt: true },
+        ),
     );
     stage.send(
         old_link,
@@ -230,7 +233,7 @@ fn records_out_of_bounds_are_dropped_and_counted_and_the_rest_open() {
     let mut stage = Stage::with_nodes(1);
     let grants: Vec<_> = (0..10).map(|key| stage.put(key)).collect();
     let data = &mut stage.node(0).mount.disk.geometry.data;
-    data.length = 4 * 4096;
+    *data = Extent { offset: data.offset + 6 * 4096, length: data.length - 6 * 4096 };
     let inside = grants.iter().filter(|grant| grant.extents[0].fits(*data)).count();
     stage.restart_node(0.into());
     assert_eq!((inside, stage.hits(0..10), stage.master.status().totals.corrupt), (4, 4, 6));
@@ -254,6 +257,28 @@ fn a_grown_disk_keeps_its_objects_and_offers_its_new_room() {
     stage.restart_node(0.into());
     (50..200).for_each(|key| _ = stage.put(key));
     assert_eq!((stage.hits(0..200), stage.namespace(0).capacity), (200, 4 * BLOCKS * 4096));
+}
+
+#[test]
+fn a_copy_from_before_a_disk_grew_costs_the_original_nothing() {
+    for (saved, is_refused) in [(60, false), (100, true)] {
+        let mut stage = Stage::with_nodes(1);
+        (0..50).for_each(|key| _ = stage.put(key));
+        let copy = (stage.node(0).mount.disk.clone(), stage.node(0).copies.clone());
+        stage.node(0).mount.disk.geometry.data.length *= 4;
+        stage.restart_node(0.into());
+        (50..saved).for_each(|key| _ = stage.put(key));
+        let original = (stage.node(0).mount.disk.clone(), stage.node(0).copies.clone());
+        let mut start = |(disk, copies)| {
+            stage.node(0).mount.disk = disk;
+            stage.node(0).copies = copies;
+            stage.restart_node(0.into());
+            (stage.node(0).refusal, stage.hits(0..saved))
+        };
+        assert_eq!(start(copy.clone()), if is_refused { (Some(MountRefusal::SmallerCopy), 0) } else { (None, 50) });
+        assert_eq!(start((original.0.clone(), copy.1)), (None, 50));
+        assert_eq!(start(original), (None, saved as usize));
+    }
 }
 
 /// Starts a node with an empty file, and the same host, path and address as disk 0.

@@ -149,7 +149,7 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
                 copies: Generations(vec![copy.generation]),
                 next: None,
             }),
-            3 => node(NodeMessage::Lost { mount: current, tenant: tenant(), key, copy }),
+            3 => node(NodeMessage::Lost { mount: current, tenant: tenant(), key, copy, is_corrupt: true }),
             4 => node(NodeMessage::Copied { tenant: tenant(), key, copy, durable: true }),
             5 => request(Request::Reserve(reserve)),
             6 => request(Request::Commit(vec![Written {

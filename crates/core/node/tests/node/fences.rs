@@ -147,8 +147,9 @@ fn a_corrupt_copy_is_never_sent_and_is_reported_lost() {
     let (hit, spared) = (rig.put(0, 2 * CHUNK), rig.put(200, 100));
     rig.disk.write_at(hit.grant.extents[0].offset + CHUNK + 5, b"rot").unwrap();
     assert_eq!([rig.get(&hit), rig.get(&hit), rig.get(&spared)], [Err(Refusal::Corrupt), Err(Refusal::Absent), Ok(())]);
-    let lost = NodeMessage::Lost { mount: rig.mount, tenant: TENANT, key: hit.identity.key, copy: copy_id(&hit) };
-    assert_eq!(rig.sent(), [lost.clone(), lost]);
+    let (mount, key, copy) = (rig.mount, hit.identity.key, copy_id(&hit));
+    let lost = |is_corrupt| NodeMessage::Lost { mount, tenant: TENANT, key, copy, is_corrupt };
+    assert_eq!(rig.sent(), [lost(true), lost(false)]);
 }
 
 #[test]

@@ -248,8 +248,9 @@ fn an_unreadable_sector_costs_only_the_entries_in_its_block() {
         assert_eq!(rig.report().len() as u64, left);
         if sector >= INDEX as u64 {
             assert!(matches!(grow(&rig.disk, 8 << 20), Err(OpenError::IndexUnreadable)));
-            // The write mends the sector.
+            // Its entries are given up, so they don't return with the sector.
             rig.order(kvkeep_protocol::mount::NodeOrder::ClearUnread { mount: rig.mount });
+            crate::durability::wait(&mut rig, 2);
             rig.disk.set_unreadable(false);
             crate::durability::wait(&mut rig, 5);
         }

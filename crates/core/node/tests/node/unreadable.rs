@@ -1,8 +1,8 @@
 //! What can't be read is hidden and tried again, and never dropped.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, io, ops::Range};
 
-use kvkeep_node::{Disk, Node};
+use kvkeep_node::{Disk, MemoryDisk, Node, audit};
 use kvkeep_protocol::{
     ExtentGeneration, TenantId,
     data::{Refusal, Write},
@@ -39,6 +39,7 @@ fn spoil(rig: &Rig, objects: &[Write]) {
 fn asks_to_report(rig: &mut Rig) -> bool {
     rig.pass(3000);
     rig.node.tick(rig.now);
+    rig.flush();
     rig.sent().iter().any(|message| matches!(message, NodeMessage::Mount(mount) if mount.instance != config().instance))
 }
 
@@ -112,18 +113,145 @@ fn a_slow_bad_sector_holds_up_no_write_and_takes_little_of_the_drives_time() {
     assert!(rig.node.wants_trial_read(rig.now));
 }
 
+/// Runs the trials that are due, each of which takes this long.
+fn try_reads(rig: &mut Rig, millis: u64) {
+    while let Some(mut trial) = rig.node.begin_trial_read(rig.now) {
+        trial.run(&rig.disk);
+        rig.pass(millis);
+        rig.node.finish_trial_read(rig.now, trial);
+    }
+}
+
 #[test]
-fn a_new_primary_gets_a_report_if_the_last_may_not_have_logged_that_a_copy_is_back() {
-    let (mut rig, saved) = filled(2);
-    rig.take_over();
-    assert!(!asks_to_report(&mut rig));
-    spoil(&rig, &saved[..1]);
-    assert!(rig.get(&saved[0]).is_err());
+fn many_bad_copies_keep_no_good_one_hidden_for_long() {
+    // A drive that is slow to give up rests for 100 s after each failure, and tries the latest suspect first.
+    for (trial_ms, is_good_last, most_seconds) in [(1, true, 3), (1, false, 30), (5000, true, 250)] {
+        let ((mut rig, saved), mut hidden) = (filled(400), BTreeSet::new());
+        let (bad, good) = (&saved[1..200], &saved[0]);
+        spoil(&rig, &saved[..200]);
+        let mut failing = Vec::from_iter(bad);
+        failing.insert(if is_good_last { bad.len() } else { 0 }, good);
+        failing.into_iter().for_each(|write| assert!(rig.get(write).is_err()));
+        try_reads(&mut rig, trial_ms);
+        spoil(&rig, bad);
+        for _ in 0..most_seconds {
+            rig.pass(1000);
+            try_reads(&mut rig, trial_ms);
+        }
+        assert_eq!(follow(&mut rig, &mut hidden), bad.len());
+    }
+}
+
+#[test]
+fn every_primary_learns_what_became_of_a_hidden_copy_with_no_new_mount() {
+    let (mut rig, saved) = filled(3);
+    spoil(&rig, &saved[..2]);
+    saved[..2].iter().for_each(|write| assert!(rig.get(write).is_err()));
     rig.disk.set_unreadable(false);
+    rig.disk.write_at(saved[1].grant.extents[0].offset, b"rot").unwrap();
+    assert_eq!(rig.get(&saved[1]), Err(Refusal::Corrupt));
     wait(&mut rig, 2);
-    assert!(!asks_to_report(&mut rig));
-    rig.take_over();
+    let (mount, tenant, key, copy) = (rig.mount, TENANT, saved[0].identity.key, copy_id(&saved[0]));
+    let back = NodeMessage::Tried { mount, tenant, key, copy, is_readable: true };
+    let (key, copy) = (saved[1].identity.key, copy_id(&saved[1]));
+    let news = [NodeMessage::Lost { mount, tenant, key, copy, is_corrupt: true }, back];
+    assert!(rig.sent().ends_with(&news));
+    for _ in 0..2 {
+        rig.epoch.0 += 1;
+        rig.announce();
+        rig.fence();
+        rig.flush();
+        rig.sent();
+        rig.order(NodeOrder::Open { epoch: rig.epoch, mount });
+        wait(&mut rig, 2);
+        assert_eq!(rig.sent(), news);
+        assert!(!asks_to_report(&mut rig));
+    }
+}
+
+#[test]
+fn entries_that_return_on_a_drive_that_takes_no_writes_are_served_and_reported_later() {
+    let (mut rig, saved) = filled(64);
+    rig.disk.set_unreadable_range(INDEX + 4096..INDEX + 8192);
+    rig.restart();
+    wait(&mut rig, 5);
+    rig.sent();
+    rig.disk.set_failing(true);
+    rig.disk.set_unreadable(false);
+    wait(&mut rig, 60);
+    let mut hidden = BTreeSet::from_iter(saved[32..].iter().map(|write| write.grant.generation));
+    assert_eq!(follow(&mut rig, &mut hidden), 0);
+    assert!(!asks_to_report(&mut rig) && saved.iter().all(|write| rig.get(write).is_ok()));
+    rig.disk.set_failing(false);
+    wait(&mut rig, 10);
     assert!(asks_to_report(&mut rig));
+}
+
+/// Its second index block can't be read, and a write there either mends it or fails.
+struct BadBlock<'a> {
+    disk: &'a MemoryDisk,
+    mends: bool,
+}
+
+impl Disk for BadBlock<'_> {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if offset < INDEX + 8192 && INDEX + 4096 < offset + bytes.len() as u64 {
+            self.mends.then(|| self.disk.set_unreadable(false)).ok_or(io::ErrorKind::Other)?;
+        }
+        self.disk.write_at(offset, bytes)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.read_at(offset, buffer)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.disk.size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.sync()
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.disk.allocate(size)
+    }
+}
+
+#[test]
+fn an_unneeded_index_block_is_written_afresh_and_fails_no_flush_if_that_does_not_mend_it() {
+    for mends in [true, false] {
+        let (mut rig, _) = filled(70);
+        rig.disk.set_unreadable_range(INDEX + 4096..INDEX + 8192);
+        rig.restart();
+        rig.order(NodeOrder::ClearUnread { mount: rig.mount });
+        for block in 100..110 {
+            rig.pass(1000);
+            let write = rig.grant(block, 100);
+            rig.write_unsynced(&write).unwrap();
+            let disk = BadBlock { disk: &rig.disk, mends };
+            if let Some(mut trial) = rig.node.begin_trial_read(rig.now) {
+                trial.run(&disk);
+                rig.node.finish_trial_read(rig.now, trial);
+            }
+            let flush = rig.node.begin_flush(rig.now).unwrap();
+            flush.run(&disk).unwrap();
+            rig.node.finish_flush(rig.now, flush, true);
+        }
+        let found = audit(&rig.disk).unwrap();
+        assert_eq!((found.objects, found.is_clean()), (70 - 32 + 10, mends));
+    }
+}
+
+#[test]
+fn an_unused_index_block_that_one_start_could_not_read_is_no_damage() {
+    let (mut rig, _) = filled(10);
+    rig.disk.set_unreadable_range(INDEX + 8192..INDEX + 8192 + 512);
+    rig.restart();
+    rig.put(20, 100);
+    rig.disk.set_unreadable(false);
+    let found = audit(&rig.disk).unwrap();
+    assert_eq!((found.objects, found.damaged_index_slots), (11, 0));
 }
 
 #[test]

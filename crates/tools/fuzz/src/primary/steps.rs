@@ -257,6 +257,7 @@ fn claim_lost(world: &mut World, draw: &mut Draw) {
         tenant: name.tenant,
         key: name.key,
         copy: catalog.record(slot).copy_id(),
+        is_corrupt: true,
     };
     let message = ToMaster::Node(home.id, lost);
     lie(world, draw, message);

@@ -57,8 +57,8 @@ impl Primary {
             (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
                 self.openings.page(cx, link, number, (from, copies), next);
             }
-            (NodeMessage::Lost { mount, tenant, key, copy }, Some(number)) if Some(mount) == current => {
-                drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy });
+            (NodeMessage::Lost { mount, tenant, key, copy, is_corrupt }, Some(number)) if Some(mount) == current => {
+                drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy }, is_corrupt);
             }
             (NodeMessage::Tried { mount, tenant, key, copy, is_readable }, Some(number)) if Some(mount) == current => {
                 set_readable(cx, number, CopyName { name: Name { tenant, key }, copy }, is_readable);
@@ -115,11 +115,11 @@ impl Primary {
     }
 }
 
-fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName) {
+fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName, is_corrupt: bool) {
     let catalog = cx.catalog;
     // Most come from readers that held a location across an eviction, and name no record.
     // Nor is it news that a node does not have an absent copy.
-    if catalog.find_copy(home, lost).is_some_and(|slot| catalog.absence(slot).is_none()) {
+    if catalog.find_copy(home, lost).is_some_and(|slot| is_corrupt || catalog.absence(slot).is_none()) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
