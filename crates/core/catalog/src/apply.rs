@@ -38,7 +38,7 @@ pub enum Change {
     Pinned(Slot),
     /// A copy of this key has become absent, or is back.
     AbsenceSet(Name),
-    /// A `Save` or `AddCopy` has been decided.
+    /// A `Save`, `AddCopy` or `MoveCopy` has been decided.
     Stored(Verdict),
     Barrier(u64),
 }
@@ -161,8 +161,9 @@ impl Catalog {
                 let accepted = self.save(name, save, changes).is_some();
                 changes.push(Change::Stored(Verdict { name, object: save.identity.object, accepted }));
             }
-            Command::AddCopy { name, object, ref place } => {
-                let accepted = self.add_copy(name, object, place, changes).is_some();
+            Command::AddCopy { name, object, ref place } | Command::MoveCopy { name, object, ref place } => {
+                let is_move = matches!(command, Command::MoveCopy { .. });
+                let accepted = self.add_copy(name, object, place, is_move, changes).is_some();
                 changes.push(Change::Stored(Verdict { name, object, accepted }));
             }
             Command::Remove { name, object } => self.remove_object(name, object, changes),
@@ -407,16 +408,25 @@ impl Catalog {
         Some(())
     }
 
-    fn add_copy(&mut self, name: Name, object: ObjectId, place: &Allocation, changes: &mut Vec<Change>) -> Option<()> {
+    fn add_copy(
+        &mut self,
+        name: Name,
+        object: ObjectId,
+        place: &Allocation,
+        is_move: bool,
+        changes: &mut Vec<Change>,
+    ) -> Option<()> {
         let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
         // The new copy would pass for a record from after the doubt.
         if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;
-        // A disk holds one copy of an object. The new one may take the place of one that is absent.
+        // A disk holds one copy of an object. The new one may take the place of one that is absent, or is being moved.
         let earlier = self.copies(name).find(|&slot| self.namespace_of(slot) == home);
-        if place.footprint() != record.footprint() || earlier.is_some_and(|slot| self.absence(slot).is_none()) {
+        if place.footprint() != record.footprint()
+            || earlier.is_some_and(|slot| self.absence(slot).is_none()) != is_move
+        {
             return None;
         }
         record.generation = place.generation;

@@ -165,6 +165,12 @@ pub enum Command {
         absence: Option<Absence>,
         copies: Vec<CopyName>,
     },
+    /// An [`Command::AddCopy`] that takes the place of the copy on the same disk.
+    MoveCopy {
+        name: Name,
+        object: ObjectId,
+        place: Allocation,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.

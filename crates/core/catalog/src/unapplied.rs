@@ -31,7 +31,7 @@ impl Unapplied {
             | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
             Command::Promote { .. } => self.promotes = true,
             Command::Mount { namespace, .. } => self.mounted.push(namespace),
-            Command::AddCopy { name, .. } => _ = self.names.insert(name),
+            Command::AddCopy { name, .. } | Command::MoveCopy { name, .. } => _ = self.names.insert(name),
             _ => command.names(|name| _ = self.names.insert(name)),
         }
     }

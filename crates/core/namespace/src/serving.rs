@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kvkeep_catalog::{Allocation, Catalog, Namespace as Logged, NamespaceNumber, Record};
 use kvkeep_protocol::{
-    Address, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
+    Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
     data::{Grant, GrantKey},
     limits::MAX_EXTENTS,
     objects::CopyAt,
@@ -118,6 +118,14 @@ impl Serving {
         };
         grant.seal = self.key.seal(tenant, identity, &grant);
         Some((Hold { home: self.number, place, object: identity.object }, grant))
+    }
+
+    /// Whatever `allocate` takes lies outside these ranges.
+    pub fn outside<T>(&mut self, ranges: &[Extent], allocate: impl FnOnce(&mut Self) -> T) -> T {
+        let set_aside = Vec::from_iter(ranges.iter().flat_map(|&range| self.free.take_within(range)));
+        let allocated = allocate(self);
+        set_aside.into_iter().for_each(|extent| self.free.release(extent));
+        allocated
     }
 
     pub(crate) fn end_grant(&mut self, place: &Allocation, recorded: bool) {

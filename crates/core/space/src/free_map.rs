@@ -118,12 +118,32 @@ impl FreeMap {
         u64::from(self.hole_blocks) * BLOCK_BYTES
     }
 
-    pub fn free_bytes_within(&self, extent: Extent) -> u64 {
+    /// Each hole that reaches into the extent, and the part of it that lies there.
+    fn holes_within(&self, extent: Extent) -> impl Iterator<Item = (Run, Run)> {
         let range = Run::of(extent);
-        let inside = self.holes.iter_from(range.start).take_while(|hole| hole.start < range.end);
-        let holes = inside.chain(self.holes.last_before(range.start));
-        let overlaps = holes.map(|hole| hole.end.min(range.end).saturating_sub(hole.start.max(range.start)));
-        u64::from(overlaps.sum::<u32>()) * BLOCK_BYTES
+        let inside = self.holes.iter_from(range.start).take_while(move |hole| hole.start < range.end);
+        let holes = inside.chain(self.holes.last_before(range.start).filter(|hole| hole.end > range.start));
+        holes.map(move |hole| (hole, Run { start: hole.start.max(range.start), end: hole.end.min(range.end) }))
+    }
+
+    pub fn free_bytes_within(&self, extent: Extent) -> u64 {
+        self.holes_within(extent).map(|(_, part)| u64::from(part.length()) * BLOCK_BYTES).sum()
+    }
+
+    /// Takes all that is free within the extent, which is not empty.
+    pub fn take_within(&mut self, extent: Extent) -> Vec<Extent> {
+        let holes = Vec::from_iter(self.holes_within(extent));
+        for &(hole, part) in &holes {
+            self.by_length.remove(hole);
+            self.holes.subtract(part);
+            self.hole_count -= 1;
+            self.hole_blocks -= part.length();
+            for rest in [Run { end: part.start, ..hole }, Run { start: part.end, ..hole }] {
+                self.by_length.add(rest);
+                self.hole_count += u32::from(rest.length() > 0);
+            }
+        }
+        holes.into_iter().map(|(_, part)| part.extent()).collect()
     }
 
     /// Whether [`take`](Self::take) would succeed. It reads no more than `self` if one extent will do.

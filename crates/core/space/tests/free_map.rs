@@ -50,6 +50,19 @@ proptest! {
     }
 
     #[test]
+    fn taking_within_a_range_takes_just_its_holes(used in vec(any::<bool>(), BLOCKS as usize), start in 0..BLOCKS, length in 1..BLOCKS) {
+        let mut held = Vec::from_iter((FIRST..).zip(used).filter(|&(_, used)| used).map(|(block, _)| blocks(block, 1)));
+        let build = |held: &[Extent]| FreeMap::excluding(blocks(FIRST, BLOCKS), held.iter().copied().zip(0..)).unwrap();
+        let (mut map, range) = (build(&held), blocks(FIRST + start, length.min(BLOCKS - start)));
+        let taken = map.take_within(range);
+        prop_assert!(taken.iter().all(|extent| extent.fits(range)) && map.free_bytes_within(range) == 0);
+        held.extend(taken);
+        prop_assert_eq!(&map, &build(&held));
+        let rest = map.free_bytes();
+        prop_assert_eq!(map.take(rest, 64).map_or(0, |extents| extents.len()), holes(&held).len());
+    }
+
+    #[test]
     fn a_conflict_names_exactly_the_records_involved(ranges in vec((0..BLOCKS + 9, 1..25u64, 0..8u32), 0..10)) {
         let bounds = blocks(FIRST, BLOCKS);
         let records: Vec<_> = ranges.iter().map(|&(start, length, tag)| (blocks(start, length), tag)).collect();

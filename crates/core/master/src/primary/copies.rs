@@ -5,6 +5,7 @@
 
 mod found;
 mod gate;
+mod moves;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -27,6 +28,7 @@ pub(super) use self::gate::Parts;
 use self::{
     found::{Found, cannot_open, disk_of, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
+    moves::Moving,
 };
 use super::{eviction::Evictions, grants::allocate, loads::DiskLoad};
 use crate::context::Context;
@@ -68,6 +70,8 @@ struct Ordered {
     link: ConnectionId,
     room: Admitted,
     last_progress: Time,
+    /// Within the disk.
+    is_move: bool,
 }
 
 pub(super) struct Copies {
@@ -77,6 +81,7 @@ pub(super) struct Copies {
     in_log: BTreeMap<Name, (Proposed, Admitted)>,
     /// Those of both that are spares, with the disk that each relieves.
     spares: BTreeMap<Name, NamespaceNumber>,
+    moving: Option<Moving>,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -100,6 +105,7 @@ impl Copies {
             ordered: BTreeMap::new(),
             in_log: BTreeMap::new(),
             spares: BTreeMap::new(),
+            moving: None,
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             awaits_disks_since: None,
@@ -218,6 +224,7 @@ impl Copies {
 
     /// Checks some of the keys that wait for it.
     pub fn flush(&mut self, cx: &mut Context, parts: &mut Parts) {
+        self.advance_moves(cx, parts);
         for _ in 0..CHECKS_PER_FLUSH {
             if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
@@ -359,7 +366,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(name, room.charge);
-        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
+        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, is_move: false });
         true
     }
 
@@ -387,7 +394,10 @@ impl Copies {
         }
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
-        cx.out.propose(&Command::AddCopy { name, object: copy.object, place });
+        cx.out.propose(&match ordered.is_move {
+            true => Command::MoveCopy { name, object: copy.object, place },
+            false => Command::AddCopy { name, object: copy.object, place },
+        });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = draining_copy(cx.catalog, name) {
             probe::reached("master: dropped a surplus copy");

@@ -162,6 +162,10 @@ impl Ranking {
                 self.early.remove(&verdict.name.key);
             }
             Change::Removed(ref removal) => {
+                // One that has taken this one's place on its disk has its past too.
+                if let Some(heir) = removal.heir.filter(|&heir| catalog.namespace_of(heir) == removal.namespace) {
+                    self.note(Note::Copied { copy: NewCopy::of(catalog, heir), original: Some(removal.slot) });
+                }
                 if removal.heir.is_some() {
                     let holders = PinHolders::of(catalog, &removal.record, Some(removal.slot), |_| false);
                     self.note(Note::PinMoved { holders, is_new: false });

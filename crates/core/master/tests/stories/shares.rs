@@ -83,7 +83,54 @@ fn a_large_put_within_a_quota_clears_no_other_tenants_objects_from_a_disk_with_r
     (0..1000).for_each(|key| remove_as(&mut stage, BUSY, key));
     stage.pass_ms(100);
     let large = stage.wanted(9000, 400 * SMALL);
-    assert_eq!((stage.reserve(BUSY, &large), stage.hits(0..1950)), (Reserved::Declined, 1950));
+    save_patiently(&mut stage, BUSY, &large);
+    assert_eq!((stage.hits(0..1950), stage.master.status().totals.evicted), (1950, 0));
+}
+
+fn save_patiently(stage: &mut Stage, client: ConnectionId, put: &Reserve) {
+    let answer = (0..100).map(|_| (stage.pass_ms(10), stage.reserve(client, put)).1).find(|it| *it != Reserved::Later);
+    let Some(Reserved::Granted(grants)) = answer else { panic!("{answer:?}") };
+    assert_eq!(stage.commit(client, put, &grants), Some(Committed::Saved));
+}
+
+/// Every other block is free. Keys 0 to 1999 have the rest, and the first hundred are pinned.
+fn half_empty_in_small_holes() -> Stage {
+    let mut stage = one_disk(4250, 1 << 16, |_| {});
+    for key in 0..2000 {
+        let kept = Reserve { pin: key < 100, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &kept);
+        put_as(&mut stage, BUSY, key, 1);
+    }
+    (0..2000).for_each(|key| remove_as(&mut stage, BUSY, key));
+    stage.pass_ms(100);
+    stage
+}
+
+#[test]
+fn large_puts_among_small_holes_evict_nothing_until_the_disk_is_full() {
+    let mut stage = half_empty_in_small_holes();
+    for (key, blocks) in (9000..).zip([1000, 100, 300, 200, 400]) {
+        let large = stage.wanted(key, blocks * SMALL);
+        save_patiently(&mut stage, CLIENT, &large);
+    }
+    stage.restart_node(0.into());
+    assert_eq!((stage.hits(0..2000), stage.hits(9000..9005), stage.master.status().totals.evicted), (2000, 5, 0));
+    (10_000..20_000).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..100), 100, "a pin moves with its object");
+}
+
+#[test]
+fn a_large_put_evicts_if_its_node_moves_nothing() {
+    let mut stage = half_empty_in_small_holes();
+    let (link, large) = (stage.nodes.remove(&0.into()).unwrap().link, stage.wanted(9000, 500 * SMALL));
+    let is_granted = |_| {
+        let beat = mount::NodeMessage::Heartbeat(mount::Health::Good, mount::Load::default());
+        stage.send(link, control::ToMaster::Node(0.into(), beat));
+        stage.pass_ms(200);
+        matches!(stage.reserve(CLIENT, &large), Reserved::Granted(_))
+    };
+    assert!((0..200).any(is_granted));
+    assert!(stage.hits(0..2000) >= 1500);
 }
 
 #[test]

@@ -56,6 +56,9 @@ pub(super) fn make_room(
     if !cx.ranking.is_at_hand() {
         return earlier.map(Some).ok_or(Reserved::Later);
     }
+    if waits_for_moves(cx, evictions, search, first) {
+        return Err(Reserved::Later);
+    }
     let (bytes, until) = (search.need.bytes, cx.now + CLAIM_LIFETIME);
     let only_of = match search.is_room_disputed(first) {
         true => Some(cx.catalog.tenant_number(search.need.name.tenant).ok_or(Reserved::Declined)?),
@@ -132,6 +135,22 @@ pub(super) fn make_room(
         }
     }
     Err(if only_of.is_some() { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) })
+}
+
+/// While the nodes have room, but in holes that are too small for the copy, the emptiest disk joins some.
+fn waits_for_moves(cx: &Context, evictions: &mut Evictions, search: &Search, first: NamespaceNumber) -> bool {
+    if cx.catalog.namespace(first).mounted.owner.is_some() || !search.has_room_in_reach(first) {
+        return false;
+    }
+    let unused = |disk| {
+        let logged = cx.catalog.namespace(disk);
+        logged.mounted.disk.geometry.data.length.saturating_sub(logged.usage.bytes)
+    };
+    let home = search.evicting_from(first).max_by_key(|&disk| (unused(disk), disk)).unwrap_or(first);
+    let (free, bytes) = (search.open(home).expect("it was just checked").free_map(), search.need.bytes);
+    // What puts under way hold is not in holes. The moves' own room counts as theirs.
+    let has_room = if evictions.clearing.is_under_way { unused(home) } else { free.free_bytes() } >= bytes;
+    has_room && !free.can_take(bytes, MAX_EXTENTS) && evictions.clear_windows(cx, home, free, bytes)
 }
 
 /// That of the largest object, if the disk is empty.
