@@ -187,3 +187,23 @@ fn a_large_put_among_small_hot_objects_evicts_what_it_needs_and_an_emptied_disk_
     assert!(matches!(extents[..], [only] if only.length + 4096 >= capacity as u64), "{extents:?}");
     rig.finish()
 }
+
+#[test]
+fn a_large_put_among_small_holes_moves_objects_and_evicts_none() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 32 << 20, ..spec(1) })?;
+    let count = rig.disk_of(0)?.capacity as usize * 90 / 100 / 8192;
+    let small = Objects::new("small", count, &[8000]);
+    small.put(&rig.client)?;
+    let [kept, removed] = [0, 1].map(|first| small.numbered((first..count).step_by(2)));
+    removed.remove(&rig.client)?;
+
+    let large = Objects::new("large", 3, &[2 * MB]);
+    (0..large.len()).try_for_each(|number| large.numbered([number]).put(&rig.client))?;
+    let totals = rig.status()?.totals;
+    assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
+    rig.kill_all();
+    rig.revive()?;
+    rig.all_hit(&kept)?;
+    rig.all_hit(&large)?;
+    rig.finish()
+}
