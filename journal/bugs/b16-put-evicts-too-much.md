@@ -18,10 +18,13 @@ has just gained a block.
 
 **Cost.** Such a chain is exposed to the loss of more nodes. Choosing a victim in a chain of over 512 blocks takes longer.
 
-**Left, or guessed wrongly.** A put that fits in no 64 holes still evicts on a disk that is half empty. Ending that takes moving
-objects within a disk, or declining every large put there.
+**Among small holes.** A put that fitted in no 64 holes still evicted its size on a disk that was half empty. No allocator can avoid such holes, since it can't know
+which objects will be removed. While the disks have room, the primary now has the emptiest disk copy objects out of its emptiest windows, 256 at a time, and a new
+log entry, `MoveCopy`, swaps each for its old copy. If a round moves nothing, puts evict as before for 10 s.
 
-No allocator can avoid it when objects of one size are removed in turn, since it can't know which will go.
+The tests are `large_puts_among_small_holes_evict_nothing_until_the_disk_is_full`, `a_large_put_evicts_if_its_node_moves_nothing` and
+`a_large_put_among_small_holes_moves_objects_and_evicts_none`. Such a put waits: 2 MB among objects of 8 KB took 0.1 to 1.8 s in a debug build on a loaded machine, so one
+with a short deadline may time out. The moves are written to the disk, count toward its write budget and `copied`, and run on one disk at a time.
 
-A wider stripe alone did not cure long saves. The first test of a long chain passed with no fix, because its keys were small numbers, which the
+**Guessed wrongly.** A wider stripe alone did not cure long saves. The first test of a long chain passed with no fix, because its keys were small numbers, which the
 policy took for evicted blocks that had returned. With random keys it loses 160 of 1,024 blocks without the fix.
