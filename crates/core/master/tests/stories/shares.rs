@@ -120,6 +120,22 @@ fn large_puts_among_small_holes_evict_nothing_until_the_disk_is_full() {
 }
 
 #[test]
+fn a_lent_disk_joins_its_small_holes_too() {
+    let mut stage = Stage::with_nodes(1);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 4250 * 4096, 1 << 16);
+    let own = |stage: &mut Stage, key, size| Reserve { own_disk: Some(9.into()), ..stage.wanted(key, size) };
+    for key in 0..4000 {
+        let small = own(&mut stage, key, SMALL);
+        stage.save(CLIENT, &small);
+    }
+    (1..4000).step_by(2).for_each(|key| remove_as(&mut stage, CLIENT, key));
+    let large = own(&mut stage, 9000, 1000 * SMALL);
+    save_patiently(&mut stage, CLIENT, &large);
+    assert_eq!((stage.namespace(9).objects, stage.master.status().totals.evicted), (2001, 0));
+}
+
+#[test]
 fn a_large_put_evicts_if_its_node_moves_nothing() {
     let mut stage = half_empty_in_small_holes();
     let (link, large) = (stage.nodes.remove(&0.into()).unwrap().link, stage.wanted(9000, 500 * SMALL));

@@ -10,6 +10,7 @@ use kvkeep_protocol::{
     objects::{NoRoom, Reserved},
     probe,
 };
+use kvkeep_space::is_full;
 
 use super::{Prefer, search::Search};
 use crate::{
@@ -137,15 +138,17 @@ pub(super) fn make_room(
     Err(if only_of.is_some() { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) })
 }
 
-/// While the nodes have room, but in holes that are too small for the copy, the emptiest disk joins some.
+/// While the disks have room, but in holes that are too small for the copy, the emptiest disk joins some.
 fn waits_for_moves(cx: &Context, evictions: &mut Evictions, search: &Search, first: NamespaceNumber) -> bool {
-    if cx.catalog.namespace(first).mounted.owner.is_some() || !search.has_room_in_reach(first) {
+    let capacity = |disk| cx.catalog.namespace(disk).mounted.disk.geometry.data.length;
+    let unused = |disk| capacity(disk).saturating_sub(cx.catalog.namespace(disk).usage.bytes);
+    let are_full = match search.need.is_own(first) {
+        true => is_full(capacity(first), unused(first)),
+        false => !search.has_room_in_reach(first),
+    };
+    if are_full {
         return false;
     }
-    let unused = |disk| {
-        let logged = cx.catalog.namespace(disk);
-        logged.mounted.disk.geometry.data.length.saturating_sub(logged.usage.bytes)
-    };
     let home = search.evicting_from(first).max_by_key(|&disk| (unused(disk), disk)).unwrap_or(first);
     let (free, bytes) = (search.open(home).expect("it was just checked").free_map(), search.need.bytes);
     // What puts under way hold is not in holes. The moves' own room counts as theirs.
