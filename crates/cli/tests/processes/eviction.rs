@@ -196,11 +196,17 @@ fn a_large_put_among_small_holes_moves_objects_and_evicts_none() -> Result<()> {
     small.put(&rig.client)?;
     let [kept, removed] = [0, 1].map(|first| small.numbered((first..count).step_by(2)));
     removed.remove(&rig.client)?;
+    let held = kept.keys().iter().map(|key| rig.locate(key)).collect::<Result<Vec<_>>>()?;
 
     let large = Objects::new("large", 3, &[2 * MB]);
     (0..large.len()).try_for_each(|number| large.numbered([number]).put(&rig.client))?;
     let totals = rig.status()?.totals;
     assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
+    for (key, location) in kept.keys().iter().zip(&held) {
+        let mut buffer = vec![0; location.size as usize];
+        assert!(rig.client.read_into(location, &mut buffer)?.is_hit(), "{key}");
+        assert!(kvkeep_cluster::Value::new(key.as_bytes(), 0).matches(&buffer));
+    }
     rig.kill_all();
     rig.revive()?;
     rig.all_hit(&kept)?;
