@@ -153,6 +153,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         cluster: None,
         seen: None,
         newest: Default::default(),
+        erased_below: Default::default(),
         path: String::new(),
         problems: Vec::new(),
         version: String::new(),

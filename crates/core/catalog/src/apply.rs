@@ -202,6 +202,11 @@ impl Catalog {
                     mounted.erased_below = mounted.erased_below.max(below);
                 }
             }
+            Command::ErasedOnly { namespace, below } => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
+                    mounted.erased_below = mounted.erased_below.min(below);
+                }
+            }
             Command::Recover => self.recover(previous, changes),
             Command::Forced { times, at_start, without_loss } => {
                 // It belongs to the epoch that the next command begins, so it must not lengthen the last one.

@@ -171,6 +171,11 @@ pub enum Command {
         object: ObjectId,
         place: Allocation,
     },
+    /// The file that is mounted has erased no further than this, whatever another file with its id has.
+    ErasedOnly {
+        namespace: NamespaceId,
+        below: ExtentGeneration,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.

@@ -201,6 +201,7 @@ impl Node {
             cluster: self.cluster(),
             seen,
             newest: self.superblock.newest,
+            erased_below: self.superblock.erased_below,
             path,
             problems,
             version: kvkeep_protocol::VERSION.into(),

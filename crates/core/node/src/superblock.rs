@@ -18,7 +18,7 @@ use crate::{
     salvage::{self, Unreadable},
 };
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
 const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 pub(crate) const SLOT_BYTES: usize = 128;
@@ -72,6 +72,8 @@ pub(crate) struct Superblock {
     pub written_slots: u32,
     /// The highest generation that has been written here. It tells an older copy of the disk.
     pub newest: ExtentGeneration,
+    /// The bound of the last erasure that has finished. Before version 4, padding reads as zero.
+    pub erased_below: ExtentGeneration,
 }
 
 impl Superblock {

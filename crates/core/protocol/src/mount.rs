@@ -167,6 +167,8 @@ pub struct Mount {
     pub seen: Option<Mark>,
     /// The highest generation that the disk has ever held. A record above it shows the disk to be an older copy.
     pub newest: ExtentGeneration,
+    /// The bound of the last [`NodeOrder::Erase`] that this very file has finished.
+    pub erased_below: ExtentGeneration,
     /// The disk file's absolute path, which marks its mount point. It proves nothing, and serves only the status.
     pub path: String,
     /// What is wrong with the node's other disks, which can't speak for themselves.

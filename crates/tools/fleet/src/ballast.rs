@@ -284,6 +284,7 @@ impl Disk {
             cluster: None,
             seen: None,
             newest: Default::default(),
+            erased_below: Default::default(),
             path,
             problems: Vec::new(),
             version: String::new(),

@@ -104,6 +104,7 @@ impl Draw {
             cluster: None,
             seen,
             newest: Default::default(),
+            erased_below: Default::default(),
             path: self.of(&["", "/disk"]).into(),
             problems,
             version: String::new(),

@@ -222,6 +222,7 @@ impl Bench {
                 cluster: None,
                 seen: None,
                 newest: Default::default(),
+                erased_below: Default::default(),
                 path: "disk".into(),
                 problems: Vec::new(),
                 version: String::new(),

@@ -232,6 +232,10 @@ impl Mounts {
         if mounted.path != request.mount.path {
             cx.out.propose(&Command::SetPath { namespace: id, instance: mounted.instance, path: request.mount.path });
         }
+        // Not only if the catalog says otherwise: an earlier instance's erasure may still be in the log.
+        if request.mount.erased_below < cx.catalog.last_purge(mounted) {
+            cx.out.propose(&Command::ErasedOnly { namespace: id, below: request.mount.erased_below });
+        }
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
         }

@@ -167,3 +167,20 @@ fn an_unreadable_copy_goes_once_it_is_found_corrupt_and_not_for_being_unlisted()
         assert_eq!((stage.find(0), is_named(&stage, "objects_unreadable")), (found, !is_corrupt));
     }
 }
+
+#[test]
+fn a_file_that_was_displaced_during_a_purge_is_erased_when_it_returns() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(tenant())));
+    stage.pass_ms(2000);
+    let below = std::mem::take(&mut stage.node(0).mount.erased_below);
+    stage.restart_node(0.into());
+    stage.pass_ms(2000);
+    assert!(below > ExtentGeneration(0) && stage.node(0).mount.erased_below == below);
+
+    stage.restart_node(0.into());
+    stage.nodes.clear();
+    stage.pass_ms(700);
+    assert!(!stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Erase { .. })));
+}

@@ -159,6 +159,7 @@ impl Stage {
             cluster: None,
             seen: None,
             newest: Default::default(),
+            erased_below: Default::default(),
             path: "disk".into(),
             problems: Vec::new(),
             version: String::new(),
@@ -327,7 +328,10 @@ impl Stage {
             }
             NodeOrder::Release(_) | NodeOrder::Ping(_) if node.is_deaf => return,
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
-            NodeOrder::Erase { below, .. } => NodeMessage::Erased(below),
+            NodeOrder::Erase { below, .. } => {
+                node.mount.erased_below = below;
+                NodeMessage::Erased(below)
+            }
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
             NodeOrder::Alive { mark, .. } => return node.mount.seen = Some(mark),
             NodeOrder::Release(released) => {

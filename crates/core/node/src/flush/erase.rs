@@ -18,8 +18,6 @@ const COPIES_PER_STEP: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Eraser {
     walk: Option<Walk>,
-    /// The bound of the last erasure that this process finished.
-    done_below: ExtentGeneration,
 }
 
 struct Walk {
@@ -66,7 +64,7 @@ impl Node {
                 self.release(generation);
             }
         }
-        if below == self.eraser.done_below {
+        if below == self.superblock.erased_below {
             self.send(NodeMessage::Erased(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
             self.eraser.walk = Some(Walk { below, purges, left: around(self.geometry().data, spared) });
@@ -151,7 +149,7 @@ impl Node {
             walk.left.extend(step.gaps);
         } else if walk.left.is_empty() {
             probe::reached("node: erased its free space");
-            self.eraser = Eraser { walk: None, done_below: step.below };
+            (self.eraser.walk, self.superblock.erased_below) = (None, step.below);
             self.send(NodeMessage::Erased(step.below));
         }
     }

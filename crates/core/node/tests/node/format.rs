@@ -203,12 +203,12 @@ fn files_that_are_not_whole_or_not_ours_are_refused_by_name() {
     let image = small_disk().0.disk.image();
     let changed = |places: &[usize]| {
         let mut image = image.clone();
-        places.iter().for_each(|place| image[*place] ^= 7);
+        places.iter().for_each(|place| image[*place] ^= 8);
         open(image)
     };
     assert!(matches!(open(b"a user's notes".to_vec()), Err(OpenError::NotOurs)));
     assert!(matches!(open(vec![0; 64 << 10]), Err(OpenError::NotOurs)));
-    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(4))));
+    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(12))));
     assert!(matches!(changed(&[30, 4096 + 30]), Err(OpenError::Damaged)));
     for length in [600, 4096, 40_000] {
         assert!(matches!(open(image[..length].to_vec()), Err(OpenError::Truncated { expected: 65_536, .. })));

@@ -33,6 +33,7 @@ impl Disk {
             cluster: None,
             seen: None,
             newest: Default::default(),
+            erased_below: Default::default(),
             path: "/disk".into(),
             problems: Vec::new(),
             version: String::new(),
