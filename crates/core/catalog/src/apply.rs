@@ -7,7 +7,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
+    Absence, Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
     NamespaceNumber, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Usage, command::well_formed,
     history::RECOVERY,
 };
@@ -427,8 +427,10 @@ impl Catalog {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;
-        // A disk holds one copy of an object. The new one may take the place of one that is absent, or is being moved.
-        let earlier = self.copies(name).find(|&slot| self.namespace_of(slot) == home);
+        // A disk holds one copy of an object. The new one may take the place of one that can't be read, or is being
+        // moved. One that the file lacks stays beside it, for the file that has it.
+        let is_here = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
+        let earlier = self.copies(name).find(is_here);
         if place.footprint() != record.footprint()
             || earlier.is_some_and(|slot| self.absence(slot).is_none()) != is_move
         {

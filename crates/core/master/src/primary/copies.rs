@@ -90,6 +90,8 @@ pub(super) struct Copies {
     /// Keys whose hidden copies may have come back.
     untrimmed: Vec<Name>,
     trim_due: bool,
+    /// A lacking copy has had to make way for its repair. Until the queue is empty all do, so that none takes another's room.
+    is_room_short: bool,
     audit_due: bool,
     last_audit: Time,
     failure: Option<Failure>,
@@ -111,6 +113,7 @@ impl Copies {
             awaits_disks_since: None,
             untrimmed: Vec::new(),
             trim_due: false,
+            is_room_short: false,
             audit_due: true,
             last_audit: now,
             failure: None,
@@ -192,6 +195,7 @@ impl Copies {
             }
             ordered.cancel(parts);
         }
+        self.is_room_short &= !self.is_idle() || !self.postponed.is_empty();
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
         self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
@@ -295,14 +299,11 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        // A copy that its disk lacks is kept in case a later file returns, but not if it can be made anew or holds up a drain.
-        let is_needless = |slot: &&Slot| !found.sources.is_empty() || found.draining.contains(slot);
-        if found.lacking.iter().any(|slot| is_needless(&slot)) {
-            found
-                .lacking
-                .iter()
-                .filter(is_needless)
-                .for_each(|&slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount)));
+        // A copy that its disk lacks is kept in case its file returns, unless it holds up a drain or a repair.
+        let give_up = |cx: &mut Context, slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount));
+        let holding_up_a_drain = Vec::from_iter(found.lacking.iter().filter(|slot| found.draining.contains(slot)));
+        if !holding_up_a_drain.is_empty() {
+            holding_up_a_drain.into_iter().for_each(|&slot| give_up(cx, slot));
             return Ok(());
         }
         move_pin(cx, parts.namespaces, record);
@@ -317,7 +318,15 @@ impl Copies {
         if awaits_witnesses(catalog, name, &found) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
-        let room = self.gate.admit(cx, parts, name, &found)?;
+        let must_give_up = found.lacking.len() >= if self.is_room_short { 1 } else { MAX_COPIES };
+        let admitted =
+            if must_give_up { Err(NotAdmitted::Displaced) } else { self.gate.admit(cx, parts, name, &found) };
+        if let (Err(NotAdmitted::Stuck(_) | NotAdmitted::Displaced), Some(&slot)) = (&admitted, found.lacking.first()) {
+            self.is_room_short |= !must_give_up;
+            give_up(cx, slot);
+            return Err(NotAdmitted::RoomIsComing);
+        }
+        let room = admitted?;
         self.awaits_disks_since = None;
         self.order(cx, parts, name, found.sources, room);
         Ok(())

@@ -108,7 +108,8 @@ pub(super) fn drop_unread(
     let catalog = cx.catalog;
     let home = |slot| catalog.namespace_of(slot);
     let is_readable = |disk: NamespaceNumber| matches!(namespaces[disk].visibility(), Visibility::Visible(_));
-    let readable: Vec<_> = catalog.copies(name).filter(|&slot| is_readable(home(slot))).collect();
+    let readable: Vec<_> =
+        catalog.copies(name).filter(|&slot| is_readable(home(slot)) && catalog.absence(slot).is_none()).collect();
     let Some(&unread) = readable.iter().find(|&&slot| home(slot) == disk) else { return };
     let required = usize::from(catalog.record(unread).terms().copies);
     if readable.len() <= required {

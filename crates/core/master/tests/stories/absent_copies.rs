@@ -184,3 +184,59 @@ fn a_file_that_was_displaced_during_a_purge_is_erased_when_it_returns() {
     stage.pass_ms(700);
     assert!(!stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Erase { .. })));
 }
+
+/// Starts each of these nodes with another file, and gives the files that they had.
+fn swap(stage: &mut Stage, files: Vec<(u128, Vec<CopyId>)>) -> Vec<(u128, Vec<CopyId>)> {
+    files.iter().for_each(|&(node, _)| stage.master.closed(stage.nodes[&node.into()].link));
+    let start = |(node, file): (u128, _)| {
+        let earlier = std::mem::replace(&mut stage.node(node).copies, file);
+        stage.restart_node(node.into());
+        (node, earlier)
+    };
+    let earlier = files.into_iter().map(start).collect();
+    stage.pass_ms(3000);
+    earlier
+}
+
+fn readable_copies(stage: &mut Stage, key: u128) -> usize {
+    if let Found::Hit(stored) = stage.find(key) { stored.copies.len() } else { 0 }
+}
+
+fn save_twice(stage: &mut Stage, key: u128) {
+    let reserve = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+    stage.save(CLIENT, &reserve);
+}
+
+#[test]
+fn the_originals_of_hosts_that_were_restored_in_turn_still_serve() {
+    let snapshots_often = |config: &mut kvkeep_master::Config| config.consensus.snapshot_after_bytes = 1;
+    for configure in [|_: &mut _| {}, snapshots_often] as [fn(&mut _); 2] {
+        let mut stage = Stage::new(2, configure);
+        (0..5).for_each(|key| save_twice(&mut stage, key));
+        let mut files = [0, 1].map(|node| swap(&mut stage, vec![(node, Vec::new())])).concat();
+        for node in 0..2 {
+            let keys = Vec::from_iter((0..5).map(|key| (tenant(), key.into())));
+            tell(&mut stage, node, |_| NodeMessage::Unread(keys));
+        }
+        remove(&mut stage, 4);
+        for _ in 0..3 {
+            stage.restart();
+            stage.pass_ms(3000);
+            assert_eq!([0, 1, 2, 3, 4].map(|key| readable_copies(&mut stage, key)), [2, 2, 2, 2, 0]);
+            files = swap(&mut stage, files);
+        }
+    }
+}
+
+#[test]
+fn what_a_file_lacks_makes_way_for_its_repair_on_a_full_disk_and_does_not_pile_up() {
+    for (objects, restores) in [(u128::from(BLOCKS) * 3 / 4, 2), (1, 30)] {
+        let mut stage = Stage::with_nodes(2);
+        (0..objects).for_each(|key| save_twice(&mut stage, key));
+        for round in 0..restores {
+            swap(&mut stage, vec![(round % 2, Vec::new())]);
+            assert!((0..objects).all(|key| readable_copies(&mut stage, key) == 2));
+            assert!(stage.namespace(0).objects + stage.namespace(1).objects <= objects as u64 * 10);
+        }
+    }
+}

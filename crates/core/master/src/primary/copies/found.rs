@@ -78,7 +78,7 @@ impl Found {
         found
     }
 
-    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or absent.
+    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
     pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
         let catalog = cx.catalog;
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
@@ -88,7 +88,7 @@ impl Found {
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
             (disk.owner.is_some(), reach.is_in_doubt(cx.now, home), fullness)
         });
-        let (mut kept, mut surplus) = (Vec::new(), [&self.draining[..], &self.lacking, &self.unreadable].concat());
+        let (mut kept, mut surplus) = (Vec::new(), [&self.draining[..], &self.unreadable].concat());
         for slot in others {
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
             if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
