@@ -16,4 +16,4 @@ No report drops a record either. What it lacks is marked absent in the log, miss
 
 **Cost.** A backup can no longer be started at another path or on another machine and keep its objects. The primary reads all of a disk's records when it has moved.
 After a restore, the lost objects keep their room until they are replaced or evicted, and each snapshot and increment has 8 bytes for each.
-One that has a readable copy elsewhere, or is on a draining disk, is dropped as before.
+One that holds up a drain or a repair is dropped (B155).
