@@ -170,7 +170,9 @@ impl Node {
             if let Principal::Tenant(tenant) = *principal {
                 self.report_lost(tenant, identity.key, CopyId { generation, object: identity.object }, false);
             }
-            return Err(Refusal::Absent);
+            // A reader takes `Absent` for proof of a miss.
+            let may_be_unlisted = self.copies.unread_blocks().next().is_some();
+            return Err(if may_be_unlisted { Refusal::DiskFailed } else { Refusal::Absent });
         };
         let allowed = *principal == Principal::Node || *principal == Principal::Tenant(held.entry.tenant);
         let same = held.entry.identity == identity || probe::broken(Guard::NodeVerifies);

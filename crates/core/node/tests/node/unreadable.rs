@@ -175,6 +175,7 @@ fn entries_that_return_on_a_drive_that_takes_no_writes_are_served_and_reported_l
     rig.disk.set_unreadable_range(INDEX + 4096..INDEX + 8192);
     rig.restart();
     wait(&mut rig, 5);
+    assert_eq!(rig.get(&saved[40]), Err(Refusal::DiskFailed));
     rig.sent();
     rig.disk.set_failing(true);
     rig.disk.set_unreadable(false);
