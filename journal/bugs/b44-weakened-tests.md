@@ -18,6 +18,7 @@ a lower floor, tolerated alerts, or ran alone. Some failed now and then.
 | Bursts | 99.9% on time before the burst |
 | The systemd guide | No stray alert, and 5% late bytes or 1% slow lookups as evidence for the two that may be right |
 | Pins | The two halves have a cluster each, so the first's hits teach the policy nothing. That cause is by reading |
+| Going through a standby | Its relay read all of /proc/net/tcp under a lock that every master's relay takes, which cut the masters apart when the table was large. It asks `ss` for one socket, with no lock. That cause is from the logs and by reading |
 | `scripts/test` | Gets its system packages, and runs the voting model in wider bounds |
 
 **Shown by** making the client fail its read when a peer fails: `a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node` then fails.

@@ -3,7 +3,8 @@
 use std::{
     fs,
     net::TcpStream,
-    sync::{Arc, Mutex},
+    process::Command,
+    sync::{Arc, Mutex, OnceLock},
     thread,
 };
 
@@ -16,6 +17,7 @@ use kvkeep_cluster::{
 #[derive(Clone, Default)]
 pub struct Gatekeeper(Arc<Mutex<Option<Closure>>>);
 
+#[derive(Clone)]
 struct Closure {
     master: usize,
     /// The processes that still reach it.
@@ -29,12 +31,11 @@ impl Gatekeeper {
         before_masters(cluster, |index, master| {
             let keeper = keeper.clone();
             interpose(master, move |dialler, master| {
-                let admitted = Mutex::new(None);
-                let is_cut = |_| match &*keeper.0.lock().unwrap() {
-                    Some(closure) if closure.master == index => {
-                        !*admitted.lock().unwrap().get_or_insert_with(|| is_from(&dialler, &closure.admitted))
-                    }
-                    _ => false,
+                let admitted = OnceLock::new();
+                let is_cut = |_| {
+                    // Every master's relay takes this lock, so it must not be held while the owner is sought.
+                    let closure = keeper.0.lock().unwrap().clone().filter(|closure| closure.master == index);
+                    closure.is_some_and(|closure| !admitted.get_or_init(|| is_from(&dialler, &closure.admitted)))
                 };
                 thread::scope(|scope| {
                     scope.spawn(|| pump(&master, &dialler, is_cut));
@@ -62,12 +63,10 @@ fn is_from(socket: &TcpStream, processes: &[u32]) -> bool {
     let Ok((theirs, ours)) = socket.peer_addr().and_then(|theirs| Ok((theirs, socket.local_addr()?))) else {
         return false;
     };
-    let ends = format!(":{:04X} 0100007F:{:04X} ", theirs.port(), ours.port());
-    // The table may skip a row if it changes while it is read.
-    let row = (0..10).find_map(|_| {
-        Some(fs::read_to_string("/proc/net/tcp").ok()?.lines().find(|row| row.contains(&ends))?.to_owned())
-    });
-    let Some(inode) = row.as_deref().and_then(|row| row.split_whitespace().nth(9)) else { return false };
+    // Reading /proc/net/tcp takes seconds once other tests have left many closed connections in it.
+    let filter = ["-Hnte", "state", "established", "src", &theirs.to_string(), "dst", &ours.to_string()];
+    let row = String::from_utf8(Command::new("ss").args(filter).output().unwrap().stdout).unwrap();
+    let Some(inode) = row.split_whitespace().find_map(|word| word.strip_prefix("ino:")) else { return false };
     let descriptors = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
     descriptors
         .flat_map(|entry| fs::read_link(entry.path()))
