@@ -10,7 +10,7 @@
 With `--nodes-lost` the other masters may go on removing objects, and a log that names no witnesses would end its roll call on silence, so both keep the old rule.
 
 **Tests.** `a_lone_master_that_has_every_commit_recovers_with_every_object`, and its opposite, `a_lone_master_that_missed_a_removal_recovers_without_its_value`. When the simulator turns the masters back, it
-now also loses all but one. 4,000 such seeds passed, with 405 of these recoveries. The model of the witnesses sees only a restored log, which this is.
+now also loses all but one. 4,000 such seeds passed, in which 405 such orders were taken. The model of the witnesses sees only a restored log, which this is.
 
 Two tests changed with the rule. `a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary` expects hits. The tests of moved folders pass `--nodes-lost`, so that the folders still decide.
 

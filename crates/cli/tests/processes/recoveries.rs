@@ -5,7 +5,7 @@ use kvkeep_cluster::{Cluster, PATIENCE};
 use kvkeep_net::Admin;
 use kvkeep_protocol::{
     TenantId,
-    admin::{AdminReply, AdminRequest, ClusterStatus, Role},
+    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, Role},
 };
 
 use crate::support::*;
@@ -259,6 +259,28 @@ fn move_and_recover(are_copies_of_one: bool) -> Result<()> {
     assert_eq!(new.hits(&client)?, new);
     assert_eq!(objects.hits(&client)?.len(), if are_copies_of_one { 0 } else { objects.len() });
     assert_eq!(moved.status()?.masters.iter().filter(|master| master.voter).count(), 3);
+    Ok(())
+}
+
+#[test]
+fn a_survivor_counts_a_moved_master_that_its_own_list_lacks() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let objects = rig.put("old", 10, &[KB])?;
+    let [from, dead, survivor] = rig.roles()?;
+    [dead, from].into_iter().for_each(|master| rig.masters[master].kill());
+    let moved = rig.plan_master()?;
+    rig.masters[moved].restore_copy(&rig.masters[from].data)?;
+    rig.masters[moved].start()?;
+    let (address, moved) = (rig.masters[survivor].address.clone(), rig.masters[moved].address.clone());
+    let mut admin = Admin::connect(&rig.security(), &[address.clone(), moved.clone()])?;
+    eventually("the survivor to answer it", || {
+        let view = admin.request_at(&moved, AdminRequest::Status, BRIEFLY);
+        let is_heard = |it: &MasterStatus| it.address == address && it.role != Role::Unreachable;
+        Ok(matches!(view, Ok(AdminReply::Status(view)) if view.masters.iter().any(is_heard)))
+    })?;
+    eventually("the order to be taken", || Ok(admin.request_at(&address, AdminRequest::Recover, PATIENCE).is_ok()))?;
+    rig.all_hit(&objects)?;
+    rig.kill_all();
     Ok(())
 }
 

@@ -93,14 +93,16 @@ impl Consensus {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
         // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
-        // If the log lacks this master too, they may all have moved. One with a member's folder has.
+        // If the log lacks this master too, they may all have moved. One with a member's folder has, listed or not.
         let has_joined = |who: &Address| {
             self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
                 || self.peers[who].voter_since > self.log().last()
-                || self.member_of(self.peers[who].standing.owner).is_some()
         };
-        let known =
-            |who: &&Address| self.members.is_member(who) || self.config.masters.contains(who) && has_joined(who);
+        let known = |who: &&Address| {
+            self.members.is_member(who)
+                || self.member_of(self.peers[*who].standing.owner).is_some()
+                || self.config.masters.contains(who) && has_joined(who)
+        };
         let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));
         let survivors = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned().collect();
         self.begin_force(survivors, is_witnessed, true);

@@ -106,7 +106,8 @@ impl Consensus {
         let followers = self.lead.iter().flat_map(|lead| &lead.followers);
         let stuck = followers
             .filter(|(who, follower)| follower.diverged && follower.transfer.is_none() && self.matched(who) == 0);
-        stuck.map(|(who, _)| {
+        // An operator has already given up the history of one that gives way.
+        stuck.filter(|(who, _)| !self.gives_way(who)).map(|(who, _)| {
             let message = format!("{who} holds history that the primary has lost. To keep it, restore the other masters' current files too. To give it up and empty the cache, run `kvkeep recover`.");
             Problem::new("master_diverged", who, message)
         })

@@ -286,7 +286,12 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         if seed % 2 == 0 {
             world.restart_with(2, BTreeMap::new());
         } else {
+            world.isolate(2);
             world.consensus(world.primary().unwrap()).accept_loss().unwrap();
+            world.run(200);
+            let problems = world.consensus(world.primary().unwrap()).status().problems;
+            assert!(problems.iter().all(|problem| problem.kind != "master_diverged"), "seed {seed}");
+            world.cut.clear();
         }
         world.wait_until("three voters", |world| voters(world).len() == 3);
     }
