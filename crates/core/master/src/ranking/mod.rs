@@ -162,8 +162,11 @@ impl Ranking {
                 self.early.remove(&verdict.name.key);
             }
             Change::Removed(ref removal) => {
-                // One that has taken this one's place on its disk has its past too.
-                if let Some(heir) = removal.heir.filter(|&heir| catalog.namespace_of(heir) == removal.namespace) {
+                // One that has taken this one's place on its disk has its past too, unless the same command dropped both.
+                let is_left = |heir| catalog.copies_in(removal.record.tenant, removal.record.key).any(|it| it == heir);
+                if let Some(heir) =
+                    removal.heir.filter(|&it| is_left(it) && catalog.namespace_of(it) == removal.namespace)
+                {
                     self.note(Note::Copied { copy: NewCopy::of(catalog, heir), original: Some(removal.slot) });
                 }
                 if removal.heir.is_some() {
