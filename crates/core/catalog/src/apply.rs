@@ -8,7 +8,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Absence, Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
-    NamespaceNumber, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Usage, command::well_formed,
+    NamespaceNumber, Panel, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Usage, command::well_formed,
     history::RECOVERY,
 };
 
@@ -146,9 +146,12 @@ impl Catalog {
                     None => probe::reached("catalog: an earlier instance's expiry was void"),
                 }
             }
-            Command::Forget { namespace, mount } => {
+            Command::Forget { namespace, mount } | Command::ForgetV4 { namespace, mount } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     self.begin_forgetting(number, changes);
+                    if matches!(command, Command::Forget { .. }) {
+                        self.doubts.vacate(namespace);
+                    }
                 }
             }
             Command::Drain { namespace, on } => {
@@ -235,7 +238,8 @@ impl Catalog {
             Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
             Command::Called { owner, through, outcome } => self.called(owner, through, outcome),
             Command::Seat { owner, ref panel } => self.doubts.seat(owner, panel, position),
-            Command::Retire { owner } => self.doubts.retire(owner),
+            Command::Retire { owner } => self.retire(owner),
+            Command::RetireV4 { owner } => self.doubts.retire(owner),
             Command::Witnessed(ref positions) => {
                 positions.iter().for_each(|&(tenant, position)| self.doubts.unwitnessed.witnessed(tenant, position));
             }
@@ -268,8 +272,8 @@ impl Catalog {
         disk: Disk,
         owner: Option<TenantId>,
     ) -> Option<NamespaceNumber> {
-        // No snapshot with such a disk could be read back.
-        if !disk.geometry.is_valid() {
+        // No snapshot with such a disk could be read back. Nor may a disk pass for a vacant seat.
+        if !disk.geometry.is_valid() || Panel::is_vacant(id) {
             return None;
         }
         let mount = MountGeneration(self.last_mount.0 + 1);

@@ -49,8 +49,8 @@ pub enum Command {
         mount: MountGeneration,
         unix_s: u32,
     },
-    /// Hides the namespace for good. It goes when its last record has been dropped.
-    Forget {
+    /// What a version 4 log has for [`Command::Forget`]. The disk keeps its seats.
+    ForgetV4 {
         namespace: NamespaceId,
         mount: MountGeneration,
     },
@@ -146,8 +146,8 @@ pub enum Command {
         owner: Option<TenantId>,
         panel: Panel,
     },
-    /// The panel that is leaving has witnessed that.
-    Retire {
+    /// What a version 4 log has for [`Command::Retire`]. It may leave records with no panel.
+    RetireV4 {
         owner: Option<TenantId>,
     },
     /// How far each tenant's witnesses have stored the log.
@@ -175,6 +175,15 @@ pub enum Command {
     ErasedOnly {
         namespace: NamespaceId,
         below: ExtentGeneration,
+    },
+    /// Hides the namespace for good, and leaves its seats vacant. It goes when its last record has been dropped.
+    Forget {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+    },
+    /// The panel that is leaving has witnessed that.
+    Retire {
+        owner: Option<TenantId>,
     },
 }
 

@@ -73,6 +73,14 @@ impl Call {
     }
 }
 
+/// If just half of the nodes' seats are vacant, whatever the panel did took one of the rest, so it is enough to hear
+/// each of those. More vacant seats, or half of the lenders', may have agreed to a new panel by themselves.
+fn to_be_heard(owner: Option<TenantId>, panel: &Panel) -> Vec<Panel> {
+    let taken = panel.0.iter().filter(|&&seat| !Panel::is_vacant(seat));
+    let each = Vec::from_iter(taken.map(|&disk| Panel([disk].into())));
+    if owner.is_none() && 2 * each.len() == panel.0.len() { each } else { vec![panel.clone()] }
+}
+
 impl Doubts {
     pub(crate) fn read_version_3(input: &mut impl Read) -> io::Result<Self> {
         let (through, awaited, lost): (_, BTreeSet<_>, _) = BorshDeserialize::deserialize_reader(input)?;
@@ -138,6 +146,12 @@ impl Doubts {
         }
     }
 
+    pub(crate) fn vacate(&mut self, disk: NamespaceId) {
+        for Seats { sitting, leaving } in self.seats.values_mut() {
+            leaving.iter_mut().map(|(panel, _)| panel).chain([sitting]).for_each(|panel| panel.vacate(disk));
+        }
+    }
+
     /// The key has lost its last copy. A log that names no witness, as none before version 4 does, awaits none.
     pub(crate) fn emptied(&mut self, name: Name, position: u64) {
         if !self.seats.is_empty() {
@@ -192,6 +206,41 @@ impl Catalog {
         &self.doubts
     }
 
+    /// Whether records could be left with no panel if this owner had none. A log that named none could be restored,
+    /// and no disk would have to know what the next panel had witnessed.
+    pub fn needs_panel(&self, owner: Option<TenantId>) -> bool {
+        let Some(tenant) = owner else {
+            return self.namespaces().any(|(_, it)| it.mounted.owner.is_none() && !it.mounted.forgetting);
+        };
+        !self.doubts.seats.contains_key(&None) && self.has_records(tenant)
+    }
+
+    /// Whether these are lenders with nothing to witness: their tenant holds nothing, and they know of all that it has lost.
+    pub fn is_idle(&self, owner: Option<TenantId>) -> bool {
+        let is_witnessed = |tenant| self.doubts.unwitnessed.tenants().all(|(other, _)| other != tenant);
+        owner.is_some_and(|tenant| !self.has_records(tenant) && is_witnessed(tenant))
+    }
+
+    fn has_records(&self, tenant: TenantId) -> bool {
+        self.tenant_number(tenant).is_some_and(|number| self.tenant(number).records > 0)
+    }
+
+    /// Records that this leaves with no panel get one of a single vacant seat.
+    pub(crate) fn retire(&mut self, owner: Option<TenantId>) {
+        self.doubts.retire(owner);
+        if self.doubts.seats.contains_key(&owner) {
+            return;
+        }
+        let tenants = self.tenants.iter().filter(|_| owner.is_none()).map(|tenant| Some(tenant.id));
+        for heir in Vec::from_iter([owner].into_iter().chain(tenants)) {
+            if self.needs_panel(heir) && !self.doubts.seats.contains_key(&heir) {
+                let mut sitting = Panel::default();
+                sitting.add_vacant_seat();
+                self.doubts.seats.insert(heir, Seats { sitting, leaving: None });
+            }
+        }
+    }
+
     pub(crate) fn doubt_all(&mut self) {
         if self.records == 0 || probe::broken(Guard::RollCall) {
             return;
@@ -204,18 +253,10 @@ impl Catalog {
         let through = self.epoch();
         for owner in owners {
             let seated = self.doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
-            let panels = Vec::from_iter(seated.flat_map(|panel| self.to_be_heard(panel)));
+            let panels = Vec::from_iter(seated.flat_map(|panel| to_be_heard(owner, panel)));
             self.doubts.calls.retain(|earlier| (earlier.owner, &earlier.panels) != (owner, &panels));
             self.doubts.calls.push(Call { owner, through, panels, is_stalled: false });
         }
-    }
-
-    /// A disk that was forgotten before the doubt has witnessed nothing since. If such disks leave no majority, it is
-    /// enough to hear every other one.
-    fn to_be_heard(&self, panel: &Panel) -> Vec<Panel> {
-        let is_kept = |disk| self.kept_disk(disk).is_some();
-        let each = Vec::from_iter(panel.0.iter().filter(|&&disk| is_kept(disk)).map(|&disk| Panel([disk].into())));
-        if each.is_empty() || panel.has_majority(is_kept) { vec![panel.clone()] } else { each }
     }
 
     pub(crate) fn called(&mut self, owner: Option<TenantId>, through: Epoch, outcome: CallOutcome) {

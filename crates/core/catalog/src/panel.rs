@@ -5,6 +5,9 @@
 //!
 //! Lenders come and go, so half of theirs may also agree to its replacement. Two halves can't both act unknown to each
 //! other, since history forks only at a roll call, and until that has ended both acts take a majority.
+//!
+//! A disk that is forgotten leaves its seat vacant. That counts toward the panel's size, and never witnesses anything,
+//! even if the disk returns.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +17,26 @@ use kvkeep_protocol::NamespaceId;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Panel(pub BTreeSet<NamespaceId>);
 
+/// A vacant seat has an id that begins like this, which no disk may have.
+const VACANT: [u8; 15] = *b"a vacant seat: ";
+
 impl Panel {
+    pub fn is_vacant(seat: NamespaceId) -> bool {
+        seat.0.starts_with(&VACANT)
+    }
+
+    pub(crate) fn vacate(&mut self, disk: NamespaceId) {
+        if self.0.remove(&disk) {
+            self.add_vacant_seat();
+        }
+    }
+
+    pub(crate) fn add_vacant_seat(&mut self) {
+        let mut seat = [self.count(Self::is_vacant) as u8; 16];
+        seat[..VACANT.len()].copy_from_slice(&VACANT);
+        self.0.insert(NamespaceId(seat));
+    }
+
     pub fn has_half(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
         2 * self.count(counts) >= self.0.len()
     }

@@ -26,6 +26,7 @@ impl Unapplied {
             Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
             Command::Recover
             | Command::Forget { .. }
+            | Command::ForgetV4 { .. }
             | Command::Doubt
             | Command::HistoryLost { .. }
             | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,

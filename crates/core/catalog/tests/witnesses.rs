@@ -2,7 +2,8 @@
 //!
 //! The log may go back to any prefix, or to the history that it last gave up. The next leader's first entry is then a
 //! doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must not be served
-//! once a client has been told that it is gone, or could have read a later one. A disk that is forgotten never returns.
+//! once a client has been told that it is gone, or could have read a later one. A disk that is forgotten returns only
+//! where no log from before that does.
 
 use kvkeep_catalog::Panel;
 use kvkeep_protocol::NamespaceId;
@@ -11,6 +12,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 /// A set of disks, one bit each.
 type Set = u8;
 const DISKS: usize = 3;
+/// A seat for each disk to leave vacant.
+const VACANT: Set = 0b111 << DISKS;
 const RECOVERY_LEAP: u8 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,6 +49,12 @@ enum Shortcut {
     RefusedCopyIsHeard,
     /// A witness that is forgotten during a roll call counts as heard.
     ForgottenAreHeard,
+    /// A disk that is forgotten and returns has its seat again.
+    ForgottenKeepSeats,
+    /// It is enough to hear the other disks, though the vacant seats alone could agree to a new panel.
+    VacantSeatsAreNeverAwaited,
+    /// The last panel leaves records with none.
+    RecordsOutliveSeats,
     RecoveryKeepsRecords,
     /// A lent disk's mark is not believed even for its own tenant.
     LendersAreIgnored,
@@ -137,6 +146,7 @@ struct Bounds {
     next_panel: Option<(Owner, Set)>,
     /// An operator may forget these.
     forgets: Set,
+    forgotten_return: bool,
     recoveries: u8,
     values: u8,
     failovers: u8,
@@ -178,7 +188,7 @@ fn contains(set: Set, disk: NamespaceId) -> bool {
 
 /// The product's own arithmetic says what is enough.
 fn panel(set: Set) -> Panel {
-    Panel((0..DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
+    Panel((0..2 * DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
 }
 
 fn is_half(set: Set, of: Set) -> bool {
@@ -198,6 +208,10 @@ impl Applied {
         &self.seats[owner as usize]
     }
 
+    fn has_panel(&self) -> bool {
+        self.seats.iter().any(|seats| seats.panels().next().is_some())
+    }
+
     fn is_holder_doubted(&self) -> bool {
         self.of(Nodes).doubts_holder || self.of(Lenders).doubts_holder && !self.is_holder_on_a_node
     }
@@ -207,13 +221,6 @@ impl Seats {
     fn panels(&self) -> impl Iterator<Item = Set> + use<> {
         self.leaving.map(|(old, _)| old).into_iter().chain([self.sitting]).filter(|&panel| panel != 0)
     }
-}
-
-/// The panels of which a roll call needs a majority.
-fn to_be_heard(panel: Set, forgotten: Set) -> Vec<Set> {
-    let kept = panel & !forgotten;
-    let each = (0..DISKS).map(|disk| 1 << disk).filter(|disk| kept & disk != 0);
-    if kept == 0 || is_majority(kept, panel) { vec![panel] } else { each.collect() }
 }
 
 impl State {
@@ -227,6 +234,23 @@ impl State {
 impl Rules {
     fn takes(&self, shortcut: Shortcut) -> bool {
         self.shortcut == Some(shortcut)
+    }
+
+    /// The seats whose disks have been forgotten.
+    fn vacant(&self, applied: &Applied) -> Set {
+        VACANT | if self.takes(Shortcut::ForgottenKeepSeats) { applied.forgotten } else { 0 }
+    }
+
+    /// The panels of which a roll call needs a majority.
+    fn to_be_heard(&self, owner: Owner, panel: Set, vacant: Set) -> Vec<Set> {
+        let taken = panel & !vacant;
+        let is_excused = if self.takes(Shortcut::VacantSeatsAreNeverAwaited) {
+            taken != 0
+        } else {
+            owner == Nodes && is_half(taken, panel)
+        };
+        let each = (0..DISKS).map(|disk| 1 << disk).filter(|disk| taken & disk != 0);
+        if is_excused && !is_majority(taken, panel) { each.collect() } else { vec![panel] }
     }
 
     fn apply(&self, log: &[Entry]) -> Applied {
@@ -255,11 +279,23 @@ impl Rules {
                     let seats = &mut it.seats[owner as usize];
                     (seats.leaving, seats.sitting) = ((seats.sitting != 0).then_some((seats.sitting, position)), new);
                 }
-                Entry::Retire(owner) => it.seats[owner as usize].leaving = None,
-                Entry::Forget(disks) => it.forgotten |= disks,
+                Entry::Retire(owner) => {
+                    it.seats[owner as usize].leaving = None;
+                    if it.holder.is_some() && !it.has_panel() && !self.takes(Shortcut::RecordsOutliveSeats) {
+                        it.seats[owner as usize].sitting = 1 << DISKS;
+                    }
+                }
+                Entry::Forget(disks) => {
+                    it.forgotten |= disks;
+                    let vacate = |panel: &mut Set| *panel = *panel & !disks | (*panel & disks) << DISKS;
+                    for seats in it.seats.iter_mut().filter(|_| !self.takes(Shortcut::ForgottenKeepSeats)) {
+                        seats.leaving.iter_mut().map(|(old, _)| old).chain([&mut seats.sitting]).for_each(vacate);
+                    }
+                }
                 Entry::Doubt => {
-                    for seats in &mut it.seats {
-                        seats.called.extend(seats.panels().flat_map(|panel| to_be_heard(panel, it.forgotten)));
+                    let vacant = self.vacant(&it);
+                    for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
+                        seats.called.extend(seats.panels().flat_map(|panel| self.to_be_heard(owner, panel, vacant)));
                         seats.doubts_holder = !seats.called.is_empty();
                     }
                 }
@@ -327,7 +363,7 @@ impl Rules {
     }
 
     fn may_leave(&self, applied: &Applied, owner: Owner, knowing: Set, old: Set) -> bool {
-        let agreed = knowing | applied.forgotten;
+        let agreed = knowing | self.vacant(applied);
         let is_idle =
             applied.holder.is_none() && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave));
         self.takes(Shortcut::PanelLeavesAtOnce)
@@ -358,6 +394,9 @@ impl Rules {
                 entries.extend((seats.sitting != 0).then_some(Entry::Seat(owner, 0)));
             } else {
                 entries.extend(state.left.next_panel.filter(|it| it.0 == owner).map(|it| Entry::Seat(owner, it.1)));
+                let is_deserted = seats.sitting != 0 && seats.sitting & !VACANT == 0;
+                let has_left = state.log.contains(&Entry::Seat(owner, 0));
+                entries.extend((is_deserted && !has_left).then_some(Entry::Seat(owner, 0)));
             }
             if seats.called.is_empty() {
                 continue;
@@ -368,7 +407,9 @@ impl Rules {
             let heard = state.heard | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
             if called.iter().all(|&panel| is_enough(heard, panel)) {
                 entries.push(Entry::Heard(owner));
-            } else if !called.iter().all(|&panel| is_majority(heard | !applied.forgotten, panel)) {
+            } else if !called.iter().all(|&panel| is_majority(heard | !(applied.forgotten | VACANT), panel))
+                || owner == Lenders && applied.holder.is_none() && applied.unwitnessed.is_none()
+            {
                 entries.push(Entry::Abandoned(owner));
             }
         }
@@ -401,7 +442,9 @@ impl Model for Rules {
         let applied = self.apply(&state.log);
         actions.extend((state.left.failovers > 0).then_some(Action::FailOver));
         if state.left.rollbacks > 0 {
-            actions.extend((2..=state.log.len()).map(|keep| Action::RollBack { keep }));
+            let forgetting = state.log.iter().position(|entry| matches!(entry, Entry::Forget(_)));
+            let least = forgetting.filter(|_| self.bounds.forgotten_return).map_or(2, |at| at + 1);
+            actions.extend((least..=state.log.len()).map(|keep| Action::RollBack { keep }));
         }
         actions.extend((!state.given_up.is_empty()).then_some(Action::Return));
         // Nothing more is served from this log, and no new value is taken.
@@ -417,10 +460,9 @@ impl Model for Rules {
         }
         actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
         // In the last history, what a client learns can't be taken back any more.
-        let has_just_recovered = is_last_history && state.log.contains(&Entry::Recover);
-        actions.extend(
-            (state.puts < self.bounds.values && (!is_last_history || has_just_recovered)).then_some(Action::Put),
-        );
+        // A disk that can take a put has been given a seat, or else others have.
+        let may_put = !is_last_history && applied.has_panel() || state.log.contains(&Entry::Recover);
+        actions.extend((state.puts < self.bounds.values && may_put).then_some(Action::Put));
         if !is_last_history {
             let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position);
             actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
@@ -439,6 +481,7 @@ impl Model for Rules {
                 state.log.push(entry);
                 match entry {
                     Entry::Seat(_, 1..) => state.left.next_panel = None,
+                    Entry::Forget(_) if self.bounds.forgotten_return => state.left.forgets = 0,
                     Entry::Forget(disks) => (state.destroyed, state.left.forgets) = (disks, 0),
                     Entry::Recover => {
                         state.left.recoveries -= 1;
@@ -501,12 +544,13 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 13] = {
+const SEARCHES: [Bounds; 18] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
         next_panel: None,
         forgets: 0,
+        forgotten_return: false,
         recoveries: 0,
         values: 2,
         failovers: 0,
@@ -524,6 +568,18 @@ const SEARCHES: [Bounds; 13] = {
         Bounds { panel: 0b111, next_panel: Some((Nodes, 0b011)), ..ONCE },
         Bounds { next_panel: Some((Nodes, 0b001)), returns: 1, ..ONCE },
         Bounds { next_panel: Some((Nodes, 0b001)), forgets: 0b010, ..ONCE },
+        Bounds { forgets: 0b010, forgotten_return: true, ..ONCE },
+        Bounds {
+            panel: 0b111,
+            next_panel: Some((Nodes, 0b010)),
+            forgotten_return: true,
+            forgets: 0b110,
+            values: 1,
+            ..ONCE
+        },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, ..ONCE },
+        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), forgets: 0b001, ..LENT },
+        Bounds { next_panel: Some((Lenders, 0b100)), forgets: 0b010, values: 1, ..LENT },
         Bounds { next_panel: Some((Lenders, 0b110)), ..LENT },
         Bounds { next_panel: Some((Lenders, 0b001)), returns: 1, ..LENT },
         Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), returns: 1, ..LENT },
@@ -556,6 +612,9 @@ fn every_shortcut_of_the_witnesses_fails() {
         LossDiesWithPrimary,
         RefusedCopyIsHeard,
         ForgottenAreHeard,
+        ForgottenKeepSeats,
+        VacantSeatsAreNeverAwaited,
+        RecordsOutliveSeats,
         RecoveryKeepsRecords,
         LendersAreIgnored,
         HalfOfLendersActInDoubt,
@@ -570,6 +629,9 @@ fn every_shortcut_of_the_witnesses_fails() {
     // A search that finds nothing is the slow kind, so each shortcut gets those that could use it.
     let could_use = |shortcut, bounds: &Bounds| match shortcut {
         ForgottenAreHeard => bounds.forgets != 0,
+        ForgottenKeepSeats => bounds.forgotten_return,
+        VacantSeatsAreNeverAwaited => bounds.forgets != 0 && bounds.owner == Lenders && bounds.panel != bounds.forgets,
+        RecordsOutliveSeats => bounds.forgets == bounds.panel,
         RecoveryKeepsRecords => bounds.recoveries > 0,
         LendersAreIgnored | EmptyLendersLeave => bounds.owner == Lenders,
         HalfOfLendersActInDoubt => bounds.owner == Lenders && bounds.returns > 0,

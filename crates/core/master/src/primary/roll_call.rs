@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Call, CallOutcome, Catalog, Command};
+use kvkeep_catalog::{Call, CallOutcome, Catalog, Command, Panel};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     NamespaceId, TenantId,
@@ -118,6 +118,10 @@ impl RollCall {
     /// A mark that proves no loss counts only once its mount has been accepted. Until then it may be a copy's.
     pub fn note_mounts(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         let catalog = cx.catalog;
+        // Such a call hides nothing, and would hold the tenant's next lenders to a majority for ever.
+        for calling in self.calls.extract_if(.., |calling| catalog.is_idle(calling.call.owner)) {
+            cx.out.propose(&calling.command(CallOutcome::Emptied));
+        }
         self.strike_off(cx, |owner, disk| {
             let number = catalog.namespace_number(disk);
             number.is_some_and(|it| namespaces[it].link.is_some() && catalog.namespace(it).mounted.owner == owner)
@@ -132,15 +136,15 @@ impl RollCall {
         });
     }
 
-    /// On an operator's word that no history was lost, ends the calls that wait for this disk. Does nothing, and returns
-    /// false, while one of them still gives other disks their lease to say otherwise.
+    /// On an operator's word that no history was lost, ends the calls that name this disk: the next primary would wait
+    /// for it even if this one has heard it. Does nothing, and returns false, while one of them still gives other disks
+    /// their lease to say otherwise.
     pub fn waive(&mut self, cx: &mut Context, disk: NamespaceId) -> bool {
         let (waited, lease) = (self.waited, cx.config.lease);
-        let awaits_it = |calling: &Calling| calling.call.names(disk) && calling.unheard.contains_key(&disk);
-        if self.calls.iter().any(|calling| awaits_it(calling) && calling.is_listening(waited, lease)) {
+        if self.calls.iter().any(|calling| calling.call.names(disk) && calling.is_listening(waited, lease)) {
             return false;
         }
-        for calling in self.calls.extract_if(.., |calling| awaits_it(calling)) {
+        for calling in self.calls.extract_if(.., |calling| calling.call.names(disk)) {
             tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
             cx.out.propose(&calling.command(CallOutcome::Waived));
         }
@@ -169,7 +173,7 @@ impl RollCall {
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         for Calling { call, unheard } in self.calls.iter().filter(|it| self.waited > SILENT_AFTER || it.call.is_stalled)
         {
-            let Some(first) = unheard.keys().next() else { continue };
+            let Some(first) = unheard.keys().find(|&&seat| !Panel::is_vacant(seat)) else { continue };
             let message = if call.is_stalled {
                 format!(
                     "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, which drops those objects. If no master's folder has been restored or damaged, `--masters-are-current` keeps them.",

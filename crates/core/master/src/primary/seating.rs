@@ -26,7 +26,7 @@ enum Claim {
     Serves,
     /// Of these, the lowest ids sit. Ids are random, so the seats do not go to the rack that started first.
     Could,
-    /// It is sound and draining, so it sits only beside one of the following.
+    /// It is sound and draining, so it sits only beside one of the following, or to make up [`LEAST_HOSTS`].
     Leaving,
     /// It has a seat and is silent, but not yet dormant.
     MayReturn,
@@ -102,21 +102,18 @@ impl<'a> Seating<'a> {
         old.forgetting || self.namespaces[number].silent && self.disks().any(replaces_it)
     }
 
-    /// Whether these are lenders with nothing to witness: their tenant holds nothing, and they know of all that it has lost.
-    fn is_idle(&self, owner: Option<TenantId>) -> bool {
-        owner.is_some_and(|tenant| {
-            self.catalog.tenant_number(tenant).is_none_or(|number| self.catalog.tenant(number).records == 0)
-                && self.catalog.doubts().unwitnessed.tenants().all(|(other, _)| other != tenant)
-        })
-    }
-
     /// Whether the panel may be replaced. A disk that is gone counts only if too few are up without it.
     fn agrees(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
         let doubts = self.catalog.doubts();
         let is_short = !doubts.can_agree(owner, panel, |disk| self.is_up(disk));
         doubts.can_agree(owner, panel, |disk| counts(disk) || is_short && self.is_gone(disk))
-            || self.is_idle(owner)
+            || self.catalog.is_idle(owner)
             || probe::broken(Guard::OldWitnessesAgree)
+    }
+
+    fn is_drained(&self, mounted: &Mounted) -> bool {
+        let number = self.catalog.namespace_number(mounted.id);
+        mounted.draining && number.is_some_and(|number| self.catalog.namespace(number).usage.records == 0)
     }
 
     fn claim(&self, mounted: &Mounted, namespace: &Namespace, is_hung: bool) -> Option<Claim> {
@@ -128,7 +125,7 @@ impl<'a> Seating<'a> {
             (_, true) if mounted.draining => Some(Claim::Leaving),
             (true, true) if mounted.owner.is_some() => Some(Claim::Serves),
             (_, true) => Some(Claim::Could),
-            (true, false) if self.is_gone(mounted.id) => None,
+            (true, false) if self.is_gone(mounted.id) || self.is_drained(mounted) => None,
             (true, false) => {
                 Some(if self.is_away(mounted.id) || !namespace.silent { Claim::Away } else { Claim::MayReturn })
             }
@@ -168,7 +165,9 @@ impl<'a> Seating<'a> {
                     .then_some(Command::Retire { owner });
             }
             let panel = choose(owner, sitting.0.len(), claims);
-            let is_due = panel != *sitting && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
+            let is_due = panel != *sitting
+                && !(panel.0.is_empty() && self.catalog.needs_panel(owner))
+                && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
             is_due.then_some(Command::Seat { owner, panel })
         };
         claims.into_iter().filter_map(change).collect()
@@ -183,7 +182,8 @@ impl<'a> Seating<'a> {
                 .extend(seats.panels().find(|it| !doubts.can_agree(owner, it, is_there)).map(|it| (owner, it.clone())));
         }
         // Nodes that have no seats yet keep lenders from taking any.
-        if doubts.seats.is_empty() && !self.nodes().any(is_there) {
+        let is_vacant = |seats: &Seats| seats.disks().all(Panel::is_vacant);
+        if doubts.seats.get(&None).map_or(doubts.seats.is_empty(), is_vacant) && !self.nodes().any(is_there) {
             panels.push((None, Panel(self.nodes().collect())));
         }
         // A disk that has seen lost history is dormant because it was refused.
@@ -199,7 +199,8 @@ impl<'a> Seating<'a> {
             } else {
                 "Removes are unavailable, and so are puts of keys that have had a value"
             };
-            let missing = BTreeSet::from_iter(panel.0.iter().copied().filter(|&disk| !is_there(disk)));
+            let missing =
+                BTreeSet::from_iter(panel.0.iter().copied().filter(|&it| !is_there(it) && !Panel::is_vacant(it)));
             let message = format!(
                 "Too many witnesses are dormant or take no writes for others to take their seats. {harm}. Start or mend {}. If they are gone for good, `kvkeep forget` them.",
                 list(self.catalog, missing.iter().copied())
@@ -211,11 +212,12 @@ impl<'a> Seating<'a> {
 
 /// Disks that may return keep a panel of this many `seats` from shrinking, and those that are away keep it from its least.
 fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounted)>) -> Panel {
+    claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
+    let with_draining = spread(&claims, Claim::Away);
     if claims.iter().any(|(claim, _)| *claim <= Claim::Could) {
         let is_any_absent = claims.iter().any(|(claim, disk)| *claim > Claim::Leaving && !disk.draining);
         claims.retain(|(claim, disk)| !disk.draining || *claim == Claim::Leaving && is_any_absent);
     }
-    claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
     let among = |worst| spread(&claims, worst);
     let mut groups = among(Claim::Could);
     if groups.concat().len() < seats {
@@ -223,6 +225,9 @@ fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounte
     }
     if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
         groups = among(Claim::Away);
+    }
+    if owner.is_none() && groups.len() < LEAST_HOSTS && with_draining.len() >= LEAST_HOSTS {
+        groups = with_draining[..LEAST_HOSTS].to_vec();
     }
     Panel(groups.into_iter().flatten().collect())
 }

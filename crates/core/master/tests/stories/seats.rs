@@ -328,3 +328,124 @@ fn a_withheld_value_fails_alone_and_its_gets_do_not_wait_for_dormant_witnesses()
     stage.pass_ms(LEASE_MS);
     assert_eq!((stage.find(0), stage.hits(1..2)), (Found::Hidden, 1));
 }
+
+#[test]
+fn a_backup_from_while_every_witness_was_forgotten_brings_no_value_back() {
+    for is_lent in [false, true] {
+        let mut stage = Stage::with_nodes(0);
+        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
+        stage.add_node(0.into());
+        lend(&mut stage, 9);
+        put_on(&mut stage, 9, 0);
+        let object = Some(holder(&stage, 0));
+        let lender = stop(&mut stage, 9);
+        stage.pass_ms(LEASE_MS);
+        stop(&mut stage, 0);
+        assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+        stage.pass_ms(1000);
+        let backup = stage.folder.files();
+        stage.add_node(1.into());
+        stage.pass_ms(200);
+        let id = stage.post(CLIENT, Request::Remove { key: 0.into(), object });
+        stage.pass_ms(200);
+        assert_eq!(stage.reply(id), DONE);
+
+        stop(&mut stage, 1);
+        stage.folder = MemoryFolder::with_files(backup);
+        stage.restart();
+        start(&mut stage, 9, lender);
+        stage.pass_ms(2 * LEASE_MS);
+        assert_eq!(stage.find(0), Found::Miss);
+        put_on(&mut stage, 9, 0);
+        assert_eq!(stage.hits(0..1), 1);
+    }
+}
+
+#[test]
+fn a_lender_that_was_away_when_the_last_node_was_forgotten_returns_warm_and_witnesses() {
+    let mut stage = Stage::with_nodes(1);
+    lend(&mut stage, 9);
+    (0..2).for_each(|key| put_on(&mut stage, 9, key));
+    let lender = stop(&mut stage, 9);
+    stop(&mut stage, 0);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    stage.pass_ms(LEASE_MS);
+    let position = stage.master.catalog().mark().position;
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.master.catalog().mark().position, position, "the seats are at rest");
+    start(&mut stage, 9, lender);
+    assert_eq!(removed(&mut stage, 0), DONE);
+    stage.restart();
+    stage.pass_ms(200);
+    assert_eq!(stage.hits(0..2), 1);
+}
+
+#[test]
+fn a_witness_that_was_forgotten_and_returns_has_no_seat_until_the_other_agrees() {
+    let mut stage = Stage::with_nodes(2);
+    put_copies(&mut stage, 0, 2);
+    let (kept, forgotten) = (stop(&mut stage, 0), stop(&mut stage, 1));
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    start(&mut stage, 1, forgotten);
+    stage.pass_ms(LEASE_MS);
+    stage.put(1);
+    assert_eq!(removed(&mut stage, 1), UNWITNESSED);
+    assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(0).to_string()));
+    start(&mut stage, 0, kept);
+    assert_eq!((removed(&mut stage, 0), seated(&stage)), (DONE, vec![0, 1]));
+}
+
+#[test]
+fn while_one_node_of_three_drains_another_may_stay_dead() {
+    for is_stopped_first in [false, true] {
+        let mut stage = Stage::with_nodes(3);
+        (0..4).for_each(|key| put_copies(&mut stage, key, 3));
+        stage.admin(AdminRequest::Drain { namespace: 2.into(), on: true });
+        stage.pass_ms(1000);
+        let draining = stop(&mut stage, 2);
+        stage.pass_ms(if is_stopped_first { LEASE_MS } else { 0 });
+        stop(&mut stage, 0);
+        stage.restart();
+        start(&mut stage, 2, draining);
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.hits(0..4), 4);
+    }
+}
+
+#[test]
+fn a_node_that_is_drained_and_stopped_gives_up_its_seat() {
+    let mut stage = Stage::with_nodes(3);
+    stage.admin(AdminRequest::Drain { namespace: 2.into(), on: true });
+    stage.pass_ms(1000);
+    assert_eq!(seated(&stage), [0, 1, 2]);
+    stop(&mut stage, 2);
+    stage.pass_ms(1000);
+    assert_eq!(seated(&stage), [0, 1]);
+}
+
+#[test]
+fn vouching_for_the_masters_outlasts_a_primary_that_had_heard_the_dead_witness() {
+    let (mut stage, late) = with_a_stalled_roll_call(|_| {});
+    stop(&mut stage, 0);
+    assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(0.into())), AdminReply::Done);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    start(&mut stage, 1, late);
+    assert_eq!(stage.hits(0..4), 4);
+}
+
+#[test]
+fn a_roll_call_of_lenders_whose_tenant_holds_nothing_ends_at_once() {
+    let (other, link) = (TenantId::of("other"), ConnectionId(3));
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    put_on(&mut stage, 9, 0);
+    stage.master.connected(link, Principal::Tenant(other));
+    let mount = stage.node(9).mount.clone();
+    stage.send(link, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
+    stage.pass_ms(200);
+    assert!(stage.master.catalog().doubts().seats.contains_key(&Some(other)));
+    stage.restart();
+    stage.pass_ms(200);
+    assert_eq!((stage.hits(0..1), stage.master.catalog().doubts().calls.len()), (1, 0));
+}

@@ -20,8 +20,7 @@ pub(super) struct Witnesses {
     marks: BTreeMap<NamespaceId, Point>,
     /// Every panel that has sat, oldest first.
     terms: Vec<Term>,
-    /// Each disk that has been forgotten, with where in the log.
-    forgotten: BTreeMap<NamespaceId, Point>,
+    forgotten: BTreeSet<NamespaceId>,
     /// The values that a client has been told are gone: when it was told.
     retired: BTreeMap<ObjectId, Moment>,
     /// The disks at whose address another has been mounted.
@@ -94,15 +93,14 @@ impl Oracle {
     }
 
     pub(super) fn note_forgotten(&mut self, disk: NamespaceId) {
-        let point = self.point();
-        self.witnesses.forgotten.entry(disk).or_insert(point);
+        self.witnesses.forgotten.insert(disk);
     }
 
     /// Only a forgotten disk's copies may go, and those that a roll call hides whose witnesses have been forgotten.
     pub(super) fn check_forgetting(&mut self, disk: NamespaceId, copies: &[CopyName]) {
         let Some(disk_owner) = self.catalog.kept_disk(disk).map(|it| it.owner) else { return };
         let is_abandoned = |call: &&Call| {
-            let is_kept = |disk| !self.witnesses.forgotten.contains_key(&disk);
+            let is_kept = |disk| !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
             call.owner.is_none_or(|tenant| disk_owner == Some(tenant))
                 && !call.panels.iter().all(|panel| panel.has_majority(is_kept))
         };
@@ -132,7 +130,11 @@ impl Oracle {
     pub(super) fn check_retirement(&mut self, owner: Option<TenantId>) {
         let now = self.moment();
         let replaced = self.witnesses.terms.iter_mut().filter(|term| term.owner == owner && term.replaced_at.is_some());
-        replaced.for_each(|term| _ = term.retired.get_or_insert(now));
+        let mut once_seated = BTreeSet::new();
+        for term in replaced.filter(|term| term.retired.is_none()) {
+            term.retired = Some(now);
+            once_seated.extend(&term.panel.0);
+        }
         let Some((panel, since)) = self.catalog.doubts().seats.get(&owner).and_then(|it| it.leaving.clone()) else {
             return;
         };
@@ -147,8 +149,10 @@ impl Oracle {
             return;
         }
         let is_gone = |disk| self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk);
-        let gone = BTreeSet::from_iter(panel.0.iter().copied().filter(|&disk| !knows(disk) && is_gone(disk)));
-        let is_agreed = is_enough(&|disk| knows(disk) || gone.contains(&disk));
+        let has_vacated = |disk| !panel.0.contains(&disk) && self.witnesses.forgotten.contains(&disk);
+        let gone = once_seated.into_iter().filter(|&disk| !knows(disk) && (is_gone(disk) || has_vacated(disk)));
+        let gone = BTreeSet::from_iter(gone);
+        let is_agreed = is_enough(&|disk| knows(disk) || is_gone(disk));
         self.require(is_agreed, Promise::OneHistory, || format!("{panel:?} left, and too few of it know"));
         self.witnesses.marks.extend(gone.iter().map(|&disk| (disk, point)));
         self.witnesses.written_off.extend(gone);
@@ -221,10 +225,9 @@ impl Oracle {
     }
 
     /// A value's witnesses are the seated disks that stored a mark of its end, or of their own replacement before that.
-    /// Some must have been heard, and every one of those must have shown less. One that stored it after it was forgotten
-    /// counts as such.
+    /// Some must have been heard, and every one of those must have shown less.
     fn have_witnesses_gone_back(&self, fork: &Fork, name: Name, object: ObjectId) -> bool {
-        let Witnesses { marks, terms, forgotten, .. } = &self.witnesses;
+        let Witnesses { marks, terms, .. } = &self.witnesses;
         let tenure = self.tenures[&name].iter().find(|tenure| tenure.object == object).expect("it was retired");
         let ended_at = tenure.ended_at.expect("it was retired");
         let its_terms = terms.iter().filter(|term| {
@@ -241,9 +244,6 @@ impl Oracle {
                     return false;
                 }
                 has_one |= shown.is_some_and(|&shown| shown < Some(point));
-                has_one |= forgotten
-                    .get(disk)
-                    .is_some_and(|&forgotten_at| forgotten_at < point && !self.witnesses.written_off.contains(disk));
             }
         }
         has_one
