@@ -76,7 +76,9 @@ fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
 
 pub fn change(change: Change) -> anyhow::Result<()> {
     let (Change::Add(args) | Change::Remove(args)) = &change;
-    let (mut operator, address) = (args.operator.open()?, &args.address);
+    let OperatorArgs { connect, timeout } = &args.operator;
+    let admin = if let Change::Add(_) = change { connect.admin_for_growth() } else { connect.admin() }?;
+    let (mut operator, address) = (Operator { admin, timeout: *timeout }, &args.address);
     let entry = |status: &ClusterStatus| status.masters.iter().find(|master| master.address == *address).cloned();
     let status = if let Change::Add(_) = change {
         if entry(&operator.status()?).is_none() {

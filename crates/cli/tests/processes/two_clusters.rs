@@ -90,6 +90,60 @@ fn a_start_whose_only_live_address_is_another_clusters_waits_for_its_own() -> Re
 }
 
 #[test]
+fn masters_that_wait_to_make_a_cluster_lead_no_client_to_another() -> Result<()> {
+    let (mut ours, theirs, objects) = pair()?;
+    let mixed = [&ours.addresses()[..2], &theirs.addresses()].concat();
+    ours.masters.iter_mut().for_each(|master| master.kill());
+    for master in &mut ours.masters[..2] {
+        std::fs::remove_dir_all(&master.data)?;
+        master.start()?;
+        eventually("it to listen", || Ok(std::net::TcpStream::connect(master.address.as_str()).is_ok()))?;
+    }
+    let client = Client::new(Config::new(mixed, TENANT))?.with_timeout(BRIEFLY);
+    eventually("the cause to be named", || {
+        let answers = objects.try_get(&client)?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(answers[0].cause == Some(Cause::Disputed))
+    })?;
+    theirs.all_hit(&objects.version(7))?;
+    theirs.finish()
+}
+
+/// As the Helm chart does it.
+#[test]
+fn a_sole_master_grows_by_masters_that_were_not_told_to_join() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let objects = rig.put("kept", 20, &[KB])?;
+    for _ in 0..2 {
+        let new = rig.plan_master()?;
+        rig.masters[new].argv.retain(|word| word != "--join");
+        rig.masters[new].start()?;
+    }
+    for new in &rig.addresses()[1..] {
+        rig.run(&["masters", "add", new.as_str()]).succeeds();
+    }
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
+fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let lost = &rig.roles()?[..2];
+    lost.iter().for_each(|&master| rig.masters[master].kill());
+    eventually("the loss to show", || {
+        Ok(Admin::connect(&rig.security(), &rig.addresses())?.status(BRIEFLY).is_ok_and(|it| it.primary.is_none()))
+    })?;
+    rig.run(&["recover", "--accept-loss"]).succeeds();
+    for &master in lost {
+        rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
+    }
+    let objects = rig.put("later", 20, &[KB])?;
+    assert_eq!(objects.hits(&Client::new(Config::new(rig.addresses(), TENANT))?)?.len(), objects.len());
+    Ok(())
+}
+
+#[test]
 fn masters_that_are_down_are_known_as_members_by_their_other_names() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let [primary, standby, _] = rig.roles()?;

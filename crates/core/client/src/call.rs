@@ -213,7 +213,7 @@ pub enum Origin {
 pub enum Cause {
     #[error("no primary answered before the deadline")]
     NoPrimary,
-    #[error("the masters' addresses lead to different clusters, which the log names")]
+    #[error("too few of the masters' addresses belong to any one cluster: the log names them")]
     Disputed,
     #[error("it was found in another cluster than the one that is now at the masters' addresses")]
     OtherCluster,

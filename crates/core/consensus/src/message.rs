@@ -21,6 +21,8 @@ pub struct PeerMessage {
     pub(crate) sender: Standing,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
+    /// The receiver's history has given way to the sender's, in which it is no member.
+    pub(crate) disowns: bool,
     pub(crate) stamp: Stamp,
     pub(crate) body: Body,
 }

@@ -112,17 +112,8 @@ impl Master {
         let mut consensus = Consensus::new(group, restored, derive(&seed, "consensus"), now);
         consensus.set_wall_clock(now, wall);
         let State { catalog, ranking } = State::new(&seed);
-        let (sender, masters) = (config.consensus.me.clone(), config.consensus.masters.clone());
         Self {
-            announced: Announce {
-                cluster: consensus.cluster(),
-                leads: None,
-                sender,
-                masters,
-                ticket: None,
-                voters: Vec::new(),
-                abstains: true,
-            },
+            announced: role::introduction(&config.consensus, &consensus),
             forced_at_start: consensus.forced_recoveries(),
             purges_after_leap: Vec::new(),
             unannounced: Vec::new(),

@@ -102,6 +102,8 @@ impl Master {
         let Role::Primary(primary) = &self.role else { return };
         if primary.hears_an_open_disk() {
             self.consensus.began_to_serve();
+        } else {
+            self.consensus.ceased_to_serve();
         }
         if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {
             self.out.propose(&Command::HistoryLost { owner: None, witness: RIVAL });

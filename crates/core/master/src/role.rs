@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Command};
+use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Principal, Time,
+    Address, ConnectionId, Epoch, Principal, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
@@ -29,6 +30,24 @@ impl Role {
     /// What lookups may know of the primary, if this is one.
     pub fn source(&mut self) -> Option<Source> {
         if let Self::Primary(primary) = self { Some(primary.source()) } else { None }
+    }
+}
+
+/// What a master announces before it can serve. The cluster and its members both come from the folder, if that has any.
+pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
+    let status = consensus.status();
+    let is_member = |who: &Address| status.masters.iter().any(|master| master.address == *who);
+    // A list beside another cluster's folder says nothing of that cluster, until an operator has recovered it here.
+    let was_recovered = consensus.forced_recoveries() > 0 && is_member(&config.me);
+    Announce {
+        cluster: status.cluster,
+        leads: None,
+        sender: config.me.clone(),
+        left_behind: config.masters.iter().filter(|who| was_recovered && !is_member(who)).cloned().collect(),
+        voters: status.masters.iter().filter(|master| master.voter).map(|master| master.address.clone()).collect(),
+        masters: status.masters.into_iter().map(|master| master.address).collect(),
+        ticket: None,
+        abstains: true,
     }
 }
 
@@ -83,20 +102,15 @@ impl Master {
     }
 
     pub(crate) fn announce(&mut self, now: Time) {
-        let status = self.consensus.status();
         let can_serve = self.lookups.can_answer() && self.consensus.is_in_touch();
         if can_serve {
             self.could_serve_at = now;
         }
         let is_primary = matches!(self.role, Role::Primary(_));
         let announce = Announce {
-            cluster: status.cluster,
             leads: is_primary.then(|| self.catalog().epoch()),
-            sender: self.config.consensus.me.clone(),
-            voters: status.masters.iter().filter(|master| master.voter).map(|master| master.address.clone()).collect(),
-            masters: status.masters.into_iter().map(|master| master.address).collect(),
-            ticket: None,
             abstains: !can_serve && (self.announced.abstains || now - self.could_serve_at >= ABSTAIN_AFTER),
+            ..introduction(&self.config.consensus, &self.consensus)
         };
         // It stays so, since each change is a message to every client.
         let is_crowded = is_primary && (self.is_crowded || self.connections.len() > self.config.direct_connections);

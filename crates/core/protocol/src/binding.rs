@@ -43,10 +43,12 @@ pub struct Binding {
     members: BTreeSet<Address>,
     voters: BTreeSet<Address>,
     members_epoch: Epoch,
-    /// The members that the master at each address has listed, before there was a cluster to believe.
+    /// The masters, present or left behind, that the one at each address has listed, before there was a cluster to believe.
     hearsay: BTreeMap<Address, BTreeSet<Address>>,
-    /// The addresses of masters that have no cluster yet, and may be about to join.
+    /// The addresses of masters that wait to be added to a cluster. An empty one that counts itself a voter has its own.
     newcomers: BTreeSet<Address>,
+    /// The caller is adding a master, so any empty one waits for that.
+    is_growing: bool,
     /// What names have resolved to, since a seed may be another name for a member.
     places: BTreeMap<Address, Vec<SocketAddr>>,
 }
@@ -54,6 +56,11 @@ pub struct Binding {
 impl Binding {
     pub fn new(seeds: &[Address]) -> Self {
         Self { seeds: seeds.iter().map(|seed| (seed.clone(), None)).collect(), ..Self::default() }
+    }
+
+    /// For an operator who adds a master, and so knows why some are empty.
+    pub fn for_growth(seeds: &[Address]) -> Self {
+        Self { is_growing: true, ..Self::new(seeds) }
     }
 
     /// The one cluster to listen to. There is none while most of the seeds contradict a choice that was made without them.
@@ -79,13 +86,16 @@ impl Binding {
         self.heard(dialled, announce.cluster.map_or(Word::Nothing, Word::Names));
         if self.cluster.is_none() {
             self.hearsay.remove(dialled);
-            self.newcomers.extend(announce.cluster.is_none().then(|| dialled.clone()));
+            if announce.cluster.is_none() && (announce.voters.is_empty() || self.is_growing) {
+                self.newcomers.insert(dialled.clone());
+            }
             // A master that waits to join knows where the others are.
             let listed = match announce.cluster {
                 None => &mut self.members,
                 Some(_) => self.hearsay.entry(dialled.clone()).or_default(),
             };
             add(listed, &announce.masters);
+            add(listed, &announce.left_behind);
         }
     }
 
@@ -160,7 +170,9 @@ impl Binding {
         }
         let is_conflict = self.cluster.is_some() || self.named().len() > 1;
         if !is_conflict {
-            names.extend(self.strangers().map(|seed| format!("{seed} is silent and no master of that cluster")));
+            names.extend(
+                self.strangers().map(|seed| format!("{seed} is silent or empty, and no master of that cluster")),
+            );
         }
         Some(Dispute { text: names.join(", "), is_conflict })
     }
@@ -169,7 +181,11 @@ impl Binding {
         let may_be_ours = |cluster: &ClusterId| own.is_empty() || own.contains(cluster);
         let named = self.named();
         // One seed may always be a master that has been removed.
-        let knows_the_seeds = self.strangers().count() <= (self.seeds.len() / 2).max(1);
+        let is_few = |count| count <= (self.seeds.len() / 2).max(1);
+        // Beside a silent seed, a newcomer may be waiting for that one's cluster.
+        let unexplained = self.strangers().filter(|seed| !self.newcomers.contains(seed)).count();
+        let knows_the_seeds =
+            unexplained == 0 || is_few(if self.is_growing { unexplained } else { self.strangers().count() });
         let is_unopposed = named.len() == 1 && self.has_heard_all() && knows_the_seeds;
         let sole = named.first().copied().filter(|sole| is_unopposed && may_be_ours(sole));
         // A majority against a disk stops it, so every address first has its chance to speak for that disk.
@@ -210,10 +226,9 @@ impl Binding {
         self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
     }
 
-    /// The seeds that are silent, and that no cluster counts as its own. They speak against the one that answers.
+    /// The seeds that name no cluster, and that no cluster counts as its own. They speak against the one that answers.
     fn strangers(&self) -> impl Iterator<Item = &Address> {
-        let is_silent = |seed: &&Address| self.named_at(seed).is_none() && !self.newcomers.contains(seed);
-        self.seeds.keys().filter(is_silent).filter(|seed| !self.is_listed(seed))
+        self.seeds.keys().filter(|seed| self.named_at(seed).is_none() && !self.is_listed(seed))
     }
 
     fn most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {

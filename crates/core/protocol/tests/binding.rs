@@ -14,6 +14,8 @@ const THEIRS: u128 = 2;
 struct Process {
     binding: Binding,
     disks: BTreeSet<ClusterId>,
+    /// By the masters that it meets.
+    left_behind: Vec<Address>,
 }
 
 fn addresses(letters: &str) -> Vec<Address> {
@@ -22,7 +24,7 @@ fn addresses(letters: &str) -> Vec<Address> {
 
 impl Process {
     fn given(seeds: &str) -> Self {
-        Self { binding: Binding::new(&addresses(seeds)), disks: BTreeSet::new() }
+        Self { binding: Binding::new(&addresses(seeds)), disks: BTreeSet::new(), left_behind: Vec::new() }
     }
 
     fn with_disk(seeds: &str) -> Self {
@@ -31,14 +33,22 @@ impl Process {
 
     /// Each of these masters says that it leads. The other cluster has the higher epoch.
     fn meets(&mut self, masters: &str, cluster: impl Into<Option<u128>>, members: &str) -> &mut Self {
-        let cluster = cluster.into();
+        self.is_told(masters, cluster.into(), members, members)
+    }
+
+    fn meets_joiners(&mut self, masters: &str, listed: &str) -> &mut Self {
+        self.is_told(masters, None, listed, "")
+    }
+
+    fn is_told(&mut self, masters: &str, cluster: Option<u128>, members: &str, voters: &str) -> &mut Self {
         for sender in addresses(masters) {
             let announce = Announce {
                 cluster: cluster.map(ClusterId::from),
                 leads: cluster.map(|cluster| Epoch(cluster as u32)),
                 sender,
                 masters: addresses(members),
-                voters: addresses(members),
+                voters: addresses(voters),
+                left_behind: self.left_behind.clone(),
                 ticket: None,
                 abstains: false,
             };
@@ -137,7 +147,34 @@ fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
 
 #[test]
 fn a_sole_master_is_joined_beside_two_that_wait_to_be_added() {
-    Process::given("abc").meets("a", OURS, "a").meets("bc", None, "abc").is_in(OURS);
+    Process::given("abc").meets("a", OURS, "a").meets_joiners("bc", "abc").is_in(OURS);
+}
+
+#[test]
+fn an_operator_who_adds_a_master_expects_empty_ones() {
+    let adding = |seeds| Process { binding: Binding::for_growth(&addresses(seeds)), ..Process::given(seeds) };
+    adding("abcde").meets("a", OURS, "a").meets("bcd", None, "abcde").hears("e", Word::Nothing).is_in(OURS);
+    adding("abc").meets("c", THEIRS, "c").hears("ab", Word::Nothing).resolves().is_in(None);
+}
+
+#[test]
+fn masters_that_a_recovery_left_behind_do_not_speak_against_it() {
+    let told_of = |left_behind| Process { left_behind: addresses(left_behind), ..Process::given("abc") };
+    told_of("ab").hears("ab", Word::Nothing).meets("c", OURS, "c").is_in(OURS);
+    told_of("xy").hears("ab", Word::Nothing).meets("c", THEIRS, "c").resolves().is_in(None);
+}
+
+#[test]
+fn empty_masters_do_not_vouch_for_a_cluster_that_does_not_know_them() {
+    let beside_theirs = || {
+        let mut client = Process::given("abc");
+        client.meets("c", THEIRS, "c");
+        client
+    };
+    beside_theirs().meets("ab", None, "abc").resolves().is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").resolves().is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets_joiners("b", "abc").resolves().is_in(None);
+    Process::given("abc").meets("ab", None, "abc").meets("c", OURS, "abc").is_in(OURS);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::{
 use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
-    binding::Dispute,
+    binding::{Binding, Dispute},
     control::{FromMaster, PrimaryFinder, ToMaster},
     frame,
 };
@@ -55,6 +55,11 @@ impl ConnectArgs {
     pub fn admin(&self) -> Result<Admin, Error> {
         Admin::connect(&self.security.security(), &self.masters)
     }
+
+    /// For adding a master. Most of the addresses may then lead to empty ones.
+    pub fn admin_for_growth(&self) -> Result<Admin, Error> {
+        Admin::start(&self.security.security(), Binding::for_growth(&self.masters))
+    }
 }
 
 pub struct Admin {
@@ -73,9 +78,15 @@ pub struct Admin {
 impl Admin {
     /// Starts dialling, and returns at once.
     pub fn connect(security: &Security, masters: &[Address]) -> Result<Self, Error> {
+        Self::start(security, Binding::new(masters))
+    }
+
+    fn start(security: &Security, binding: Binding) -> Result<Self, Error> {
         let (sender, events) = mpsc::sync_channel(QUEUED_EVENTS);
         let endpoint = Endpoint::new(security, Role::Operator)?;
-        let links = MasterLinks::start(endpoint.clone(), masters, move |_, event| drop(sender.send(event)))?;
+        let links = MasterLinks::start_with(endpoint.clone(), binding, Default::default, move |_, event| {
+            drop(sender.send(event))
+        })?;
         let (finder, cluster, dispute, rejection) = Default::default();
         Ok(Self {
             events,

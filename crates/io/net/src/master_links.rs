@@ -90,10 +90,19 @@ impl MasterLinks {
         own: impl Fn() -> BTreeSet<ClusterId> + Send + 'static,
         sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
     ) -> io::Result<Self> {
+        Self::start_with(endpoint, Binding::new(masters), own, sink)
+    }
+
+    pub(crate) fn start_with(
+        endpoint: Endpoint,
+        binding: Binding,
+        own: impl Fn() -> BTreeSet<ClusterId> + Send + 'static,
+        sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
+    ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();
         let sender = LinkSender::default();
-        let (links, binding) = (sender.clone(), Binding::new(masters));
+        let links = sender.clone();
         let thread = thread::Builder::new().name("kvkeep-links".into()).spawn(move || {
             LocalSet::new().block_on(&runtime, async {
                 let dialler = Dialler::start(endpoint, links, binding, Box::new(own), Box::new(sink));

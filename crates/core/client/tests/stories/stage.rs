@@ -116,6 +116,7 @@ impl Stage {
             leads: leads.map(Epoch),
             sender,
             masters: Vec::new(),
+            left_behind: Vec::new(),
             ticket: None,
             voters: Vec::new(),
             abstains: false,

@@ -98,6 +98,7 @@ impl Consensus {
             term: self.raft.term,
             sender: self.own_standing(),
             to_boot,
+            disowns: self.disowns(to),
             stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,
         };

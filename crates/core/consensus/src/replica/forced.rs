@@ -24,10 +24,33 @@ impl Consensus {
         self.members.has_quorum(|who| self.is_reachable(who))
     }
 
-    /// Whether that master's history is from before a forced recovery that this one has applied.
+    /// Whether that master's history is from before a forced recovery that this one has applied, or was disowned by.
     pub(super) fn gives_way(&self, who: &Address) -> bool {
         let applied = self.log().membership_at(self.applied).map_or(0, |(_, membership)| membership.forced);
-        self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied)
+        self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied.max(self.disowned_by))
+    }
+
+    /// No entry reaches a master that is no member, so only a word can stop it. Its terms and votes count for nothing here.
+    pub(super) fn disowns(&self, who: &Address) -> bool {
+        self.gives_way(who) && !self.members.is_member(who) && !self.is_disowned()
+    }
+
+    /// It stands in no election until it has been added again, or an operator forces one.
+    pub(super) fn is_disowned(&self) -> bool {
+        self.disowned_by > self.me.forced
+    }
+
+    pub(super) fn notice_being_disowned(&mut self, from: &Address, message: &PeerMessage) {
+        let is_news = message.disowns && message.sender.forced > self.disowned_by.max(self.me.forced);
+        if !is_news || self.cluster.is_none() || self.election.survivors().is_some() {
+            return;
+        }
+        tracing::error!(peer = %from, "the cluster was recovered without this master, which is no member: stop it, or add it");
+        self.disowned_by = message.sender.forced;
+        self.step_down();
+        self.election.leader = None;
+        // So it answers no lookup, and counts toward none.
+        (self.me.recovering, self.release) = (true, None);
     }
 
     /// Call whenever this leader can confirm something to a client. Masters that return together may elect one of themselves
@@ -35,6 +58,13 @@ impl Consensus {
     pub fn began_to_serve(&mut self) {
         if let Some(lead) = self.lead.as_mut().filter(|lead| self.clock >= lead.hears_old_news_until) {
             lead.has_served = true;
+        }
+    }
+
+    /// Call whenever it can't. What it has confirmed until now is judged by when that was.
+    pub fn ceased_to_serve(&mut self) {
+        if let Some(lead) = &mut self.lead {
+            lead.has_served = false;
         }
     }
 
@@ -85,19 +115,32 @@ impl Consensus {
     }
 
     /// Call with each message, before it can depose this master's leader.
-    pub(super) fn notice_a_rival(&mut self, message: &PeerMessage) {
+    pub(super) fn notice_a_rival(&mut self, from: &Address, message: &PeerMessage) {
         let &PeerMessage { term, sender, .. } = message;
         // Either side may have leapt a little further at random.
-        let was_forced_since = |ours: u64| term >= ours + FORCED_TERM_LEAP / 2;
+        let has_leapt = |ours: u64| term >= ours + FORCED_TERM_LEAP / 2;
+        // A master that missed this side's recovery leaps from before it, so its term tells nothing. It has no vote here.
+        let is_outsider = self.me.forced > 0 && !self.members.is_voter(from);
+        let is_later_outsider = is_outsider && sender.forced > self.me.forced;
+        let was_forced_since = |ours| has_leapt(ours) || is_later_outsider && term != ours;
+        let is_twin = is_outsider && sender.forced == self.me.forced && sender.leads_a_majority;
+        if is_twin && term > self.raft.term && self.leads_a_majority() {
+            self.tell_of_a_rival(sender.forced);
+        }
         let runs_beside = was_forced_since(self.raft.term) && self.is_in_a_serving_majority();
         let ran_beside = was_forced_since(self.log().last().term) && self.served_after_recovery_of(message);
         if runs_beside || ran_beside && self.me.ran_beside < Some(sender.forced) {
-            probe::reached("consensus: two histories met");
-            tracing::error!("a recovery was forced while this master had a primary, so two clusters have been running");
-            self.me.ran_beside = Some(sender.forced.max(self.me.forced.saturating_add(1)));
+            self.tell_of_a_rival(sender.forced.max(self.me.forced.saturating_add(1)));
         }
         // The sender says so only until it has given way.
         self.rivalled = self.rivalled.max(sender.ran_beside);
+    }
+
+    fn tell_of_a_rival(&mut self, forced: u32) {
+        if self.me.ran_beside.replace(forced) != Some(forced) {
+            probe::reached("consensus: two histories met");
+            tracing::error!("a recovery was forced while this master had a primary, so two clusters have been running");
+        }
     }
 
     /// Whether a master has said that it went on beside this history's latest forced recovery.

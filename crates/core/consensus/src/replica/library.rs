@@ -146,6 +146,9 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
+        if self.election.survivors().is_some() {
+            self.disowned_by = 0;
+        }
         if self.forced_recoveries() > self.me.forced {
             self.memo.forced_at = Some(self.unix_ms());
             self.forced_at = Some(self.clock);

@@ -77,6 +77,8 @@ pub struct Consensus {
     foreigner: Option<(Address, Duration)>,
     /// The latest forced recovery beside which some master says that it went on.
     rivalled: Option<u32>,
+    /// The most forced recoveries of any history that has gone on without this master as a member.
+    disowned_by: u32,
     applied: LogIndex,
     apply_budget: u64,
     /// No more of the log is read back until then: for ever while a read is under way.
@@ -159,6 +161,7 @@ impl Consensus {
             next_hello: Duration::ZERO,
             foreigner: None,
             rivalled: None,
+            disowned_by: 0,
             applied: 0,
             apply_budget: APPLY_BYTES,
             reading_back: None,
@@ -203,12 +206,16 @@ impl Consensus {
         }
         let PeerMessage { term, sender, to_boot, body, .. } = message;
         let for_this_boot = to_boot == self.me.boot;
+        let is_disowned = self.disowns(from);
         match body {
             Body::Hello { unheard, version, voter_since } => {
                 let peer = self.peers.get_mut(from).expect("it was admitted");
-                (peer.unheard, peer.voter_since) = (unheard, voter_since);
+                (peer.unheard, peer.voter_since) =
+                    (unheard, if is_disowned { Position::default() } else { voter_since });
                 peer.version = Some(version);
             }
+            Body::Force { survivors, is_witnessed } if for_this_boot => self.on_force(survivors, is_witnessed),
+            _ if is_disowned => {}
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
             Body::Heartbeat { .. }
@@ -218,7 +225,6 @@ impl Consensus {
             | Body::SnapshotChunk { .. } => self.on_leader_message(from, term, for_this_boot, body),
             // The rest answer something, and an earlier boot's questions died with it.
             _ if !for_this_boot => {}
-            Body::Force { survivors, is_witnessed } => self.on_force(survivors, is_witnessed),
             Body::PollGranted { round } => self.on_poll_granted(from, term, sender, round),
             Body::VoteGranted => self.on_vote_granted(from, term, sender),
             _ => self.on_follower_message(from, term, sender, body),
@@ -242,7 +248,9 @@ impl Consensus {
         if self.outputs.is_empty() {
             self.end_recovery_if_due();
             self.notice_an_old_disk();
-            self.run_election();
+            if !self.is_disowned() {
+                self.run_election();
+            }
             self.run_leading();
             self.apply();
             self.tell_commit_if_idle();
@@ -299,7 +307,8 @@ impl Consensus {
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.notice_a_rival(message);
+        self.notice_a_rival(from, message);
+        self.notice_being_disowned(from, message);
         if restarted {
             self.leader_gone(from);
         }

@@ -106,6 +106,7 @@ impl Rig {
             leads,
             sender: "m:1".into(),
             masters: vec![],
+            left_behind: Vec::new(),
             ticket: None,
             voters: Vec::new(),
             abstains: false,

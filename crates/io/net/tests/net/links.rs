@@ -43,6 +43,7 @@ impl Master {
             leads: Some(Epoch(epoch)),
             sender: self.address.clone(),
             masters,
+            left_behind: Vec::new(),
             ticket: None,
             voters: Vec::new(),
             abstains: false,
