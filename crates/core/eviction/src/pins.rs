@@ -8,6 +8,14 @@ use kvkeep_protocol::{Time, limits::BLOCK_BYTES};
 pub const PIN_LIFETIME: Duration = Duration::from_secs(30 * 60);
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
+/// The pinned copies of a queue.
+#[derive(Clone, Copy, Default)]
+pub struct Pins {
+    /// Within 13%, as sizes are rounded.
+    pub bytes: u64,
+    pub records: u64,
+}
+
 /// A copy's size in the few bits that its entry has to spare: three steps to each doubling.
 #[derive(Clone, Copy)]
 pub struct Size(u32);

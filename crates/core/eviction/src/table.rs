@@ -12,7 +12,7 @@ pub use entries::{Entries, MAX_WALK};
 use kvkeep_protocol::{Geometry, prefetch, tasks::RunAll};
 pub use links::Descendant;
 use links::{FORKED, Fork};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Queue, Slot, history::History, pins::Size};
 
@@ -100,6 +100,8 @@ pub struct Table {
     vacant_fork: Option<u32>,
     records: usize,
     pinned_bytes: u64,
+    /// The queues whose pins may have changed since these were last taken.
+    changed_pins: FxHashSet<Queue>,
 }
 
 #[derive(Default)]
@@ -175,6 +177,10 @@ impl Table {
         self.pinned_bytes
     }
 
+    pub fn take_changed_pins(&mut self) -> FxHashSet<Queue> {
+        std::mem::take(&mut self.changed_pins)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let listed: usize = self.queues.iter().flat_map(|members| &members.lists).map(Vec::capacity).sum();
         self.cells.len() * size_of::<Entry>() + listed * size_of::<Slot>() + self.forks.len() * size_of::<Fork>()
@@ -232,6 +238,7 @@ impl Table {
             }
             self.records += members.records;
             self.pinned_bytes += members.pinned_bytes;
+            self.changed_pins.extend((members.pinned_bytes > 0).then_some(Queue(queue as u32)));
             self.queues[queue] = members;
         }
     }
@@ -292,6 +299,7 @@ impl Table {
     fn enlist(&mut self, slot: Slot, entry: Entry, list: List) {
         if list == List::Pinned {
             self.pinned_bytes += entry.size().bytes();
+            self.changed_pins.insert(self.queue_of(slot, entry));
         }
         let (members, entries) = self.members(slot, entry);
         members.enlist(entries, slot, entry, list);
@@ -303,6 +311,7 @@ impl Table {
         if list == List::Pinned {
             members.pinned_bytes -= entry.size().bytes();
             self.pinned_bytes -= entry.size().bytes();
+            self.changed_pins.insert(queue);
         }
         let slots = &mut members.lists[list as usize];
         slots.swap_remove(entry.position());

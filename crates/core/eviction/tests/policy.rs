@@ -19,7 +19,7 @@ fn used(block: u32, slot: Slot) -> kvkeep_eviction::Used {
 
 /// As a primary does, with room for 50 pinned blocks.
 fn pop(policy: &mut Policy, now: Time, queues: &[Queue]) -> Option<Slot> {
-    policy.limit_pins(now, queues, 56 * BYTES);
+    policy.limit_pins(now, queues, 56 * BYTES, |_| true);
     policy.victims(queues, |_| false).next()
 }
 
@@ -238,6 +238,23 @@ fn a_pin_holds_until_it_lapses() {
 }
 
 #[test]
+fn a_pin_that_lapses_ends_none_that_is_still_read() {
+    let (mut policy, mut now) = (Policy::new(0), Time::default());
+    for block in 0..1000u32 {
+        let parent = block.checked_sub(1).filter(|_| block % 10 > 0).map(Slot);
+        policy.insert(now, Slot(block), QUEUE, BYTES, &Hint { key: key(block), rank: Rank(0).with_pin(true), parent });
+    }
+    // Each engine holds its prompt's head itself.
+    let ends = || (9..1000).step_by(10);
+    for _ in 0..35 {
+        now = now + Duration::from_secs(60);
+        ends().for_each(|block| policy.touch_chain(now, &[used(block, Slot(block))]));
+        policy.limit_pins(now, &[QUEUE], u64::MAX, |_| true);
+    }
+    assert_eq!(Vec::from_iter((0..1000).filter(|&block| policy.has_pin(Slot(block)))), Vec::from_iter(ends()));
+}
+
+#[test]
 fn pins_cannot_take_the_whole_cache() {
     let mut cache = Cache::new(200);
     (0..100).for_each(|chain| cache.request(chain * 5..chain * 5 + 5, true));
@@ -255,7 +272,7 @@ fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
         let large = block % 100 == 99;
         let (bytes, pinned) = (if large { 100 * BYTES } else { BYTES }, large || block < 10);
         while used + bytes > DISK {
-            policy.limit_pins(now, &[QUEUE], DISK / 4);
+            policy.limit_pins(now, &[QUEUE], DISK / 4, |_| true);
             let victim = policy.victims(&[QUEUE], |_| false).next().unwrap();
             policy.evicted(victim, &key(victim.0));
             used -= stored.remove(&victim.0).unwrap();
@@ -304,7 +321,7 @@ proptest! {
         let pop = |policy: &mut Policy, model: &mut BTreeMap<Slot, (Queue, bool)>, queue| {
             // The search itself pins blocks, for the sake of pinned descendants in the other queue.
             let victim = (0..60).find_map(|_| {
-                policy.limit_pins(now, &[queue], 0);
+                policy.limit_pins(now, &[queue], 0, |other| other == queue);
                 policy.victims(&[queue], |_| false).next()
             });
             match victim {

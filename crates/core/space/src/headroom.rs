@@ -56,15 +56,17 @@ impl Stalled {
     }
 }
 
-/// Whether a chain is too large for these capacities together, if there are any. It looks no further than it must,
-/// which for a real disk is the first.
-pub fn outgrows(chain_bytes: u64, capacities: impl IntoIterator<Item = u64>) -> bool {
-    let mut capacity = 0u64;
-    let fits = |more| {
-        capacity = capacity.saturating_add(more);
-        chain_bytes <= capacity / 1000 * CHAIN_PERMILLE
-    };
-    !capacities.into_iter().any(fits) && capacity > 0
+/// The most bytes that one chain may take of this room.
+pub fn longest_chain(room_bytes: u64) -> u64 {
+    room_bytes / 1000 * CHAIN_PERMILLE
+}
+
+/// The bytes of objects that hosts with this much room each can hold, if they are enough for the copies. A host takes one copy of
+/// an object. Puts are not steered to the largest, so those count for no more than the least of the `copies` largest.
+pub fn room_for_copies(mut hosts: Vec<u64>, copies: usize) -> Option<u64> {
+    hosts.sort_unstable_by(|a, b| b.cmp(a));
+    let most = *hosts.get(copies - 1)?;
+    Some(hosts.iter().map(|&room| room.min(most)).sum::<u64>() / copies as u64)
 }
 
 /// Decides how much of one disk to keep free.

@@ -1,6 +1,6 @@
 //! When to evict, and where to write.
 
-use kvkeep_space::{Headroom, Next, Stripe, Turns, is_full, outgrows, stripe_width, weight};
+use kvkeep_space::{Headroom, Next, Stripe, Turns, is_full, longest_chain, room_for_copies, stripe_width, weight};
 use rand::{SeedableRng, rngs::SmallRng};
 
 #[test]
@@ -14,7 +14,8 @@ fn eviction_starts_above_95_percent_and_leaves_room_for_its_last_victim() {
 
 #[test]
 fn a_chain_may_fill_nine_tenths_of_the_disks() {
-    assert!(!outgrows(9_000, [4_000, 6_000]) && outgrows(9_001, [4_000, 6_000]) && !outgrows(1, []));
+    assert_eq!(room_for_copies(vec![4_000, 6_000], 1).map(longest_chain), Some(9_000));
+    assert_eq!([2, 3].map(|copies| room_for_copies(vec![4_000, 6_000], copies)), [Some(4_000), None]);
 }
 
 #[test]

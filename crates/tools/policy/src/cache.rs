@@ -4,7 +4,7 @@
 
 use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used, WriteBudget};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
-use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, outgrows, weight};
+use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, longest_chain, weight};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -160,7 +160,8 @@ impl Cache {
             let disk = self.place(&mut stripe, bytes);
             declining |= self.settings.evict_ahead
                 && depth > 0
-                && outgrows((depth as u64 + 1) * bytes, self.disks.iter().map(|disk| disk.map.capacity_bytes()));
+                && (depth as u64 + 1) * bytes
+                    > longest_chain(self.disks.iter().map(|disk| disk.map.capacity_bytes()).sum());
             if let Some(budget) = self.disks[disk].budget.as_mut().filter(|_| !declining) {
                 declining = !budget.spend(now, self.policy.standing(rank), bytes);
             }

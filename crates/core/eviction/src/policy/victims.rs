@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{MAX_WALK, Policy};
 use crate::{
-    Queue, Slot,
+    Pins, Queue, Slot,
     history::History,
     table::{Descendant, Entry, List, State},
 };
@@ -191,21 +191,54 @@ impl Policy {
         self.table.all_pinned_bytes()
     }
 
+    /// The pins of each queue in which they may have changed since the last call.
+    pub fn take_changed_pins(&mut self) -> impl Iterator<Item = (Queue, Pins)> {
+        self.table.take_changed_pins().into_iter().map(|queue| {
+            let records = self.table.list(queue, List::Pinned).len() as u64;
+            (queue, Pins { bytes: self.table.pinned_bytes(queue), records })
+        })
+    }
+
+    /// Whether these queues hold nothing that a search for victims could give.
+    pub fn is_all_pinned(&self, queues: &[Queue]) -> bool {
+        let is_empty = |list| queues.iter().all(|&queue| self.table.list(queue, list).is_empty());
+        is_empty(List::Unpinned) && is_empty(List::Expendable)
+    }
+
     /// Unpins blocks whose pin has lapsed, and then the largest and oldest until at most `max_bytes` are pinned. It works
-    /// by samples, and does a bounded share of that at each call.
-    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], max_bytes: u64) {
+    /// by samples, and does a bounded share of that at each call. No pin is lifted in a queue that is not `within_bound`.
+    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], max_bytes: u64, within_bound: impl Fn(Queue) -> bool) {
         self.pin_clock.advance(now, self.tick);
         for _ in 0..MAX_WALK {
             let sample = self.sample(queues, List::Pinned).into_iter();
             let cost = |entry: Entry| (!self.is_pinned(entry), entry.size().bytes(), self.age(entry.used));
             let Some((slot, entry)) = sample.max_by_key(|&(_, entry)| cost(entry)) else { return };
-            if self.is_pinned(entry) && self.pinned_bytes(queues) <= max_bytes {
+            if !self.is_pinned(entry) {
+                for later in self.table.descendants(slot, MAX_WALK) {
+                    if !self.is_pinned(later.entry) {
+                        self.unpin(later.slot);
+                    }
+                }
+            } else if self.pinned_bytes(queues) > max_bytes {
+                self.lift_descendants(slot, &within_bound);
+            } else {
                 return;
             }
-            // A pinned descendant would pin it again.
-            let descendants = self.table.descendants(slot, MAX_WALK);
-            for (slot, entry) in descendants.iter().map(|found| (found.slot, found.entry)).chain([(slot, entry)]) {
-                self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
+            self.unpin(slot);
+        }
+    }
+
+    /// A pinned descendant would pin the block again. One whose pin counts against another bound keeps it, and is unlinked instead.
+    fn lift_descendants(&mut self, slot: Slot, within_bound: impl Fn(Queue) -> bool) {
+        let mut is_unlinked = Vec::new();
+        for Descendant { slot, entry, parent } in self.table.descendants(slot, MAX_WALK) {
+            let follows_unlinked = parent.is_some_and(|parent| is_unlinked[parent]);
+            let keeps_pin = self.is_pinned(entry) && !within_bound(self.table.queue_of(slot, entry));
+            is_unlinked.push(follows_unlinked || keeps_pin);
+            match (follows_unlinked, keeps_pin) {
+                (true, _) => {}
+                (false, true) => self.table.leave_siblings(slot),
+                (false, false) => self.unpin(slot),
             }
         }
     }

@@ -118,7 +118,7 @@ impl Table {
         self.set_before(entry.child, to.0);
     }
 
-    pub(super) fn leave_siblings(&mut self, slot: Slot) {
+    pub fn leave_siblings(&mut self, slot: Slot) {
         let Fork { before, older } = self.links(self.get(slot));
         self.redirect(before, slot, older);
         self.set_before(older, before);

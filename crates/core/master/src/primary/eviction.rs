@@ -29,7 +29,7 @@ use kvkeep_protocol::{
 use kvkeep_space::Stalled;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::{clearing::Clearing, growing::Growing, shares::OverShare, surplus::Surplus};
+use self::{clearing::Clearing, growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
 pub(super) use self::{
     clearing::Round,
     contiguous::Cleared,
@@ -43,7 +43,7 @@ use crate::{
 };
 
 /// Pins may hold one part in this many of the disks, or of a quota.
-const PINNED_PART: u64 = 4;
+pub(super) const PINNED_PART: u64 = 4;
 const VICTIMS_PER_COMMAND: usize = 1024;
 
 pub(super) struct Evictions {
@@ -66,10 +66,7 @@ pub(super) struct Evictions {
     accounts: FxHashMap<TenantNumber, limits::Account>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
-    /// For the record limit, in this round. Asking the policy again at once would only keep both threads spinning.
-    found_no_victim: bool,
-    /// The same for the round before.
-    lacked_victims: bool,
+    record_search: RecordSearch,
     next_scan: Time,
     /// What the pins on all of the nodes' disks may hold together, as of the last review.
     nodes_pin_bytes: Option<u64>,
@@ -95,8 +92,7 @@ impl Evictions {
             awaits_records: false,
             accounts: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
-            found_no_victim: false,
-            lacked_victims: false,
+            record_search: RecordSearch::Drawn,
             next_scan: Time::default(),
             nodes_pin_bytes: None,
         }
@@ -141,7 +137,7 @@ impl Evictions {
     /// since [`Self::freeing`] does not count what has been ordered.
     fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
         if wanted != Amount::NONE {
-            let pins = self.pin_limit(cx.catalog, scope, effort);
+            let pins = self.pin_limit(cx.catalog, scope);
             cx.ranking.order(Order {
                 scopes: Few::from_elem(scope, 1),
                 goal: Goal::Room(wanted),
@@ -159,7 +155,9 @@ impl Evictions {
         let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
         let mut for_limit =
             advice.orders.iter().filter(|(order, _)| matches!(order.goal, Goal::RecordLimit)).peekable();
-        self.found_no_victim |= for_limit.peek().is_some() && for_limit.all(|&(_, count)| count == 0);
+        if for_limit.peek().is_some() {
+            self.record_search = self.record_search.after(for_limit.any(|&(_, count)| count > 0), self.awaits_records);
+        }
         let mut rest = &advice.victims[..];
         for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
             let victims = rest.split_off(..*count).expect("each order has its victims");
@@ -199,7 +197,7 @@ impl Evictions {
         if wanted == Amount::NONE {
             return true;
         }
-        let pins = self.pin_limit(cx.catalog, scope, effort);
+        let pins = self.pin_limit(cx.catalog, scope);
         let ranker = cx.ranking.at_hand(cx.now);
         ranker.limit_pins(cx.now, scope, pins);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
@@ -219,22 +217,18 @@ impl Evictions {
         missing == Amount::NONE
     }
 
-    fn pin_limit(&mut self, catalog: &Catalog, scope: Scope, effort: Effort) -> PinLimit {
+    fn pin_limit(&mut self, catalog: &Catalog, scope: Scope) -> PinLimit {
         let disk = match scope {
             Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
             Scope::Tenant(number) => {
-                return PinLimit {
-                    bytes: catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART,
-                    cluster_bytes: 0,
-                };
+                return PinLimit::Quota(catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART);
             }
+            Scope::Cluster => return PinLimit::None,
         };
-        // A chain lies on few disks, so one of a node's may hold more than its share while they all together do not.
-        let cluster_bytes = match (effort, disk.owner) {
-            (Effort::Usual, None) => self.nodes_pin_bytes(catalog),
-            _ => 0,
-        };
-        PinLimit { bytes: pin_share(disk), cluster_bytes }
+        match disk.owner {
+            Some(_) => PinLimit::LentDisk(pin_share(disk)),
+            None => PinLimit::NodesDisk { share: pin_share(disk), together: self.nodes_pin_bytes(catalog) },
+        }
     }
 
     fn nodes_pin_bytes(&mut self, catalog: &Catalog) -> u64 {
@@ -312,7 +306,9 @@ impl Evictions {
 
     pub fn review(&mut self, cx: &Context) {
         self.nodes_pin_bytes = None;
-        self.lacked_victims = mem::take(&mut self.found_no_victim);
+        if self.record_search == RecordSearch::Resting {
+            self.record_search = RecordSearch::Drawn;
+        }
         self.over_share = OverShare::find(cx);
         self.growing.review(cx.now);
         self.review_quotas(cx.catalog);

@@ -1,6 +1,7 @@
 //! Answering a reserve: which of its keys may be put, and the ranges that each is granted.
 
 mod admission;
+mod capacity;
 mod chain;
 mod declined;
 
@@ -162,7 +163,7 @@ impl Granting<'_> {
         let (mut standing, mut is_blocked) = (0.0f64, false);
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
-            is_cut |= chain.outgrows_with(cx.catalog, tenant, wanted, request);
+            is_cut |= chain.outgrows_with(wanted);
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);
@@ -258,7 +259,7 @@ impl Granting<'_> {
             writer: Some(self.writer),
             beside: &[],
             avoid,
-            prefer: chain.prefer(cx.catalog, own_disk),
+            prefer: chain.prefer(own_disk),
             standing: block.standing,
             nodes_only: false,
             needs_reach: false,

@@ -5,6 +5,7 @@
 //! grants read the policy through a [`View`].
 
 mod notes;
+mod pinned;
 mod pins;
 mod queues;
 mod ranker;
@@ -27,6 +28,7 @@ pub(crate) use self::{
 };
 use self::{
     notes::{NewCopy, Note, Notes},
+    pinned::Pinned,
     pins::PinHolders,
 };
 use crate::{Effect, misses::MissTracker};
@@ -44,6 +46,7 @@ const MAX_NOTES_FOR_PUTS: usize = 1 << 18;
 
 pub(crate) struct Ranking {
     pub view: View,
+    pub pinned: Pinned,
     pub misses: MissTracker,
     /// `None` during a turn.
     ranker: Option<Box<Ranker>>,
@@ -66,8 +69,11 @@ impl Ranking {
     pub fn new(seed: u64, catalog: &Catalog, ranks: &Ranks, run_all: RunAll) -> Self {
         let mut ranker = Box::new(Ranker::new(seed));
         ranker.load(catalog, ranks, run_all);
+        let mut pinned = Pinned::default();
+        ranker.refresh_pinned(&mut pinned);
         Self {
             view: ranker.policy.view(),
+            pinned,
             misses: MissTracker::default(),
             ranker: Some(ranker),
             notes: Notes::default(),
@@ -136,6 +142,7 @@ impl Ranking {
         self.news.append(&mut ranker.read_log.unlogged);
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
+        ranker.refresh_pinned(&mut self.pinned);
         ranker.policy.forget_looks();
         self.ranker = Some(ranker);
         Some(advice)

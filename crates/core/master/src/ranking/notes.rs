@@ -112,16 +112,23 @@ impl Amount {
 pub(crate) enum Effort {
     /// Passes over the chains that saves are adding to.
     Usual,
-    /// Cuts those too, and holds each disk to its own share of pins. For when nothing else will ever make room.
+    /// Cuts those too. For when nothing else will ever make room.
     LastResort,
 }
 
-/// How much of a scope may stay pinned.
+/// How many bytes of a scope may stay pinned. Only this, and time, ever ends a pin.
 #[derive(Clone, Copy)]
-pub(crate) struct PinLimit {
-    pub bytes: u64,
-    /// The limit holds only once the nodes' disks together have this much pinned.
-    pub cluster_bytes: u64,
+pub(crate) enum PinLimit {
+    None,
+    LentDisk(u64),
+    Quota(u64),
+    /// A chain lies on few disks, so one of a node's may hold more than its `share` while they all together do not.
+    NodesDisk {
+        share: u64,
+        together: u64,
+    },
+    /// It holds only once nothing else is left in the scope.
+    IfAllPinned(u64),
 }
 
 /// A request for victims.

@@ -10,11 +10,12 @@ pub(crate) enum Scope {
     Namespace(NamespaceNumber),
     Tenant(TenantNumber),
     TenantOn(NamespaceNumber, TenantNumber),
+    Cluster,
 }
 
-type Pair = (NamespaceNumber, TenantNumber);
+pub(super) type Pair = (NamespaceNumber, TenantNumber);
 
-fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
+pub(super) fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
     [Scope::Tenant(tenant), Scope::Namespace(namespace)].into_iter()
 }
 
@@ -34,7 +35,10 @@ impl Queues {
         *self.by_pair.entry(pair).or_insert_with(|| {
             let queue = self.unused.pop().unwrap_or_else(|| {
                 self.pairs.push(pair);
-                Queue(self.pairs.len() as u32 - 1)
+                let queue = Queue(self.pairs.len() as u32 - 1);
+                // It stays there while it is unused, since it is empty then.
+                self.by_scope.entry(Scope::Cluster).or_default().push(queue);
+                queue
             });
             self.pairs[queue.0 as usize] = pair;
             self.lent.extend(is_lent.then_some(queue));
@@ -56,6 +60,15 @@ impl Queues {
 
     pub(super) fn on_lent_disks(&self) -> impl Iterator<Item = Queue> {
         self.lent.iter().copied()
+    }
+
+    /// For an unused queue, its last.
+    pub(super) fn pair(&self, queue: Queue) -> Pair {
+        self.pairs[queue.0 as usize]
+    }
+
+    pub(super) fn is_lent(&self, queue: Queue) -> bool {
+        self.lent.contains(&queue)
     }
 
     pub fn within(&self, scope: Scope) -> &[Queue] {

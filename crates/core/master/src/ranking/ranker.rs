@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
     notes::{Note, Notes},
+    pinned::Pinned,
     pins::PinHolders,
     queues::Queues,
     read_log::ReadLog,
@@ -23,6 +24,8 @@ use super::{
 const PREFETCHED_NOTES: usize = 32;
 /// A growing end may outlast its deadline by this much.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+/// A search that finds nothing may have walked every save under way. After this many for the record limit, the rest wait a turn.
+const MAX_EMPTY_DRAWS: usize = 4;
 
 pub(crate) struct Ranker {
     pub policy: Policy,
@@ -182,7 +185,12 @@ impl Ranker {
     /// may give a few more.
     pub(super) fn advise(&mut self, now: Time, orders: impl Iterator<Item = Order>) -> Advice {
         let (mut advice, mut queues, mut passed_over) = (Advice::default(), Vec::new(), Vec::new());
+        let mut empty_draws = 0;
         for order in orders {
+            let is_draw = matches!(order.goal, Goal::RecordLimit);
+            if is_draw && empty_draws >= MAX_EMPTY_DRAWS {
+                continue;
+            }
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
             limit_pins(&mut self.policy, &self.queues, now, &queues, order.pins);
@@ -210,6 +218,7 @@ impl Ranker {
                 count += 1;
             }
             drop(victims);
+            empty_draws += usize::from(is_draw && count == 0);
             advice.orders.push((order, count));
         }
         passed_over.into_iter().for_each(|slot| self.policy.put_back(slot));
@@ -224,6 +233,12 @@ impl Ranker {
         self.policy.pinned_bytes(queues)
     }
 
+    pub(super) fn refresh_pinned(&mut self, pinned: &mut Pinned) {
+        for (queue, pins) in self.policy.take_changed_pins() {
+            pinned.set(queue, self.queues.pair(queue), pins);
+        }
+    }
+
     /// The scope's unpinned copies, in the order to evict them. Each that is taken must be evicted or restored.
     pub fn victims(&mut self, scope: Scope, effort: Effort) -> impl Iterator<Item = Slot> {
         let growing = &self.growing;
@@ -232,10 +247,22 @@ impl Ranker {
 }
 
 fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], limit: PinLimit) {
-    let lent = || all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue])).sum::<u64>();
-    let applies =
-        policy.pinned_bytes(queues) > limit.bytes && policy.all_pinned_bytes() - lent() >= limit.cluster_bytes;
-    policy.limit_pins(now, queues, if applies { limit.bytes } else { u64::MAX });
+    let pinned = policy.pinned_bytes(queues);
+    let most = match limit {
+        PinLimit::LentDisk(bytes) | PinLimit::Quota(bytes) => bytes,
+        PinLimit::NodesDisk { share, together } if pinned > share => {
+            let lent: u64 = all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue])).sum();
+            let excess = (policy.all_pinned_bytes() - lent).saturating_sub(together);
+            share.max(pinned.saturating_sub(excess))
+        }
+        PinLimit::IfAllPinned(bytes) if policy.is_all_pinned(queues) => bytes,
+        _ => u64::MAX,
+    };
+    policy.limit_pins(now, queues, most, |queue| match limit {
+        PinLimit::LentDisk(_) => queues.contains(&queue),
+        PinLimit::NodesDisk { .. } => !all.is_lent(queue),
+        _ => true,
+    });
 }
 
 #[cfg(test)]

@@ -18,6 +18,8 @@ struct Saving {
     blocks: Vec<Reserve>,
     waiting: Vec<usize>,
     writing: Vec<(usize, kvkeep_protocol::Few<Grant>)>,
+    /// No block before this one may be declined.
+    fits: usize,
 }
 
 impl Saving {
@@ -33,19 +35,25 @@ impl Saving {
             block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == length });
             block
         };
-        Self { blocks: (0..length).map(block).collect(), waiting: (0..length).collect(), writing: Vec::new() }
+        Self {
+            blocks: (0..length).map(block).collect(),
+            waiting: (0..length).collect(),
+            writing: Vec::new(),
+            fits: FITS,
+        }
     }
 
     fn reserve(&mut self, stage: &mut Stage) {
         self.waiting.sort_unstable();
-        let objects = self.waiting.iter().map(|&depth| self.blocks[depth].objects[0]).collect();
+        let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0]).collect();
         let request = Request::Reserve(Reserve { objects, ..self.blocks[0].clone() });
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
-        for (depth, answer) in std::mem::take(&mut self.waiting).into_iter().zip(answers) {
+        let asked = Vec::from_iter(self.waiting.drain(..answers.len()));
+        for (depth, answer) in asked.into_iter().zip(answers) {
             match answer {
                 Reserved::Granted(grants) => self.writing.push((depth, grants)),
                 Reserved::Later => self.waiting.push(depth),
-                other => assert!(other == Reserved::Declined && depth >= FITS, "{other:?} at {depth}"),
+                other => assert!(other == Reserved::Declined && depth >= self.fits, "{other:?} at {depth}"),
             }
         }
     }
@@ -73,13 +81,17 @@ impl Saving {
 fn save_on_full_disks(seed: u64, chains: &[(u128, usize)]) -> Stage {
     let (mut stage, mut rng) = (Stage::with_nodes(NODES), SmallRng::seed_from_u64(seed));
     (0..rng.random_range(130..200)).for_each(|key| _ = stage.put(key));
-    let mut saves: Vec<_> = chains.iter().map(|&(head, length)| Saving::new(&mut stage, head, length)).collect();
-    for _ in 0..200 {
-        saves.iter_mut().for_each(|save| save.step(&mut stage, &mut rng));
+    let saves: Vec<_> = chains.iter().map(|&(head, length)| Saving::new(&mut stage, head, length)).collect();
+    finish(&mut stage, saves, seed, &mut rng);
+    stage
+}
+
+fn finish(stage: &mut Stage, mut saves: Vec<Saving>, seed: u64, rng: &mut SmallRng) {
+    for _ in 0..200.max(saves[0].blocks.len() / 2) {
+        saves.iter_mut().for_each(|save| save.step(stage, rng));
         saves.retain(|save| !save.waiting.is_empty() || !save.writing.is_empty());
     }
     assert!(saves.is_empty(), "a save still waits with seed {seed}");
-    stage
 }
 
 #[test]
@@ -319,4 +331,102 @@ fn a_chain_whose_tail_was_declined_makes_way_at_once() {
     later.iter().for_each(|&key| _ = stage.put(key));
     let kept = later.iter().filter(|&&key| stage.hits(key..key + 1) == 1).count();
     assert!(kept > FITS / 2, "{kept}");
+}
+
+#[test]
+fn a_chain_keeps_its_head_where_pins_or_its_copies_leave_less_room_than_there_seems_to_be() {
+    // With how many blocks there is room for.
+    let scenes =
+        [("uneven", 64), ("lender", 96), ("own pins", 200), ("quota pins", 80), ("node pins", 100), ("records", 100)];
+    for ((scene, room), seed) in scenes.into_iter().flat_map(|scene| (0..20).map(move |seed| (scene, seed))) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut stage = match scene {
+            "records" => Stage::new(4, |config| config.max_records = 100),
+            _ => Stage::with_nodes(if scene == "uneven" { 1 } else { NODES }),
+        };
+        let (mut copies, mut own_disk, mut pins) = (1, None, 0);
+        match scene {
+            "uneven" | "lender" => {
+                (copies, own_disk) = (2, (scene == "lender").then_some(NamespaceId::from(9)));
+                stage.lent.extend(own_disk);
+                stage.add_disk(9.into(), 8 * BLOCKS * 4096, 1000);
+            }
+            "own pins" => {
+                (own_disk, pins) = (Some(9.into()), 12);
+                stage.lent.push(9.into());
+                stage.add_node(9.into());
+                stage.add_disk(8.into(), 8 * BLOCKS * 4096, 1000);
+            }
+            "quota pins" => {
+                pins = 20;
+                stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(100 * 4096) });
+            }
+            "node pins" => pins = 28,
+            _ => {}
+        }
+        for key in 0..pins {
+            let pinned = Reserve { pin: true, own_disk, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+        let keys = Vec::from_iter((0..200).map(|_| rng.random()));
+        let mut save = Saving { fits: room * 4 / 5, ..Saving::of(&mut stage, &keys) };
+        save.blocks.iter_mut().for_each(|block| (block.copies, block.own_disk) = (copies, own_disk));
+        finish(&mut stage, vec![save], seed, &mut rng);
+        let kept = (leading(&stage, &keys), stage.hits(0..pins));
+        assert!(kept.0 >= room * 4 / 5 && kept.1 == pins as usize, "{scene}, seed {seed}: {kept:?}");
+    }
+}
+
+#[test]
+fn saves_that_together_pass_the_record_limit_all_finish() {
+    for seed in 0..20 {
+        let (mut stage, mut rng) = (Stage::new(8, |config| config.max_records = 120), SmallRng::seed_from_u64(seed));
+        let chains = [(); 4].map(|()| Vec::from_iter((0..100).map(|_| rng.random())));
+        let saves = chains.iter().map(|keys| Saving::of(&mut stage, keys)).collect();
+        finish(&mut stage, saves, seed, &mut rng);
+        assert!((100..=127).contains(&stage.master.status().objects), "seed {seed}");
+    }
+}
+
+#[test]
+fn frozen_saves_that_hold_every_record_stop_no_put() {
+    let (mut stage, mut rng) = (Stage::new(8, |config| config.max_records = 120), SmallRng::seed_from_u64(0));
+    for _ in 0..2 {
+        let mut frozen = Saving::of(&mut stage, &Vec::from_iter((0..100).map(|_| rng.random())));
+        frozen.reserve(&mut stage);
+        frozen
+            .writing
+            .iter()
+            .take(62)
+            .for_each(|(depth, grants)| _ = stage.commit(CLIENT, &frozen.blocks[*depth], grants));
+        let unwritten = frozen.writing.iter().skip(62).map(|&(depth, _)| frozen.blocks[depth].objects[0].identity);
+        stage.try_ask(CLIENT, Request::Abort(unwritten.map(|it| (it.key, it.object)).collect()));
+    }
+    let keys = Vec::from_iter((0..20).map(|_| rng.random()));
+    let short = Saving::of(&mut stage, &keys);
+    finish(&mut stage, vec![short], 0, &mut rng);
+    assert_eq!(leading(&stage, &keys), 20);
+    (0..200).for_each(|_| _ = stage.put(rng.random()));
+}
+
+#[test]
+fn a_long_chain_lifts_no_pins_that_lie_on_few_of_the_nodes() {
+    for (seed, first_nodes) in (0..4).flat_map(|seed| [(seed, 1), (seed, 10)]) {
+        let (mut stage, mut rng) = (Stage::with_nodes(first_nodes), SmallRng::seed_from_u64(seed));
+        let pins = first_nodes * 56;
+        for key in 0..pins {
+            let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+        (first_nodes..5 * first_nodes).for_each(|node| stage.add_node(node.into()));
+        let blocks = 5 * first_nodes as usize * BLOCKS as usize;
+        for _ in 0..2 {
+            let keys = Vec::from_iter((0..blocks).map(|_| rng.random()));
+            let save = Saving { fits: blocks * 2 / 3, ..Saving::of(&mut stage, &keys) };
+            finish(&mut stage, vec![save], seed, &mut rng);
+            assert!(leading(&stage, &keys) >= blocks * 2 / 3, "{} of {blocks}", leading(&stage, &keys));
+        }
+        (0..2 * blocks).for_each(|_| _ = stage.put(rng.random()));
+        assert_eq!(stage.hits(0..pins), pins as usize, "seed {seed}, {first_nodes} nodes at first");
+    }
 }

@@ -182,3 +182,77 @@ fn the_record_limit_lifts_no_pin_while_the_nodes_together_have_room_for_them() {
     flood(&mut stage, 2000);
     assert_eq!(stage.hits(0..50), 50);
 }
+
+/// Saves and pins the blocks of a chain from `depth` on, one at a time.
+fn pin_chain(stage: &mut Stage, keys: &[u128], depth: usize, copies: u8, own_disk: Option<u128>) {
+    for depth in depth..keys.len() {
+        let mut block = Reserve { copies, own_disk: own_disk.map(Into::into), ..pinned(stage, keys[depth]) };
+        let parent = depth.checked_sub(1).map(|parent| keys[parent].into());
+        block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == keys.len() });
+        stage.save(CLIENT, &block);
+    }
+}
+
+#[test]
+fn a_lent_disk_lifts_no_pin_on_the_nodes() {
+    for copies in [1, 2] {
+        let mut stage = Stage::with_nodes(8);
+        stage.lent.push(9.into());
+        stage.add_node(9.into());
+        pin_chain(&mut stage, &Vec::from_iter(0..24), 0, copies, Some(9));
+        for talk in [100, 110] {
+            pin_chain(&mut stage, &Vec::from_iter((0..24).chain(talk..talk + 10)), 24, copies, None);
+        }
+        for key in 1000..1300 {
+            let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
+        }
+        assert!(stage.hits(1000..1300) >= 44, "the lent disk keeps to its own bound");
+        flood(&mut stage, 3000);
+        assert_eq!(stage.hits(100..120), 20, "{copies}");
+        assert!(copies == 1 || stage.hits(0..24) == 24);
+    }
+}
+
+#[test]
+fn the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks() {
+    let mut stage = Stage::new(1, |config| config.max_records = 200);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 1 << 30, 1000);
+    // Of so many draws of disks, dozens are sure to find only these.
+    for key in 0..160 {
+        let request = Reserve { own_disk: Some(9.into()), ..pinned(&mut stage, key) };
+        stage.save(CLIENT, &request);
+    }
+    for key in 10_000..14_000 {
+        stage.put(key);
+        stage.pass_ms(10);
+    }
+    assert_eq!(stage.hits(0..160), 160);
+    assert!((35..=55).contains(&stage.hits(10_000..14_000)), "{}", stage.hits(10_000..14_000));
+}
+
+#[test]
+fn puts_pass_over_any_number_of_disks_that_are_full_of_pins() {
+    let mut stage = Stage::with_nodes(12);
+    (12..64u128).for_each(|node| stage.add_node(node.into()));
+    for key in 0..12 * BLOCKS as u128 {
+        let request = Reserve { avoid: (12..64).map(Into::into).collect(), ..pinned(&mut stage, key) };
+        stage.save(CLIENT, &request);
+    }
+    flood(&mut stage, 10_000);
+    assert_eq!(stage.hits(0..12 * BLOCKS as u128), 12 * BLOCKS as usize);
+}
+
+#[test]
+fn pins_that_lie_on_one_node_are_lifted_only_down_to_the_bound() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..60 {
+        let request = pinned(&mut stage, key);
+        stage.save(CLIENT, &request);
+    }
+    (1..4u128).for_each(|node| stage.add_node(node.into()));
+    flood(&mut stage, 2000);
+    // From 21% to 30% of the four disks.
+    assert!((54..=76).contains(&stage.hits(0..60)), "{}", stage.hits(0..60));
+}

@@ -10,7 +10,7 @@ use kvkeep_space::FreeMap;
 use rand::Rng;
 
 use super::{
-    Effort, Evictions,
+    Evictions,
     windows::{CHOICES, Grid},
 };
 use crate::{context::Context, ranking::Scope};
@@ -40,7 +40,7 @@ impl Evictions {
             return Cleared::NotYet;
         }
         let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
-        let pins = self.pin_limit(cx.catalog, scope, Effort::Usual);
+        let pins = self.pin_limit(cx.catalog, scope);
         let ranker = cx.ranking.at_hand(cx.now);
         self.next_scan = cx.now + REST_PER_RECORD * logged.usage.records as u32;
         let data = logged.mounted.disk.geometry.data;

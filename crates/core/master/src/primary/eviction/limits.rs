@@ -35,6 +35,29 @@ pub(in crate::primary) const CLAIM_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
 
+/// Where the record limit's next victims are sought. A search that finds none leads to the next.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RecordSearch {
+    /// On a few disks, which may happen to hold only pins.
+    Drawn,
+    Everywhere,
+    /// In saves under way too.
+    LastResort,
+    /// Until the next round. Asking the policy again at once would only keep both threads spinning.
+    Resting,
+}
+
+impl RecordSearch {
+    pub fn after(self, has_found: bool, is_awaited: bool) -> Self {
+        match self {
+            _ if has_found => Self::Drawn,
+            Self::Drawn => Self::Everywhere,
+            Self::Everywhere if is_awaited => Self::LastResort,
+            _ => Self::Resting,
+        }
+    }
+}
+
 /// Bytes of a tenant that has a quota.
 #[derive(Default)]
 pub(super) struct Account {
@@ -271,7 +294,7 @@ impl Evictions {
             }
         }
         while catalog.records() - self.victims.len() as u64 > record_line(cx) && self.drop_any_spare(cx) {}
-        if !self.found_no_victim {
+        if self.record_search != RecordSearch::Resting {
             self.keep_to_record_limit(cx, most);
         }
     }
@@ -285,36 +308,39 @@ impl Evictions {
         let catalog = cx.catalog;
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH);
         let wanted = self.records_over_limit(cx).min(most as u64);
-        // Small objects may take every record and few bytes. If only pins were left, they keep a part of what is used.
-        let lacked_victims = self.lacked_victims;
-        if let Some(tenant) = self.over_share.of_records.filter(|_| wanted > 0) {
-            let bytes = if lacked_victims { catalog.tenant(tenant).used } else { quota(catalog, tenant) } / PINNED_PART;
-            return cx.ranking.order(Order {
-                scopes: Few::from_elem(Scope::Tenant(tenant), 1),
-                goal: Goal::RecordLimit,
-                most_victims: wanted as usize,
-                effort: if lacked_victims { Effort::LastResort } else { Effort::Usual },
-                pins: PinLimit { bytes, cluster_bytes: 0 },
-            });
+        if wanted == 0 {
+            self.record_search = RecordSearch::Drawn;
+            return;
+        }
+        let search = self.record_search;
+        let order = |scopes, most_victims, pins| Order {
+            scopes,
+            goal: Goal::RecordLimit,
+            most_victims: most_victims as usize,
+            effort: if search == RecordSearch::LastResort { Effort::LastResort } else { Effort::Usual },
+            pins,
+        };
+        let is_short = search != RecordSearch::Drawn;
+        let whole = self.over_share.of_records.map(Scope::Tenant).or(is_short.then_some(Scope::Cluster));
+        if let Some(scope) = whole {
+            let pins = if is_short { pins_at_record_limit(catalog, scope) } else { self.pin_limit(catalog, scope) };
+            return cx.ranking.order(order(Few::from_elem(scope, 1), wanted, pins));
         }
         for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
             disks.sort_unstable();
             disks.dedup();
-            let drawn = || disks.iter().filter_map(|&it| catalog.get_namespace(it));
-            let bytes: u64 = match lacked_victims {
-                true => drawn().map(|it| it.usage.bytes).sum(),
-                false => drawn().map(|it| it.mounted.disk.geometry.data.length).sum(),
-            };
-            let cluster_bytes = if lacked_victims { 0 } else { self.nodes_pin_bytes(catalog) };
-            cx.ranking.order(Order {
-                scopes: disks.into_iter().map(Scope::Namespace).collect(),
-                goal: Goal::RecordLimit,
-                most_victims: batch as usize,
-                effort: Effort::Usual,
-                pins: PinLimit { bytes: bytes / PINNED_PART, cluster_bytes },
-            });
+            cx.ranking.order(order(disks.into_iter().map(Scope::Namespace).collect(), batch, PinLimit::None));
         }
     }
+}
+
+/// Small objects may take every record and few bytes. If only pins are left, they keep a part of what is used.
+fn pins_at_record_limit(catalog: &Catalog, scope: Scope) -> PinLimit {
+    let used = match scope {
+        Scope::Tenant(tenant) => catalog.tenant(tenant).used,
+        _ => catalog.namespaces().map(|(_, it)| it.usage.bytes).sum(),
+    };
+    PinLimit::IfAllPinned(used / PINNED_PART)
 }

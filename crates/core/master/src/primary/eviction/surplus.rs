@@ -33,6 +33,7 @@ impl Surplus {
 
     fn spare_in(&self, catalog: &Catalog, scope: Scope) -> Option<(Name, NamespaceNumber)> {
         match scope {
+            Scope::Cluster => self.spares_by_name.first().copied(),
             Scope::Tenant(number) => {
                 let tenant = catalog.tenant(number).id;
                 self.spares_from(Name { tenant, key: LEAST_KEY }).next().filter(|(name, _)| name.tenant == tenant)
@@ -101,7 +102,7 @@ impl Evictions {
 
     /// Drops any one spare, if there is one.
     pub(super) fn drop_any_spare(&mut self, cx: &mut Context) -> bool {
-        self.surplus.spares_by_name.first().copied().map(|spare| self.drop_spare(cx, spare)).is_some()
+        self.surplus.spare_in(cx.catalog, Scope::Cluster).map(|spare| self.drop_spare(cx, spare)).is_some()
     }
 
     /// Gives what that frees. A spare that its object has come to need stays, and is a spare no longer.

@@ -1,12 +1,13 @@
 //! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
 
-use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber};
+use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_protocol::{
-    Few, KeyDigest, TenantId,
+    KeyDigest, TenantId,
     objects::{Reserve, Wanted},
 };
-use kvkeep_space::{Stripe, outgrows, stripe_width};
+use kvkeep_space::{Stripe, stripe_width};
 
+use super::capacity::Capacity;
 use crate::{
     context::Context,
     primary::{
@@ -30,8 +31,15 @@ pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
 /// A chain, as far as it has been placed.
 pub(super) struct Chain {
     stripe: Stripe<NodeNumber>,
-    /// The footprint of its blocks so far, if it may come to outgrow the cache or its writer's own disk.
-    bytes: Option<u64>,
+    /// If it may come to outgrow the cache or its writer's own disk.
+    size: Option<Size>,
+}
+
+struct Size {
+    /// The footprint of its blocks so far.
+    bytes: u64,
+    most_in_cache: u64,
+    most_on_own_disk: u64,
 }
 
 impl Chain {
@@ -48,7 +56,7 @@ impl Chain {
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
         if head.link.is_none() {
-            return Self { stripe: Stripe::new(1, std::iter::empty()), bytes: None };
+            return Self { stripe: Stripe::new(1, std::iter::empty()), size: None };
         }
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
 
@@ -62,30 +70,30 @@ impl Chain {
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
-        let mut chain = Self { stripe: Stripe::new(width, earlier), bytes: None };
 
-        if outgrows_cache(cx.catalog, tenant, request, at_most)
-            || outgrows(at_most, own_disk(cx.catalog, request).map(capacity))
-        {
+        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0) };
+        let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
+        let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
             // The ancestors that can be found stand for the rest.
             let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
-            chain.bytes = Some(u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint));
-        }
-        chain
+            let bytes = u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint);
+            Size { bytes, most_in_cache, most_on_own_disk }
+        });
+        Self { stripe: Stripe::new(width, earlier), size }
     }
 
     /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
-    pub fn outgrows_with(&mut self, catalog: &Catalog, tenant: TenantId, block: &Wanted, request: &Reserve) -> bool {
-        self.bytes.as_mut().is_some_and(|bytes| {
-            *bytes += block.footprint;
-            depth(block) > 0 && outgrows_cache(catalog, tenant, request, *bytes)
+    pub fn outgrows_with(&mut self, block: &Wanted) -> bool {
+        self.size.as_mut().is_some_and(|size| {
+            size.bytes += block.footprint;
+            depth(block) > 0 && size.bytes > size.most_in_cache
         })
     }
 
     /// For the block that was counted last. What the writer's own disk could hold only by evicting the chain's head goes elsewhere.
-    pub fn prefer(&self, catalog: &Catalog, own_disk: Option<NamespaceNumber>) -> Prefer<'_> {
+    pub fn prefer(&self, own_disk: Option<NamespaceNumber>) -> Prefer<'_> {
         let Some(own) = own_disk else { return self.stripe.next().into() };
-        let is_outgrown = self.bytes.is_some_and(|bytes| outgrows(bytes, [capacity(&catalog.namespace(own).mounted)]));
+        let is_outgrown = self.size.as_ref().is_some_and(|size| size.bytes > size.most_on_own_disk);
         if is_outgrown { Prefer::Apart(&[]) } else { Prefer::OwnDisk(own) }
     }
 
@@ -118,32 +126,4 @@ fn ancestors(
         let stored = stored.map(|slot| (catalog.namespace_of(slot), catalog.record(slot).footprint()));
         reserved.into_iter().chain(stored)
     })
-}
-
-fn capacity(disk: &Mounted) -> u64 {
-    disk.disk.geometry.data.length
-}
-
-fn own_disk<'a>(catalog: &'a Catalog, request: &Reserve) -> Option<&'a Mounted> {
-    Some(&catalog.namespace(catalog.namespace_number(request.own_disk?)?).mounted)
-}
-
-/// Of one copy's `bytes`. The disks that count are those that the save's blocks can go to: the writer's own, the nodes', and
-/// where those are too few, the tenant's other lent ones. They count whether or not they are open, so that a failover declines nothing.
-fn outgrows_cache(catalog: &Catalog, tenant: TenantId, request: &Reserve, bytes: u64) -> bool {
-    let bytes = bytes * u64::from(request.copies);
-    let quota = catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
-    let disks = || catalog.namespaces().map(|(_, it)| &it.mounted).filter(|disk| !disk.is_dormant() && !disk.draining);
-    let nodes = || disks().filter(|disk| disk.owner.is_none());
-    // Each copy takes a host of its own.
-    let mut hosts = Few::new();
-    let are_nodes_enough = nodes().any(|disk| {
-        if !hosts.contains(&&disk.disk.host) {
-            hosts.push(&disk.disk.host);
-        }
-        hosts.len() >= request.copies.into()
-    });
-    let lent =
-        disks().filter(|disk| disk.owner == Some(tenant) && (!are_nodes_enough || Some(disk.id) == request.own_disk));
-    outgrows(bytes, nodes().chain(lent).map(capacity)) || outgrows(bytes, quota)
 }

@@ -23,7 +23,8 @@ use crate::{
 /// this many of it, or room for a few puts.
 const CLAIMED_PART: u64 = 100;
 const FEW_CLAIMS: u64 = 4;
-/// Bounds the work of one put where most disks have nothing to give up. Its next try starts at another.
+/// Bounds the work of one put where most disks have nothing to give up. Its next try starts at another. Disks that are
+/// mostly pinned do not count, since they seldom take their turn and so gather at the front.
 const DISKS_TRIED: usize = 8;
 
 /// Room that is being freed for a put that waits.
@@ -66,8 +67,12 @@ pub(super) fn make_room(
         false => None,
     };
     for effort in [Effort::Usual, Effort::LastResort] {
-        let mut is_room_coming = false;
-        for home in search.evicting_from(first).take(DISKS_TRIED) {
+        let (mut is_room_coming, mut tried) = (false, 0);
+        for home in search.evicting_from(first) {
+            tried += usize::from(!is_mostly_pinned(cx, home));
+            if tried > DISKS_TRIED {
+                break;
+            }
             let (serving, logged) = (search.open(home).expect("it was just checked"), cx.catalog.namespace(home));
             let (scope, free, geometry) = (Scope::Namespace(home), serving.free_bytes(), logged.mounted.disk.geometry);
             let (freeing, claimed) = (evictions.freeing(scope), search.pools[home].claimed);
@@ -154,6 +159,12 @@ fn waits_for_moves(cx: &Context, evictions: &mut Evictions, search: &Search, fir
     // What puts under way hold is not in holes. The moves' own room counts as theirs.
     let has_room = if evictions.clearing.is_under_way { unused(home) } else { free.free_bytes() } >= bytes;
     has_room && !free.can_take(bytes, MAX_EXTENTS) && evictions.clear_windows(cx, home, free, bytes)
+}
+
+fn is_mostly_pinned(cx: &Context, disk: NamespaceNumber) -> bool {
+    let (pins, geometry) =
+        (cx.ranking.pinned.within(Scope::Namespace(disk)), cx.catalog.namespace(disk).mounted.disk.geometry);
+    pins.bytes > geometry.data.length / 2 || pins.records > geometry.max_extents / 2
 }
 
 /// That of the largest object, if the disk is empty.

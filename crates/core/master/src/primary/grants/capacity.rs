@@ -1,0 +1,107 @@
+//! How large a chain may grow before it could only evict its own head. All sizes are those of one copy.
+//!
+//! Pinned room does not count, since no chain can have it. Disks count whether or not they are open, so that a failover declines nothing.
+
+use kvkeep_catalog::{Mounted, NamespaceNumber};
+use kvkeep_eviction::Pins;
+use kvkeep_protocol::{Few, TenantId, objects::Reserve};
+use kvkeep_space::{longest_chain, room_for_copies};
+use rustc_hash::FxHashMap;
+
+use crate::{context::Context, primary::eviction::PINNED_PART, ranking::Scope};
+
+pub(super) struct Capacity<'a> {
+    pub cx: &'a Context<'a>,
+    pub tenant: TenantId,
+    pub request: &'a Reserve,
+    /// Of a block, by which records and index slots are reckoned as bytes.
+    pub footprint: u64,
+}
+
+type Disk<'a> = (NamespaceNumber, &'a Mounted);
+
+fn bytes_of(disk: &Mounted) -> u64 {
+    disk.disk.geometry.data.length
+}
+
+impl Capacity<'_> {
+    /// In the whole cache. Disks that plainly have `enough` set no limit.
+    pub fn in_cache(&self, enough: u64) -> u64 {
+        let copies = u64::from(self.request.copies);
+        let tenant = self.cx.catalog.tenant_number(self.tenant);
+        let quota = tenant.and_then(|number| {
+            let quota = self.cx.catalog.tenant(number).quota?;
+            Some(quota - self.pins(Scope::Tenant(number)).bytes.min(quota / PINNED_PART))
+        });
+        let records = self.beside_pins(self.cx.config.max_records, self.pins(Scope::Cluster));
+        let within_limits = longest_chain(quota.unwrap_or(u64::MAX).min(records) / copies);
+        within_limits.min(self.on_disks(enough))
+    }
+
+    /// On the disk that the writer lends, if it does.
+    pub fn on_own_disk(&self) -> u64 {
+        let number = self.request.own_disk.and_then(|id| self.cx.catalog.namespace_number(id));
+        number.map_or(u64::MAX, |number| {
+            longest_chain(self.room((number, &self.cx.catalog.namespace(number).mounted), 1.0))
+        })
+    }
+
+    /// The disks that count are the writer's own, the nodes', and where those are too few, the tenant's other lent ones.
+    fn on_disks(&self, enough: u64) -> u64 {
+        let disks = || {
+            let all = self.cx.catalog.namespaces().map(|(number, it)| (number, &it.mounted));
+            all.filter(|(_, disk)| !disk.is_dormant() && !disk.draining)
+        };
+        let nodes = || disks().filter(|(_, disk)| disk.owner.is_none());
+        // On real disks this looks no further than the first few.
+        if self.has_host_for_each_copy(nodes().filter(|&disk| longest_chain(self.room(disk, 1.0)) >= enough)) {
+            return u64::MAX;
+        }
+        let are_nodes_enough = self.has_host_for_each_copy(nodes());
+        let is_usable = |disk: &Mounted| !are_nodes_enough || Some(disk.id) == self.request.own_disk;
+        let lent = disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk));
+
+        let all_nodes = self.cx.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let bound = all_nodes.map(bytes_of).sum::<u64>() / PINNED_PART;
+        let pinned: u64 = nodes().map(|(number, _)| self.pins(Scope::Namespace(number)).bytes).sum();
+        let staying = (bound as f64 / pinned as f64).min(1.0);
+        let mut hosts = FxHashMap::<_, u64>::default();
+        for disk in nodes().chain(lent) {
+            *hosts.entry(&disk.1.disk.host).or_default() += self.room(disk, staying);
+        }
+        // With too few hosts the put is refused, or waits for them.
+        room_for_copies(hosts.into_values().collect(), self.request.copies.into()).map_or(u64::MAX, longest_chain)
+    }
+
+    fn has_host_for_each_copy<'a>(&self, mut disks: impl Iterator<Item = Disk<'a>>) -> bool {
+        let mut hosts = Few::new();
+        disks.any(|(_, disk)| {
+            if !hosts.contains(&&disk.disk.host) {
+                hosts.push(&disk.disk.host);
+            }
+            hosts.len() >= self.request.copies.into()
+        })
+    }
+
+    /// Pins past their bound make way. Of those on the nodes, this part is `staying`.
+    fn room(&self, (number, disk): Disk, staying: f64) -> u64 {
+        let pins = self.pins(Scope::Namespace(number));
+        let pinned = match disk.owner {
+            Some(_) => pins.bytes.min(bytes_of(disk) / PINNED_PART),
+            None => (pins.bytes as f64 * staying) as u64,
+        };
+        let records = (pins.records as f64 * pinned as f64 / pins.bytes.max(1) as f64) as u64;
+        // Pins are counted up to an eighth too small.
+        let bytes = bytes_of(disk).saturating_sub(pinned + pinned / 8);
+        bytes.min(self.beside_pins(disk.disk.geometry.max_extents, Pins { records, ..pins }))
+    }
+
+    fn beside_pins(&self, records: u64, pins: Pins) -> u64 {
+        records.saturating_sub(pins.records).saturating_mul(self.footprint)
+    }
+
+    /// A save that pins would count its own blocks twice, and it lifts older pins once all are past their bound.
+    fn pins(&self, scope: Scope) -> Pins {
+        if self.request.pin { Pins::default() } else { self.cx.ranking.pinned.within(scope) }
+    }
+}
