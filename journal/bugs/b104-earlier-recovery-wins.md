@@ -15,4 +15,5 @@
 
 **Cost.** One more election. With every node lost, `recover` waits out its timeout.
 
-**Lead.** By reading, if A died before any disk had mounted on it, the counts are equal and the terms still decide.
+**Equal counts.** If A died before any disk had mounted on it, the terms still decided. The ids of [B132](b132-two-recoveries-meet-unnoticed.md) end that
+(`a_recovery_that_never_served_gives_way_to_a_later_one_of_the_same_count`).

@@ -3,13 +3,16 @@
 **Found by** an independent test of the masters' fixes (model-run).
 
 **How it showed.** One master was recovered and later cut off. Another was recovered with `--nodes-lost`. After healing, one side's key gave the other's value, and nothing said so.
+The first fix needed both sides to be serving when they met. If the first had stopped before the second recovery, it took over in 4 of 6 tries on its return, and served the value that the second had replaced.
 
-**Cause.** A rival was known by its leap of terms, and both sides had leapt once.
+**Cause.** A recovery was known only by its count. With equal counts neither history gave way, and the higher term led, which is chosen at random.
 
-**Fix.** A master that has no vote in a recovered history, and is in another term with more recoveries, counts as forced since. With as many recoveries, the leader of the lower term reports a rival if both are serving.
+**Fix.** Each recovery also has an id, made of the time and a random number (`consensus/lineage.rs`). Histories are ordered by count and then by id, so one always gives way. If it has served, and the
+counts are equal, it raises `history_lost`. That needs no clock: the time only lets the later recovery win quietly over one that never served.
 
-**Tests.** `two_clusters_are_noticed_though_each_has_been_forced`.
+**Tests.** `two_masters_that_were_recovered_in_turn_serve_nothing_once_they_meet` on real processes, `two_recoveries_that_both_served_are_noticed_though_they_never_ran_at_once` and
+`two_clusters_are_noticed_though_each_has_been_forced`.
 
-**Cost.** None measured.
+**Guessed wrongly.** That the order was enough. A sole voter that had restarted took the other side's later term for a sign that its own group had grown, and never stood. The new tests showed that.
 
-**What is left.** By reading, with as many recoveries on each side and one side stopped before they meet, the masters raise no `history_lost`. Only the disks' marks or `master_diverged` can show it.
+**Cost.** Wire version 5, log files 3 and snapshot files 2. Two recoveries that were both made by earlier versions have no ids, and are not told apart.

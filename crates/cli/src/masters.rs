@@ -151,6 +151,9 @@ pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         if tries.next().is_none() {
             bail!(Failure::Unavailable("disks still show lost history; watch `kvkeep status`".into()));
         }
+        if let Some(primary) = before.primary.as_ref().filter(|_| !args.nodes_lost) {
+            rule_out_rival(&mut operator, primary)?;
+        }
         operator.request(AdminRequest::Recover)?;
         operator.wait_until("the disks to be emptied", |now| ahead(now) == 0 || now.epoch > before.epoch)?;
     }
@@ -162,8 +165,8 @@ fn rule_out_rival(operator: &mut Operator, master: &Address) -> anyhow::Result<(
     loop {
         match operator.admin.request_at(master, AdminRequest::RuleOutRival, operator.timeout).map_err(explain)? {
             AdminReply::Busy(why) if Instant::now() >= deadline => bail!(
-                "{why}, so the other masters may be running beyond a partition. Nothing was changed: make sure that they and \
-                 the absent nodes are stopped, and add --nodes-lost"
+                "{why}, so the other masters may be running beyond a partition. Make sure that they and the absent nodes are \
+                 stopped, and add --nodes-lost"
             ),
             AdminReply::Busy(_) => thread::sleep(HEARTBEAT),
             _ => return Ok(()),

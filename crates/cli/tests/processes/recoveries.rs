@@ -228,6 +228,65 @@ fn a_second_recovery_on_another_master_ends_its_alarm_and_outlasts_the_first_one
     rig.finish()
 }
 
+fn recover_without_nodes(rig: &Rig) -> Result<()> {
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    rig.run(&["recover", "--accept-loss", "--nodes-lost"]).succeeds();
+    Ok(())
+}
+
+#[test]
+fn two_masters_that_were_recovered_in_turn_serve_nothing_once_they_meet() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let [primary, second, first] = rig.roles()?;
+    [second, primary].into_iter().for_each(|master| rig.masters[master].kill());
+    rig.nodes[1].kill();
+    recover_without_nodes(&rig)?;
+    let objects = rig.put("twice", 10, &[KB])?;
+    rig.masters[first].kill();
+    rig.nodes[0].kill();
+    rig.masters[second].start()?;
+    rig.nodes[1].start()?;
+    recover_without_nodes(&rig)?;
+    objects.version(1).put(&rig.client)?;
+    // No disk is left to show its mark.
+    rig.nodes[1].kill();
+    rig.masters[second].kill();
+    [second, first].into_iter().try_for_each(|master| rig.masters[master].start())?;
+    rig.wait_for("the alarm", is_alarmed)?;
+    rig.start_all()?;
+    rig.all_miss(&objects)?;
+    rig.recover();
+    rig.wait_ready()?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
+fn masters_that_missed_a_recovery_need_every_node_to_go_on_without_its_master() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let [primary, standby, lone] = rig.roles()?;
+    [standby, primary].into_iter().for_each(|master| rig.masters[master].kill());
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    rig.recover();
+    let objects = rig.put("between", 30, &[KB])?;
+    // These two could as well be running beyond a partition.
+    rig.masters[lone].kill();
+    rig.nodes[0].kill();
+    [standby, primary].into_iter().try_for_each(|master| rig.masters[master].start())?;
+    let masters = rig.masters_flag();
+    eventually("a refusal", || {
+        let ran = kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "8s"]);
+        assert!(ran.code != Some(0), "{ran:?}");
+        Ok(ran.error.contains("only 2 of the 3 disks"))
+    })?;
+    rig.nodes[0].start()?;
+    rig.recover();
+    rig.all_miss(&objects)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.revive()?;
+    rig.finish()
+}
+
 #[test]
 fn masters_that_moved_to_new_addresses_recover_with_every_object() -> Result<()> {
     move_and_recover(false)

@@ -20,6 +20,7 @@ mod api;
 mod disk;
 mod entry;
 mod limits;
+mod lineage;
 mod log;
 mod membership;
 mod message;

@@ -10,6 +10,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use crate::{
     LogIndex,
     entry::{Entry, Payload, Position, SnapshotMeta},
+    lineage::Lineage,
     membership::Membership,
 };
 
@@ -160,6 +161,10 @@ impl Log {
 
     pub fn membership(&self) -> Option<(LogIndex, &Membership)> {
         self.membership_at(LogIndex::MAX)
+    }
+
+    pub fn lineage_at(&self, index: LogIndex) -> Lineage {
+        self.membership_at(index).map(|(_, membership)| membership.forced).unwrap_or_default()
     }
 
     pub fn never_held_proposals(&self) -> bool {

@@ -8,13 +8,12 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Address, ClusterId};
 
-use crate::MAX_MASTERS;
+use crate::{MAX_MASTERS, lineage::Lineage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Membership {
     pub cluster: ClusterId,
-    /// How many times an operator forced recovery. History from before a higher count gives way to it.
-    pub forced: u32,
+    pub forced: Lineage,
     pub voters: BTreeSet<Address>,
     /// The previous voters during a joint change, and otherwise empty.
     pub outgoing: BTreeSet<Address>,

@@ -9,6 +9,7 @@ use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES};
 use crate::{
     LogIndex, MAX_MASTERS,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
+    lineage::Lineage,
     replica::Stamp,
 };
 
@@ -21,8 +22,6 @@ pub struct PeerMessage {
     pub(crate) sender: Standing,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
-    /// The receiver's history has given way to the sender's, in which it is no member.
-    pub(crate) disowns: bool,
     pub(crate) stamp: Stamp,
     pub(crate) body: Body,
 }
@@ -37,10 +36,11 @@ pub(crate) struct Standing {
     pub loading: bool,
     /// A write to its log has stood still for too long. Its heartbeats go on, and it can acknowledge nothing.
     pub stuck: bool,
-    /// The count of forced recoveries in its log.
-    pub forced: u32,
-    /// When that count last rose.
+    /// The last forced recovery in its log.
+    pub forced: Lineage,
     pub forced_ago: Ago,
+    /// The latest that it knows to have committed, in its own log or in another's.
+    pub prevailing: Lineage,
     /// The Raft id of the master whose folder it has.
     pub owner: Option<u64>,
     pub leads_a_majority: bool,

@@ -23,11 +23,15 @@ impl Leaderless {
     }
 
     /// `nodes` are the connections of all nodes. Gives the reason to think that a second cluster may be running.
-    pub fn rule_out_rival(&self, catalog: &Catalog, nodes: impl Iterator<Item = ConnectionId>) -> Result<(), String> {
+    pub fn rule_out_led_nodes(&self, nodes: impl Iterator<Item = ConnectionId>) -> Result<(), String> {
         let led = nodes.filter(|&node| !self.0.values().any(|&(said_on, _)| said_on == node)).count();
         if led > 0 {
             return Err(format!("{led} nodes within reach may still have a primary"));
         }
+        Ok(())
+    }
+
+    pub fn rule_out_absent_disks(&self, catalog: &Catalog) -> Result<(), String> {
         let live = || catalog.namespaces().map(|(_, namespace)| &namespace.mounted).filter(|disk| !disk.is_dormant());
         // Workers come and go, so their disks count only where there are no others.
         let has_nodes = live().any(|disk| disk.owner.is_none());

@@ -43,13 +43,19 @@ impl Master {
         }
     }
 
-    /// With a majority of the masters within reach, the rest can elect no one.
+    /// With a majority of the masters within reach, the rest can elect no one. But they may have been recovered by
+    /// themselves, and a node's word or a disk's mark is then the only sign of it.
     pub(crate) fn rule_out_rival(&self) -> Result<(), String> {
-        if self.consensus.reaches_a_majority() {
+        if self.consensus.reaches_every_member() {
             return Ok(());
         }
+        let catalog = self.catalog();
+        if let Role::Primary(primary) = &self.role {
+            return primary.rule_out_rival(&catalog, self.time.unix_s);
+        }
         let nodes = self.connections.iter().filter(|(_, peer)| **peer == Principal::Node).map(|(&node, _)| node);
-        self.leaderless.rule_out_rival(&self.catalog(), nodes)
+        self.leaderless.rule_out_led_nodes(nodes)?;
+        if self.consensus.reaches_a_majority() { Ok(()) } else { self.leaderless.rule_out_absent_disks(&catalog) }
     }
 
     /// With no rival, this log is no worse than a restored folder, so the roll call can judge it. One that names no

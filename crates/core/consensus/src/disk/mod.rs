@@ -38,8 +38,8 @@ use crate::{
     log::Log,
 };
 
-/// Of snapshots and increments.
-const FORMAT_VERSION: u32 = 1;
+/// Of snapshots and increments. In version 1 a forced recovery has no id.
+const FORMAT_VERSION: u32 = 2;
 const FILE_HEADER_BYTES: usize = 20;
 const PARTIAL: &str = ".partial";
 /// The last snapshot that failed its checksums is kept under this name, for inspection.

@@ -3,7 +3,7 @@
 //! A frame's checksums are bound to its segment and offset, so bytes that only look like a frame (inside a proposal,
 //! or left over from another file) never pass for one, and reading can resume after a damaged stretch.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::ClusterId;
@@ -13,11 +13,12 @@ use super::{FILE_HEADER_BYTES, File, le_u64};
 use crate::{
     LogIndex,
     entry::{DiskState, Entry, MAX_NUMBER, Position},
+    lineage::Lineage,
 };
 
 pub const MAGIC: &[u8; 8] = b"kvkeepLG";
-/// The frames of version 1 have no [`Memo`].
-pub const VERSION: u32 = 2;
+/// The frames of version 1 have no [`Memo`], and those of version 2 lack its last field.
+pub const VERSION: u32 = 3;
 const MARK: &[u8; 4] = b"\xf1rme";
 /// The mark, the body's length, the body's checksum, and the checksum of those three.
 const FRAME_HEADER_BYTES: usize = 28;
@@ -47,11 +48,13 @@ pub(crate) struct HardState {
 pub(crate) struct Memo {
     /// The Raft id of the master whose acknowledgements these files last backed.
     pub owner: Option<u64>,
-    /// When it last wrote to its log as part of a majority that was serving, and after how many forced recoveries. Damage
-    /// can take the log itself back to before those.
-    pub served: Option<(i64, u32)>,
-    /// When the count of forced recoveries in its log last rose.
+    /// When it last wrote to its log as part of a majority that was serving, and after which forced recovery. Damage
+    /// can take the log itself back to before that.
+    pub served: Option<(i64, Lineage)>,
+    /// When its log last gained a forced recovery.
     pub forced_at: Option<i64>,
+    /// The latest forced recovery that it heard of while its log lacked it.
+    pub superseded_by: Lineage,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -98,7 +101,8 @@ fn decode(bytes: &[u8], FrameAddress { segment, offset }: FrameAddress) -> Optio
     }
     let mut unread = body;
     let mut records = Vec::<Record>::deserialize(&mut unread).ok()?;
-    let memo = if unread.is_empty() { Memo::default() } else { borsh::from_slice(unread).ok()? };
+    // Zeros stand for what an earlier version did not store.
+    let memo = Memo::deserialize_reader(&mut unread.chain(io::repeat(0))).ok()?;
     records.iter_mut().for_each(|record| record.hard.memo = memo);
     let sound = |record: &Record| record.hard.term < MAX_NUMBER && Entry::can_follow(record.after, &record.entries);
     records.iter().all(sound).then_some((records, FRAME_HEADER_BYTES + body.len()))

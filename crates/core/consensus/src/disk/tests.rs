@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use super::*;
 use crate::{
     entry::{BootId, Entry, Payload},
+    lineage::Lineage,
     membership::Membership,
 };
 
@@ -22,7 +23,7 @@ fn membership() -> Membership {
     let set = |name: &str| [name.into()].into();
     Membership {
         cluster: ClusterId::from(7),
-        forced: 1,
+        forced: Lineage::default().next(0, 0),
         voters: set("a:1"),
         outgoing: set("b:1"),
         learners: set("c:1"),
@@ -177,8 +178,8 @@ fn foreign_files_and_unknown_versions_are_refused_untouched() {
     let cases = [
         ("notes.txt", b"mine".to_vec(), "\"notes.txt\""),
         ("thesis.partial", Vec::new(), "\"thesis.partial\""),
-        ("log-00000000000000ff", file_header(segment::MAGIC, 3), "format version 3"),
-        (&snapshot::name(position(40)), file_header(snapshot::MAGIC, 2), "format version 2"),
+        ("log-00000000000000ff", file_header(segment::MAGIC, 4), "format version 4"),
+        (&snapshot::name(position(40)), file_header(snapshot::MAGIC, 3), "format version 3"),
     ];
     for (name, bytes, complaint) in cases {
         let mut files = filled();

@@ -98,7 +98,6 @@ impl Consensus {
             term: self.raft.term,
             sender: self.own_standing(),
             to_boot,
-            disowns: self.disowns(to),
             stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,
         };
@@ -134,7 +133,7 @@ impl Consensus {
         if !(urgent || (idle && hard != durable.written)) {
             return;
         }
-        if self.is_in_a_serving_majority() {
+        if self.is_in_a_serving_majority() && self.log().lineage_at(commit) == self.me.forced {
             self.memo.served = Some((self.unix_ms(), self.me.forced));
             hard.memo = self.memo;
         }

@@ -104,9 +104,14 @@ impl Consensus {
                 || self.config.masters.contains(who) && has_joined(who)
         };
         let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));
-        let survivors = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned().collect();
-        self.begin_force(survivors, is_witnessed, true);
-        self.repeat_force();
+        let near = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned();
+        // History that was given up can be replaced only after a commit, so that commit must not need its holder.
+        let (given_up, current): (BTreeSet<_>, _) = near.partition(|who| self.gives_way(who));
+        let survivors = if current.is_empty() { given_up } else { current };
+        if survivors.contains(&self.config.me) {
+            self.begin_force(survivors.clone(), is_witnessed, true);
+        }
+        self.pass_on_force(&survivors, is_witnessed);
         Ok(())
     }
 
@@ -127,8 +132,11 @@ impl Consensus {
 
     pub(super) fn repeat_force(&mut self) {
         let Some(Forced { survivors, is_witnessed, ordered_here: true, .. }) = &self.election.forced else { return };
-        let (survivors, is_witnessed) = (survivors.clone(), *is_witnessed);
-        for who in &survivors {
+        self.pass_on_force(&survivors.clone(), *is_witnessed);
+    }
+
+    fn pass_on_force(&mut self, survivors: &BTreeSet<Address>, is_witnessed: bool) {
+        for who in survivors {
             if *who != self.config.me {
                 self.send(who, Body::Force { survivors: survivors.clone(), is_witnessed });
             }
@@ -187,7 +195,7 @@ impl Consensus {
     fn may_stand(&self) -> bool {
         let me = &self.config.me;
         let was_voter = self.log().membership_at(self.committed()).is_some_and(|(_, old)| old.is_voter(me));
-        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading()
+        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && !self.is_superseded()
     }
 
     pub(super) fn run_election(&mut self) {
@@ -397,7 +405,8 @@ impl Consensus {
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let forced = self.election.forced.take();
-        let is_lossless = forced.as_ref().is_some_and(|it| it.is_witnessed || self.hold_every_commit(&ballot.votes));
+        let is_lossless = forced.as_ref().is_some_and(|it| it.is_witnessed || self.hold_every_commit(&ballot.votes))
+            && !self.is_superseded();
         let opening = self.opening_membership(forced.map(|it| it.survivors));
         self.begin_leading(voted, opening, !by_majority, is_lossless);
     }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{Address, probe};
+use rand::Rng;
 
 use super::{Consensus, election::FORCED_TERM_LEAP};
-use crate::{PeerMessage, Refused, membership::Membership, message::Ago};
+use crate::{LogIndex, PeerMessage, Refused, lineage::Lineage, membership::Membership, message::Ago};
 
 /// A leader was still leading if a majority had proved this recently that they heard it. Its own timers leave out its
 /// stalls, so by them a leader that was frozen for an hour would pass.
@@ -15,42 +16,61 @@ impl Consensus {
     /// For a primary whose operator gives up the history that other masters or disks hold. It counts as a forced recovery.
     pub fn accept_loss(&mut self) -> Result<(), Refused> {
         self.ready_for_change()?;
-        let highest = self.peers.values().map(|peer| peer.standing.forced).fold(self.members.forced, u32::max);
-        self.change_to(Membership { forced: highest.saturating_add(1), ..self.members.clone() });
+        let highest = self.peers.values().map(|peer| peer.standing.forced).fold(self.me.forced, Lineage::max);
+        let forced = self.lineage_after(highest);
+        self.change_to(Membership { forced, ..self.members.clone() });
         Ok(())
+    }
+
+    /// For a new forced recovery. It also outranks the history that has superseded this one.
+    pub(super) fn lineage_after(&mut self, last: Lineage) -> Lineage {
+        last.max(self.memo.superseded_by).next(self.unix_ms(), self.rng.random())
+    }
+
+    /// Call whenever the log's last membership may have changed.
+    pub(super) fn note_lineage(&mut self) {
+        let forced = self.log().lineage_at(LogIndex::MAX);
+        if forced > self.me.forced {
+            self.memo.forced_at = Some(self.unix_ms());
+            self.forced_at = Some(self.clock);
+            self.me.ran_beside.take_if(|theirs| *theirs <= forced.count);
+        }
+        self.me.forced = forced;
     }
 
     pub fn reaches_a_majority(&self) -> bool {
         self.members.has_quorum(|who| self.is_reachable(who))
     }
 
-    /// Whether that master's history is from before a forced recovery that this one has applied, or was disowned by.
+    pub fn reaches_every_member(&self) -> bool {
+        self.members.members().into_iter().all(|who| self.is_reachable(who))
+    }
+
+    /// The latest forced recovery that this master knows to have committed.
+    pub(super) fn prevailing(&self) -> Lineage {
+        self.log().lineage_at(self.applied).max(self.memo.superseded_by)
+    }
+
+    /// Whether that master's history has been given up.
     pub(super) fn gives_way(&self, who: &Address) -> bool {
-        let applied = self.log().membership_at(self.applied).map_or(0, |(_, membership)| membership.forced);
-        self.peers.get(who).is_some_and(|peer| peer.standing.forced < applied.max(self.disowned_by))
+        let standing = if *who == self.config.me { Some(&self.me) } else { self.peers.get(who).map(|it| &it.standing) };
+        standing.is_some_and(|standing| standing.forced < self.prevailing())
     }
 
-    /// No entry reaches a master that is no member, so only a word can stop it. Its terms and votes count for nothing here.
-    pub(super) fn disowns(&self, who: &Address) -> bool {
-        self.gives_way(who) && !self.members.is_member(who) && !self.is_disowned()
+    /// Whether this master's history has been given up. It stands in no election and answers no lookup, even after a
+    /// restart, until it has the history that prevails or an operator forces an election.
+    pub(super) fn is_superseded(&self) -> bool {
+        self.memo.superseded_by > self.me.forced && self.election.survivors().is_none()
     }
 
-    /// It stands in no election until it has been added again, or an operator forces one.
-    pub(super) fn is_disowned(&self) -> bool {
-        self.disowned_by > self.me.forced
-    }
-
-    pub(super) fn notice_being_disowned(&mut self, from: &Address, message: &PeerMessage) {
-        let is_news = message.disowns && message.sender.forced > self.disowned_by.max(self.me.forced);
-        if !is_news || self.cluster.is_none() || self.election.survivors().is_some() {
+    pub(super) fn notice_being_superseded(&mut self, from: &Address, prevailing: Lineage) {
+        if prevailing <= self.memo.superseded_by.max(self.me.forced) || self.cluster.is_none() {
             return;
         }
-        tracing::error!(peer = %from, "the cluster was recovered without this master, which is no member: stop it, or add it");
-        self.disowned_by = message.sender.forced;
+        tracing::warn!(peer = %from, "the cluster was recovered without this master, which must catch up, or be added again");
+        self.memo.superseded_by = prevailing;
         self.step_down();
         self.election.leader = None;
-        // So it answers no lookup, and counts toward none.
-        (self.me.recovering, self.release) = (true, None);
     }
 
     /// Call whenever this leader can confirm something to a client. Masters that return together may elect one of themselves
@@ -114,30 +134,42 @@ impl Consensus {
         message.sender.forced > forced.max(self.me.forced) && self.ago(served_at).is_some_and(|ago| ago < forced_ago)
     }
 
+    /// Whether this master has served in a history that gives way to one with as many recoveries. Those were made without
+    /// knowing of each other, so the other may have kept what this one replaced, whichever came first.
+    fn served_a_twin_of(&self, prevailing: Lineage) -> bool {
+        let is_twin = |served: Lineage| served.count == prevailing.count && prevailing > served.max(self.me.forced);
+        self.memo.served.is_some_and(|(_, served)| is_twin(served))
+    }
+
     /// Call with each message, before it can depose this master's leader.
     pub(super) fn notice_a_rival(&mut self, from: &Address, message: &PeerMessage) {
         let &PeerMessage { term, sender, .. } = message;
         // Either side may have leapt a little further at random.
         let has_leapt = |ours: u64| term >= ours + FORCED_TERM_LEAP / 2;
         // A master that missed this side's recovery leaps from before it, so its term tells nothing. It has no vote here.
-        let is_outsider = self.me.forced > 0 && !self.members.is_voter(from);
+        let is_outsider = self.me.forced.count > 0 && !self.members.is_voter(from);
         let is_later_outsider = is_outsider && sender.forced > self.me.forced;
         let was_forced_since = |ours| has_leapt(ours) || is_later_outsider && term != ours;
-        let is_twin = is_outsider && sender.forced == self.me.forced && sender.leads_a_majority;
-        if is_twin && term > self.raft.term && self.leads_a_majority() {
-            self.tell_of_a_rival(sender.forced);
-        }
         let runs_beside = was_forced_since(self.raft.term) && self.is_in_a_serving_majority();
         let ran_beside = was_forced_since(self.log().last().term) && self.served_after_recovery_of(message);
-        if runs_beside || ran_beside && self.me.ran_beside < Some(sender.forced) {
-            self.tell_of_a_rival(sender.forced.max(self.me.forced.saturating_add(1)));
+        if runs_beside || ran_beside {
+            // A sender whose election is still under way has yet to count it.
+            self.tell_of_a_rival(if sender.forced > self.me.forced {
+                sender.forced.count
+            } else {
+                self.me.forced.count + 1
+            });
+        }
+        if self.served_a_twin_of(sender.prevailing) {
+            self.tell_of_a_rival(sender.prevailing.count);
         }
         // The sender says so only until it has given way.
         self.rivalled = self.rivalled.max(sender.ran_beside);
     }
 
     fn tell_of_a_rival(&mut self, forced: u32) {
-        if self.me.ran_beside.replace(forced) != Some(forced) {
+        if self.me.ran_beside < Some(forced) {
+            self.me.ran_beside = Some(forced);
             probe::reached("consensus: two histories met");
             tracing::error!("a recovery was forced while this master had a primary, so two clusters have been running");
         }
@@ -145,6 +177,6 @@ impl Consensus {
 
     /// Whether a master has said that it went on beside this history's latest forced recovery.
     pub fn has_met_a_rival(&self) -> bool {
-        self.rivalled == Some(self.me.forced)
+        self.rivalled == Some(self.me.forced.count)
     }
 }

@@ -146,15 +146,7 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
-        if self.election.survivors().is_some() {
-            self.disowned_by = 0;
-        }
-        if self.forced_recoveries() > self.me.forced {
-            self.memo.forced_at = Some(self.unix_ms());
-            self.forced_at = Some(self.clock);
-        }
-        self.me.forced = self.forced_recoveries();
-        self.me.ran_beside = self.me.ran_beside.filter(|&theirs| theirs > self.me.forced);
+        self.note_lineage();
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));
         }

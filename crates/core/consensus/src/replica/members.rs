@@ -76,7 +76,7 @@ impl Consensus {
         probe::reached("consensus: forced recovery");
         let Membership { voters, learners, .. } = current.towards(survivors);
         let learners = learners.into_iter().take(MAX_MASTERS - voters.len()).collect();
-        let forced = current.forced.saturating_add(1);
+        let forced = self.lineage_after(current.forced);
         Some(Membership { cluster: current.cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }
 

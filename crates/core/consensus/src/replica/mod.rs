@@ -61,7 +61,7 @@ pub struct Consensus {
     raft: Raft<Log>,
     me: Standing,
     memo: Memo,
-    /// When the count of forced recoveries last rose, if that was in this boot.
+    /// When the log last gained a forced recovery, if that was in this boot.
     forced_at: Option<Duration>,
     /// Set once the cluster's creation is known to have committed.
     cluster: Option<ClusterId>,
@@ -77,8 +77,6 @@ pub struct Consensus {
     foreigner: Option<(Address, Duration)>,
     /// The latest forced recovery beside which some master says that it went on.
     rivalled: Option<u32>,
-    /// The most forced recoveries of any history that has gone on without this master as a member.
-    disowned_by: u32,
     applied: LogIndex,
     apply_budget: u64,
     /// No more of the log is read back until then: for ever while a read is under way.
@@ -139,8 +137,9 @@ impl Consensus {
             disk: hard.disk,
             loading: false,
             stuck: false,
-            forced: log.membership().map_or(0, |(_, membership)| membership.forced),
+            forced: log.lineage_at(LogIndex::MAX),
             forced_ago: Default::default(),
+            prevailing: Default::default(),
             owner: None,
             leads_a_majority: false,
             ran_beside: None,
@@ -161,7 +160,6 @@ impl Consensus {
             next_hello: Duration::ZERO,
             foreigner: None,
             rivalled: None,
-            disowned_by: 0,
             applied: 0,
             apply_budget: APPLY_BYTES,
             reading_back: None,
@@ -206,16 +204,16 @@ impl Consensus {
         }
         let PeerMessage { term, sender, to_boot, body, .. } = message;
         let for_this_boot = to_boot == self.me.boot;
-        let is_disowned = self.disowns(from);
+        // No entry reaches such a master if it is no member, so its terms and votes then count for nothing.
+        let gives_way = self.gives_way(from);
         match body {
             Body::Hello { unheard, version, voter_since } => {
                 let peer = self.peers.get_mut(from).expect("it was admitted");
-                (peer.unheard, peer.voter_since) =
-                    (unheard, if is_disowned { Position::default() } else { voter_since });
+                (peer.unheard, peer.voter_since) = (unheard, if gives_way { Position::default() } else { voter_since });
                 peer.version = Some(version);
             }
             Body::Force { survivors, is_witnessed } if for_this_boot => self.on_force(survivors, is_witnessed),
-            _ if is_disowned => {}
+            _ if gives_way && !self.members.is_member(from) => {}
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
             Body::Heartbeat { .. }
@@ -248,9 +246,7 @@ impl Consensus {
         if self.outputs.is_empty() {
             self.end_recovery_if_due();
             self.notice_an_old_disk();
-            if !self.is_disowned() {
-                self.run_election();
-            }
+            self.run_election();
             self.run_leading();
             self.apply();
             self.tell_commit_if_idle();
@@ -272,7 +268,7 @@ impl Consensus {
     }
 
     fn own_standing(&self) -> Standing {
-        Standing { forced_ago: self.forced_ago(), owner: self.memo.owner, ..self.me }
+        Standing { forced_ago: self.forced_ago(), prevailing: self.prevailing(), owner: self.memo.owner, ..self.me }
     }
 
     fn committed(&self) -> LogIndex {
@@ -308,7 +304,7 @@ impl Consensus {
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
         self.notice_a_rival(from, message);
-        self.notice_being_disowned(from, message);
+        self.notice_being_superseded(from, message.sender.prevailing);
         if restarted {
             self.leader_gone(from);
         }

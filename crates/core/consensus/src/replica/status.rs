@@ -37,7 +37,7 @@ impl Consensus {
 
     /// How many times an operator has forced recovery, by the latest membership in this master's log.
     pub fn forced_recoveries(&self) -> u32 {
-        self.log().membership().map_or(0, |(_, membership)| membership.forced)
+        self.me.forced.count
     }
 
     /// The masters to keep links to, in order and without this one.
@@ -58,12 +58,17 @@ impl Consensus {
             Payload::Proposal(bytes) => Some(bytes),
             _ => None,
         });
-        (settled && !self.me.recovering && membership.is_voter(&self.config.me)).then_some(proposals)
+        (settled && self.may_answer() && membership.is_voter(&self.config.me)).then_some(proposals)
     }
 
-    /// `None` while this master is recovering, since it may have forgotten entries that it acknowledged.
+    /// One that is recovering may have forgotten entries that it acknowledged.
+    fn may_answer(&self) -> bool {
+        !self.me.recovering && !self.is_superseded()
+    }
+
+    /// `None` while this master is recovering, or knows that its history has been given up.
     pub fn log_end(&self) -> Option<LogEnd> {
-        let (_, members) = self.log().membership().filter(|_| !self.me.recovering)?;
+        let (_, members) = self.log().membership().filter(|_| self.may_answer())?;
         let me = self.config.me.clone();
         Some(LogEnd { me, primary: self.primary().cloned(), last: self.log().last(), members: members.clone() })
     }
@@ -187,6 +192,11 @@ impl Consensus {
         let me = &self.config.me;
         if let Some((who, _)) = &self.foreigner {
             Some(format!("{who} and {me} have disks from different clusters"))
+        } else if self.is_superseded() && self.primary().is_none() {
+            Some(format!(
+                "the cluster was recovered without {me}: start the masters that went on, and add it if it was removed. \
+                 If they are gone for good, `kvkeep recover` empties the cache"
+            ))
         } else if stuck && self.too_many_disks_lost(|who| self.standing(who).map(|standing| standing.disk)) {
             Some("most masters' disks are empty or damaged: restore them, or force recovery and risk history".into())
         } else if !self.members.is_member(me) && self.primary().is_none() {

@@ -60,7 +60,7 @@ impl Consensus {
             return;
         }
         // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
-        let forced = self.log().membership_at(self.applied).map_or(0, |(_, membership)| membership.forced);
+        let forced = self.log().lineage_at(self.applied);
         // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms. But there is none of this
         // term until something commits, which may need that very master.
         let least_term = if self.gives_way(to) && self.can_commit_without(Some(to)) { self.raft.term } else { 0 };
@@ -152,7 +152,7 @@ impl Consensus {
     }
 
     fn needs(&self, meta: &SnapshotMeta) -> bool {
-        let forced = self.log().membership_at(self.committed()).map_or(0, |(_, membership)| membership.forced);
+        let forced = self.log().lineage_at(self.committed());
         !self.log().contains(meta.last) && (meta.index() > self.committed() || meta.membership.forced > forced)
     }
 

@@ -1,5 +1,9 @@
 //! Masters that meet again after a forced recovery.
 
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::Rng;
+
 use crate::world::{World, address};
 
 /// Gives the primary, which serves, and the two others.
@@ -107,5 +111,138 @@ fn masters_that_were_removed_after_a_recovery_stand_no_more_until_they_are_added
         world.run(3000);
         let successor = world.primary().unwrap();
         assert_eq!(world.consensus(successor).forced_recoveries(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn masters_that_have_heard_of_a_recovery_elect_no_one_after_a_restart() {
+    for (seed, are_removed) in (0..6).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut world, [primary, standby, lone]) = serving(seed);
+        let old = [primary, standby];
+        world.kill(lone);
+        world.run(3000);
+        old.into_iter().for_each(|master| world.kill(master));
+        world.start(lone);
+        world.run(3000);
+        world.consensus(lone).force_recovery().unwrap();
+        for master in old {
+            world.run(2000);
+            if are_removed {
+                world.consensus(lone).remove_master(&address(master)).unwrap();
+            }
+        }
+        world.run(1000);
+        if !are_removed {
+            // It does not hear them, and so can't bring them up to date.
+            world.cut.extend(old.map(|master| (master, lone)));
+        }
+        old.into_iter().for_each(|master| world.start(master));
+        world.run(500);
+        world.kill(lone);
+        world.run(500);
+        for master in old {
+            world.kill(master);
+            world.start(master);
+        }
+        world.run(5000);
+        assert_eq!(world.primary(), None, "{:?}", (seed, are_removed));
+        assert!(world.consensus(primary).status().problems[0].message.contains("recovered without"));
+
+        // Their files are intact, but an operator who goes on from them keeps nothing, and outranks the first recovery.
+        world.consensus(primary).force_witnessed_recovery().unwrap();
+        world.run(3000);
+        assert!(world.primary().is_some());
+        assert_eq!(world.consensus(primary).forced_recoveries(), 2);
+    }
+}
+
+/// Recovers two masters in turn, neither knowing of the other, and then restarts both.
+fn recover_twice_and_meet(seed: u64, first_serves: bool, first_clock_lead_s: u64) -> (World, u64) {
+    let (mut world, [first, second, _]) = serving(seed);
+    (0..3).for_each(|master| world.kill(master));
+    for master in [first, second] {
+        world.kill(first);
+        world.start(master);
+        let (now, lead_s) = (world.now(), if master == first { first_clock_lead_s } else { 0 });
+        world.consensus(master).set_wall_clock(now, now.0 + Duration::from_secs(lead_s));
+        world.run(3000);
+        world.consensus(master).force_recovery().unwrap();
+        world.run(2000);
+        if master == second || first_serves {
+            world.consensus(master).began_to_serve();
+        }
+        world.run(if master == first { 1000 } else { 5000 });
+    }
+    let reached = world.process(second).state.0;
+    world.load = 0.0;
+    world.kill(second);
+    [first, second].into_iter().for_each(|master| world.start(master));
+    world.run(5000);
+    let [one, other] = [first, second].map(|master| world.process(master).state);
+    assert_eq!(one, other, "seed {seed}");
+    (world, reached)
+}
+
+#[test]
+fn two_recoveries_that_both_served_are_noticed_though_they_never_ran_at_once() {
+    for (seed, clock_lead_s) in (0..8).flat_map(|seed| [(seed, 0), (seed, 900)]) {
+        let (mut world, _) = recover_twice_and_meet(seed, true, clock_lead_s);
+        let primary = world.primary().unwrap();
+        assert!(world.consensus(primary).has_met_a_rival(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_recovery_that_never_served_gives_way_to_a_later_one_of_the_same_count() {
+    for seed in 0..12 {
+        let (mut world, reached) = recover_twice_and_meet(seed, false, 0);
+        let primary = world.primary().unwrap();
+        assert!(world.process(primary).state.0 >= reached, "seed {seed}");
+        assert!(!world.consensus(primary).has_met_a_rival(), "seed {seed}");
+
+        // If the first one's clock was ahead, it wins, and what the second confirmed is not lost unnoticed.
+        let (mut world, _) = recover_twice_and_meet(seed, false, 900);
+        let primary = world.primary().unwrap();
+        assert!(world.consensus(primary).has_met_a_rival(), "seed {seed}");
+    }
+}
+
+#[test]
+fn however_masters_were_recovered_they_agree_on_one_history_once_all_meet() {
+    for seed in 0..std::env::var("KVKEEP_SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
+        let count = [3, 3, 5][seed as usize % 3];
+        let mut world = World::new(count, seed);
+        world.wait_until_healthy();
+        (world.has_liars, world.load) = (true, 0.02);
+        for _ in 0..30 {
+            let master = world.rng.random_range(0..count);
+            match (world.rng.random_range(0..8), world.masters[master].process.is_some()) {
+                (_, false) => world.start(master),
+                (0 | 1, _) => world.cut_power(master),
+                (2 | 3, _) => world.isolate(master),
+                (4, _) => world.cut.retain(|&(from, to)| from != master && to != master),
+                (5, _) => drop(world.consensus(master).accept_loss()),
+                _ => drop(world.consensus(master).force_recovery()),
+            }
+            let pause = [10, 100, 2000][world.rng.random_range(0..3)];
+            world.run(pause);
+        }
+        world.cut.clear();
+        for master in 0..count {
+            if world.masters[master].process.is_none() {
+                world.start(master);
+            }
+        }
+        world.run(10_000);
+        // A recovery that never committed can leave a master with history that no committed one has given up.
+        let primary = world.primary().unwrap_or_else(|| panic!("seed {seed}"));
+        if world.consensus(primary).status().problems.iter().any(|problem| problem.kind == "master_diverged") {
+            world.consensus(primary).accept_loss().unwrap();
+            world.run(3000);
+        }
+        world.load = 0.0;
+        world.run(1000);
+        let states = BTreeSet::from_iter((0..count).map(|master| world.process(master).state));
+        assert_eq!(states.len(), 1, "seed {seed}");
     }
 }

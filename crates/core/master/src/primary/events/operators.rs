@@ -1,6 +1,6 @@
 //! An operator's requests, and what only the primary can add to a status.
 
-use kvkeep_catalog::{Catalog, Command, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber};
 use kvkeep_protocol::{
     Address, Epoch, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
@@ -8,6 +8,7 @@ use kvkeep_protocol::{
 };
 
 use crate::context::{Caller, Context};
+use crate::departures::departed;
 use crate::primary::{Primary, clashes, handover::Handover, reads::Read, seating::Seating};
 
 impl Primary {
@@ -44,6 +45,21 @@ impl Primary {
     pub fn lost_epoch(&self, catalog: &Catalog) -> Option<Epoch> {
         let logged = (!catalog.doubts().lost.is_empty()).then(|| catalog.epoch());
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
+    }
+
+    /// The history that was lost here may be going on among the absent masters, with any one node's disk.
+    pub fn rule_out_rival(&self, catalog: &Catalog, unix_s: u32) -> Result<(), String> {
+        let departed = departed(catalog, unix_s);
+        let disks = catalog.namespaces().map(|(number, namespace)| (number, &namespace.mounted));
+        let disks =
+            Vec::from_iter(disks.filter(|(_, it)| it.owner.is_none() && !it.forgetting && !departed.contains(&it.id)));
+        let is_near =
+            |&&(number, disk): &&(_, &Mounted)| self.namespaces[number].link.is_some() || self.mounts.is_ahead(disk.id);
+        let near = disks.iter().filter(is_near).count();
+        if near < disks.len() && catalog.doubts().lost.contains_key(&None) {
+            return Err(format!("history was lost, and only {near} of the {} disks are within reach", disks.len()));
+        }
+        Ok(())
     }
 
     /// Adds what only the primary knows.
