@@ -13,4 +13,4 @@ A log that an earlier build left with no panel is like [B111](b111-backup-from-b
 
 **Tests.** `a_backup_from_while_every_witness_was_forgotten_brings_no_value_back`, and the model, which fails with `RecordsOutliveSeats`.
 
-**Cost.** A restart of the masters before any disk has taken that seat drops those records: [B164](b164-restart-with-every-witness-forgotten.md).
+**Cost.** A restart of the masters before any disk has taken that seat dropped those records: [B164](b164-restart-with-every-witness-forgotten.md).

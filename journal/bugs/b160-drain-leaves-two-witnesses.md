@@ -10,4 +10,4 @@
 
 **Tests.** `while_one_node_of_three_drains_another_may_stay_dead` and `a_node_that_is_drained_and_stopped_gives_up_its_seat`. The model lets a panel be any set, so it needed no change.
 
-**Cost.** If two nodes of three are drained and then stopped at once, they must be forgotten before removes go on, and before the masters restart.
+**Later.** That rule was too narrow for [B211](b211-draining-node-of-two.md) and [B212](b212-draining-lender.md), and too wide for [B230](b230-two-drained-nodes.md).

@@ -1,15 +1,29 @@
-# B163: putting back the newer folder can undo a put that the older one took
+# B163: putting back the newer folder could undo a put that the older one took
 
-Open. **Found by** reading, in an independent test of the second fixes of the witnesses (model-run), and then shown on real processes, also on 45d4ed2.
+**Found by** reading, in an independent test of the second fixes of the witnesses (model-run), and then shown on real processes, also on 45d4ed2.
 
-**How it shows.** A sole master runs on an older folder while its witnesses are down, and a new node takes a put of a key that this folder lacks. The newer
-folder is put back with that node down, and serves the key's earlier value.
+**How it showed.** A sole master ran on an older folder while its witnesses were down, and a new node took a put of a key that this folder lacked. The newer
+folder was put back with that node down, and served the key's earlier value.
 
-**Cause.** A put needs witnesses only if the log knows that its key has had a value. The older log does not know. The tester suspected the idle lenders'
-change of seats, but nodes show it with no change at all.
+**Cause.** A put needed witnesses only if the log knew that its key had had a value. The older log did not know.
 
-**What was weighed.** No fix was built. A doubt could count as having emptied every key, so that each put waits until half of the witnesses have a mark from
-after it. That must hold for logs with no records too, and for tenants that the log does not know. It would stop all puts after a restart that most witnesses
-miss, and for good where a tenant's lenders have left. A folder from before the first seat could not be covered.
+**Fix.** After a doubt no put is granted until half of the witnesses have stored the new primary's fence, or a majority of a tenant's lenders. The log records
+that, so it outlasts failovers, and it holds for logs with no records and for tenants that the log does not know. Idle lenders no longer leave unasked
+meanwhile. They leave when they turn dormant instead, so that one which saved nothing and left does not hold up a later restart.
 
-**Script.** `newer_folder_put_back.py`
+**Tests.** `an_older_folder_takes_no_put_until_its_witnesses_know`. The model now counts a value as gone once a later one was served in any history, and fails with
+`PutsWaitForNobody` and with `IdleLendersLeaveUntold`.
+
+**Cost.** After a restart that over half of the witnesses miss, every put is `UNAVAILABLE` until they return, are replaced in place, or are forgotten. With no node,
+that is whenever half of a tenant's seated lenders stay away. Log entries and snapshots are version 6.
+
+## Still open: a folder from before the first node
+
+No rule can cover it. Masters on a folder that names no disk are in the same state as a new cluster's, so they must take a new node's put. That touches no disk
+which the newer folder names. When that folder is put back, every process in reach is as after a plain restart, so it must serve its value.
+
+A folder that names only lenders is the same if the newer history went on without their word: a first node came while they were away, or they left
+while their tenant held nothing. The model found the second, as the tester had suspected. The newer log could only wait for those lenders, and if they had left
+for good, each restart would cost its objects, which was [B83](b83-early-lender.md).
+
+**Script.** `newer_folder_put_back.py`, which now takes its backup before the first node starts. In its first form the second put is refused.

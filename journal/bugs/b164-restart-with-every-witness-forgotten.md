@@ -1,13 +1,15 @@
-# B164: a restart with every witness forgotten drops what absent disks hold
+# B164: a restart with every witness forgotten dropped what absent disks held
 
-Open. **Found by** the author of [B112](b112-backup-with-no-witness.md)'s fix (model-run), whose price it is. That bug returned a removed value.
+**Found by** the author of [B112](b112-backup-with-no-witness.md)'s fix (model-run), whose price it was.
 
-**How it shows.** The only node is forgotten while all of a tenant's lenders are away. The masters restart before a node or one of those lenders has come, and the
-lenders' objects are dropped.
+**How it showed.** The only node was forgotten while all of a tenant's lenders were away. The masters restarted before a node or one of those lenders had come, and the
+lenders' objects were dropped.
 
-**Cause.** That restart can't be told from a restore, after which a disk that the log does not name may have witnessed a removal.
+**Cause.** The records were left with a vacant seat. Any newcomer could take that and witness a removal, so no roll call could vouch for them.
 
-**What was weighed.** Seating the absent lenders would keep the objects. But lenders often leave for good, and then each replacement of a sole node would stop
-their tenant's removes until they were all forgotten, as in [B83](b83-early-lender.md). It was not built.
+**Fix.** If no disk is up to take a vacant seat, the absent ones do: the nodes that had no seat, or else the lenders that left last. `forget` returns only after that.
 
-**Script.** `restart_with_every_witness_forgotten.py`
+**Tests.** `a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold` and `nodes_that_had_no_seat_keep_their_objects_if_every_witness_is_forgotten`.
+`a_backup_from_while_every_witness_was_forgotten_brings_no_value_back` now requires that a newcomer alone can't remove the object.
+
+**Cost.** Removes of those objects wait until the absent disks return or are forgotten. Starting the new node before the `forget` avoids that.

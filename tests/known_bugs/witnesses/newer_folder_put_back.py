@@ -1,5 +1,5 @@
-"""A sole master runs on an older folder while its only witness is down, and a new node takes a put of a key that this folder lacks. The newer
-folder is put back with that node down, and serves the key's earlier value. In the control the new node stays up."""
+"""A sole master runs on a folder from before its first node, which is down, and a new node takes a put. The newer folder is put back
+with that node down, and serves the key's earlier value. In the control the new node stays up."""
 
 from rig import *
 
@@ -7,7 +7,7 @@ from kvkeep import Client
 
 
 def main():
-    with Cluster(masters=1, nodes=1, master_args=["--lease", "2s"]) as c, Client(c.addrs) as client:
+    with Cluster(masters=1, nodes=1, start=False, master_args=["--lease", "2s"]) as c, Client(c.addrs) as client:
         (master,), (first,) = c.masters, c.nodes
 
         def swap_folders():
@@ -16,8 +16,9 @@ def main():
                 os.rename(master.data + old, master.data + new)
             master.start()
 
-        save(client, "kept", 1)
+        master.start(), c.settle()
         master.freeze(), shutil.copytree(master.data, master.data + ".other"), master.thaw()
+        first.start(), c.settle()
         (key,) = save(client, "k", 1)
         first.kill(), swap_folders()
         second = c.node("16MiB").start()

@@ -7,7 +7,11 @@ use kvkeep::Status;
 use kvkeep_cluster::{Cluster, Port, Spec};
 use kvkeep_protocol::{
     TenantId,
-    admin::{NamespaceState::Open, StoredExtent},
+    admin::{
+        ClusterStatus,
+        NamespaceState::{Dormant, Open},
+        StoredExtent,
+    },
 };
 
 use crate::support::*;
@@ -22,16 +26,20 @@ fn unpack(fixture: &str, into: &Path) {
 }
 
 fn open_stored(version: &str) -> Site {
+    let mut site = plan_stored(version);
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    site
+}
+
+fn plan_stored(version: &str) -> Site {
     let mut cluster = Cluster::plan(Spec { disk_size: 4 << 20, tenants: vec!["acme".into()], ..spec(1, 2) }).unwrap();
     unpack(version, cluster.dir());
     fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
     let argv = &mut cluster.masters[0].argv;
     let masters = argv.iter().position(|word| word == "--masters").unwrap();
     argv.splice(masters..masters + 2, ["--advertise".into(), MASTER.into()]);
-    let mut site = Site { cluster };
-    site.cluster.start_all().unwrap();
-    site.cluster.wait_ready().unwrap();
-    site
+    Site { cluster }
 }
 
 #[track_caller]
@@ -105,6 +113,29 @@ fn opens_and_opens_again(version: &str, assert_whole: impl Fn(&Site)) {
     site.cluster.wait_ready().unwrap();
     assert_whole(&site);
     assert!(holds(&site.client("acme"), "new"));
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_brings_no_removed_value_back() {
+    let mut site = plan_stored("version-3");
+    let backup = site.cluster.dir().join("backup");
+    site.cluster.masters[0].save_copy(&backup).unwrap();
+    // Each time only one node is up, until the masters have stopped waiting for the other.
+    let start_with = |site: &mut Site, node: usize| {
+        site.cluster.kill_all();
+        site.cluster.masters[0].restore_copy(&backup).unwrap();
+        site.cluster.masters[0].start().unwrap();
+        site.cluster.nodes[node].start().unwrap();
+        let has_state = |status: &ClusterStatus, state| status.namespaces.iter().any(|disk| disk.state == state);
+        let has_waited = |it: &ClusterStatus| has_state(it, Open) && has_state(it, Dormant) && !it.withholding;
+        site.cluster.wait_for("a lease", has_waited).unwrap();
+    };
+    let keys = Vec::from_iter((1..18).step_by(2).map(|n| format!("filler {n}")));
+    start_with(&mut site, 1);
+    keys.iter().for_each(|key| assert_eq!(site.client("acme").remove(key).unwrap().status, Status::Removed));
+    start_with(&mut site, 0);
+    let client = site.client("acme");
+    keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
 }
 
 #[test]

@@ -230,11 +230,12 @@ impl Catalog {
                 changes.extend(slots.into_iter().map(Change::Pinned));
             }
             Command::Used { .. } | Command::NotReplaced(_) => {}
-            Command::Doubt => {
+            Command::Doubt | Command::DoubtV5 => {
                 // Like `Forced`, it may stand where a lost command of the last epoch stood.
                 self.position = previous;
-                self.doubt_all();
+                if *command == Command::Doubt { self.doubt() } else { self.doubt_records() }
             }
+            Command::Told { owner } => _ = self.doubts.untold.remove(&owner),
             Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
             Command::Called { owner, through, outcome } => self.called(owner, through, outcome),
             Command::Seat { owner, ref panel } => self.doubts.seat(owner, panel, position),

@@ -16,7 +16,8 @@ use crate::{Absence, CallOutcome, Panel};
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
 /// Version 3 has fewer commands. Version 4 has no absent copies, and keeps no trace of how copies went.
-pub const FORMAT_VERSION: u8 = 5;
+/// Version 5 does not say which witnesses have yet to learn of a doubt.
+pub const FORMAT_VERSION: u8 = 6;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -119,9 +120,8 @@ pub enum Command {
     },
     /// Changes nothing. Version 2 logs hold it.
     NotReplaced(NamespaceId),
-    /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
-    /// until [`Command::Called`].
-    Doubt,
+    /// What a log before version 6 has for [`Command::Doubt`]. It holds up no put, and seats nobody.
+    DoubtV5,
     /// Ends a roll call in a version 3 log.
     MarksShown {
         owner: Option<TenantId>,
@@ -183,6 +183,13 @@ pub enum Command {
     },
     /// The panel that is leaving has witnessed that.
     Retire {
+        owner: Option<TenantId>,
+    },
+    /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
+    /// until [`Command::Called`], and no put is granted until [`Command::Told`].
+    Doubt,
+    /// Enough of this owner's witnesses have stored a mark from after the last doubt.
+    Told {
         owner: Option<TenantId>,
     },
 }

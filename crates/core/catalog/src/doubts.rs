@@ -35,6 +35,9 @@ pub struct Doubts {
     pub lost: BTreeMap<Option<TenantId>, NamespaceId>,
     pub seats: BTreeMap<Option<TenantId>, Seats>,
     pub unwitnessed: Unwitnessed,
+    /// The owners whose witnesses have yet to store a mark from after the last doubt. Any key may have a value in history
+    /// that this log lacks, and if that history were put back, they would not know of a later one. So no put is granted.
+    pub untold: BTreeSet<Option<TenantId>>,
 }
 
 /// A roll call that has yet to end.
@@ -88,6 +91,11 @@ impl Doubts {
         Ok(Self { calls: calls.collect(), lost, ..Self::default() })
     }
 
+    pub(crate) fn read_version_5(input: &mut impl Read) -> io::Result<Self> {
+        let (calls, lost, seats, unwitnessed) = BorshDeserialize::deserialize_reader(input)?;
+        Ok(Self { calls, lost, seats, unwitnessed, ..Self::default() })
+    }
+
     pub fn is_lost_for(&self, tenant: TenantId) -> bool {
         self.lost.contains_key(&None) || self.lost.contains_key(&Some(tenant))
     }
@@ -110,8 +118,17 @@ impl Doubts {
 
     /// Whether the disks that count are enough of this panel to witness a removal.
     pub fn can_witness(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        let is_called = owner.is_some() && self.calls.iter().any(|call| call.owner == owner);
-        if is_called { panel.has_majority(counts) } else { panel.has_half(counts) }
+        if owner.is_some() && self.is_in_doubt(owner) { panel.has_majority(counts) } else { panel.has_half(counts) }
+    }
+
+    /// Whether the owner's witnesses have yet to be heard, or told, since a doubt.
+    pub fn is_in_doubt(&self, owner: Option<TenantId>) -> bool {
+        self.untold.contains(&owner) || self.calls.iter().any(|call| call.owner == owner)
+    }
+
+    /// Whether the disks that count are enough for [`Command::Told`](crate::Command::Told).
+    pub fn can_tell(&self, owner: Option<TenantId>, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.seats.get(&owner).into_iter().flat_map(Seats::panels).all(|panel| self.can_witness(owner, panel, &counts))
     }
 
     /// Whether they are enough to witness the panel's replacement.
@@ -241,7 +258,21 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn doubt_all(&mut self) {
+    pub(crate) fn doubt(&mut self) {
+        let has_no_witness = self.doubts.seats.is_empty() && self.records > 0;
+        self.doubt_records();
+        if has_no_witness {
+            self.seat_heirs();
+            for call in &mut self.doubts.calls {
+                call.panels.extend(self.doubts.seats.get(&call.owner).map(|seats| seats.sitting.clone()));
+            }
+        }
+        // Any log that follows from one which names nodes hears nodes.
+        let nodes_sit = self.doubts.seats.contains_key(&None);
+        self.doubts.untold.extend(self.doubts.seats.keys().filter(|owner| owner.is_none() || !nodes_sit));
+    }
+
+    pub(crate) fn doubt_records(&mut self) {
         if self.records == 0 || probe::broken(Guard::RollCall) {
             return;
         }

@@ -121,6 +121,7 @@ impl Preamble {
         let doubts = match version {
             ..=2 => Doubts::default(),
             3 => Doubts::read_version_3(input)?,
+            4 | 5 => Doubts::read_version_5(input)?,
             _ => Doubts::deserialize_reader(input)?,
         };
         let evicted = if version >= 3 { u64::deserialize_reader(input)? } else { 0 };

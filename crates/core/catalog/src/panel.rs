@@ -17,12 +17,19 @@ use kvkeep_protocol::NamespaceId;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Panel(pub BTreeSet<NamespaceId>);
 
+/// With fewer, the loss of one host would stall a roll call. So nodes that are away keep their seats down to this many.
+pub const LEAST_HOSTS: usize = 3;
+
 /// A vacant seat has an id that begins like this, which no disk may have.
 const VACANT: [u8; 15] = *b"a vacant seat: ";
 
 impl Panel {
     pub fn is_vacant(seat: NamespaceId) -> bool {
         seat.0.starts_with(&VACANT)
+    }
+
+    pub fn is_deserted(&self) -> bool {
+        self.count(Self::is_vacant) == self.0.len()
     }
 
     pub(crate) fn vacate(&mut self, disk: NamespaceId) {

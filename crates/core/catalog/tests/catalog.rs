@@ -435,3 +435,37 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
     assert_eq!((usage(&loaded), loaded.tenants()), (usage(&catalog), catalog.tenants()));
     assert!(bytes.len() < 48 * KEYS as usize, "{} bytes", bytes.len());
 }
+
+/// A log of an earlier release, restarted. Disk 1 holds an object. Each further disk has a host, and may be dormant since then.
+fn upgraded(owner: Option<TenantId>, others: &[(&str, Option<u32>)]) -> Catalog {
+    let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+    for (number, &(host, left_at)) in (1..).zip([("a", None)].iter().chain(others)) {
+        let Command::Mount { instance, disk, .. } = mount(1, None) else { unreachable!() };
+        let (namespace, disk) = (u128::from(number).into(), Disk { host: host.into(), ..disk });
+        commands.push(Command::Mount { namespace, instance, replaces: None, disk, owner });
+        commands.extend(left_at.map(|unix_s| Command::Expire { namespace, mount: MountGeneration(number), unix_s }));
+    }
+    commands.extend([reported(1), Command::Save(save(1, &[5])), Command::DoubtV5, Command::Doubt]);
+    let mut catalog = Catalog::new(1);
+    (1..).zip(commands).for_each(|(position, command)| catalog.apply(position, &command, &mut Vec::new()));
+    Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0
+}
+
+#[test]
+fn a_log_that_names_no_witnesses_calls_its_own_disks() {
+    let panel = |disks: &[u128]| Panel(disks.iter().map(|&disk| disk.into()).collect());
+    let lender = Some(TenantId::of("acme"));
+    for (owner, others, called, witnessing) in [
+        (None, &[("b", None)][..], &[1, 2][..], &[1, 2][..]),
+        (None, &[("b", Some(5)), ("c", Some(9000))], &[1, 2, 3], &[1, 2, 3]),
+        (None, &[("b", Some(5)), ("b", None)], &[1, 3], &[1, 3]),
+        (None, &[("b", None), ("c", None), ("d", Some(5))], &[1, 2, 3], &[1, 2, 3, 4]),
+        (lender, &[("b", None), ("c", Some(5))], &[1, 2], &[1, 2]),
+    ] {
+        let catalog = upgraded(owner, others);
+        let Doubts { calls, seats, untold, .. } = catalog.doubts();
+        assert_eq!(Vec::from_iter(calls.iter().map(|call| &call.panels[..])), [[panel(called)]]);
+        assert_eq!(Panel(seats[&owner].disks().collect()), panel(witnessing));
+        assert!(untold.contains(&owner));
+    }
+}

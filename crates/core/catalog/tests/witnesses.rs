@@ -2,8 +2,8 @@
 //!
 //! The log may go back to any prefix, or to the history that it last gave up. The next leader's first entry is then a
 //! doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must not be served
-//! once a client has been told that it is gone, or could have read a later one. A disk that is forgotten returns only
-//! where no log from before that does.
+//! once a client has been told that it is gone, or could have read a later one in any history. A disk that is forgotten
+//! returns only where no log from before that does.
 
 use kvkeep_catalog::Panel;
 use kvkeep_protocol::NamespaceId;
@@ -64,6 +64,10 @@ enum Shortcut {
     EmptyLendersLeave,
     /// An object is copied from a lent disk to a node while lenders still sit.
     CopyLeavesLenders,
+    /// A put is granted before the witnesses have stored a mark from after the doubt.
+    PutsWaitForNobody,
+    /// Lenders whose tenant holds nothing leave unasked after a doubt too.
+    IdleLendersLeaveUntold,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,6 +84,7 @@ enum Entry {
     Retire(Owner),
     Forget(Set),
     Doubt,
+    Told(Owner),
     Heard(Owner),
     /// Drops what the call withholds, and ends it.
     Abandoned(Owner),
@@ -118,6 +123,7 @@ struct Seats {
     leaving: Option<(Set, u8)>,
     called: Vec<Set>,
     doubts_holder: bool,
+    is_untold: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -142,6 +148,8 @@ struct State {
 struct Bounds {
     owner: Owner,
     panel: Set,
+    /// The first value has yet to be put, so the log may go back to before the key had any. No value is dropped.
+    starts_empty: bool,
     /// It may be seated once.
     next_panel: Option<(Owner, Set)>,
     /// An operator may forget these.
@@ -294,6 +302,8 @@ impl Rules {
                 }
                 Entry::Doubt => {
                     let vacant = self.vacant(&it);
+                    let seated = [Nodes, Lenders].into_iter().find(|&owner| it.of(owner).panels().next().is_some());
+                    seated.into_iter().for_each(|owner| it.seats[owner as usize].is_untold = true);
                     for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
                         seats.called.extend(seats.panels().flat_map(|panel| self.to_be_heard(owner, panel, vacant)));
                         seats.doubts_holder = !seats.called.is_empty();
@@ -303,6 +313,7 @@ impl Rules {
                     let seats = &mut it.seats[owner as usize];
                     (seats.called, seats.doubts_holder) = (Vec::new(), false);
                 }
+                Entry::Told(owner) => it.seats[owner as usize].is_untold = false,
                 Entry::HistoryLost => it.is_lost = true,
                 Entry::Recover => {
                     it.epochs.push(Mark { epoch: it.mark().epoch + RECOVERY_LEAP, nonce: 0, position });
@@ -347,7 +358,7 @@ impl Rules {
 
     /// Whether these disks are enough of a panel to witness a removal.
     fn can_witness(&self, applied: &Applied, owner: Owner, disks: Set, panel: Set) -> bool {
-        let is_called = owner == Lenders && !applied.of(owner).called.is_empty();
+        let is_called = owner == Lenders && (applied.of(owner).is_untold || !applied.of(owner).called.is_empty());
         if is_called && !self.takes(Shortcut::HalfOfLendersActInDoubt) {
             is_majority(disks, panel)
         } else {
@@ -364,8 +375,15 @@ impl Rules {
 
     fn may_leave(&self, applied: &Applied, owner: Owner, knowing: Set, old: Set) -> bool {
         let agreed = knowing | self.vacant(applied);
-        let is_idle =
-            applied.holder.is_none() && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave));
+        // Nothing covers a log from before its tenant held anything, once its lenders have left unasked in another history.
+        let is_in_time = if applied.of(owner).is_untold {
+            self.takes(Shortcut::IdleLendersLeaveUntold)
+        } else {
+            !self.bounds.starts_empty
+        };
+        let is_idle = applied.holder.is_none()
+            && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave))
+            && is_in_time;
         self.takes(Shortcut::PanelLeavesAtOnce)
             || match owner {
                 Nodes if self.takes(Shortcut::HalfAgreeToLeave) => is_half(agreed, old),
@@ -398,6 +416,8 @@ impl Rules {
                 let has_left = state.log.contains(&Entry::Seat(owner, 0));
                 entries.extend((is_deserted && !has_left).then_some(Entry::Seat(owner, 0)));
             }
+            let can_tell = seats.panels().all(|panel| self.can_witness(applied, owner, state.fenced, panel));
+            entries.extend((seats.is_untold && can_tell).then_some(Entry::Told(owner)));
             if seats.called.is_empty() {
                 continue;
             }
@@ -422,7 +442,8 @@ impl Model for Rules {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let log = vec![Entry::Promote { nonce: 1 }, Entry::Save(0)];
+        let puts = u8::from(!self.bounds.starts_empty);
+        let log = Vec::from_iter([Entry::Promote { nonce: 1 }].into_iter().chain((0..puts).map(Entry::Save)));
         vec![State {
             marks: [self.apply(&log).mark(); DISKS],
             log,
@@ -432,7 +453,7 @@ impl Model for Rules {
             destroyed: 0,
             retired: 0,
             primary_knows_loss: false,
-            puts: 1,
+            puts,
             nonces: 1,
             left: self.bounds,
         }]
@@ -442,8 +463,9 @@ impl Model for Rules {
         let applied = self.apply(&state.log);
         actions.extend((state.left.failovers > 0).then_some(Action::FailOver));
         if state.left.rollbacks > 0 {
+            let start = if self.bounds.starts_empty { 1 } else { 2 };
             let forgetting = state.log.iter().position(|entry| matches!(entry, Entry::Forget(_)));
-            let least = forgetting.filter(|_| self.bounds.forgotten_return).map_or(2, |at| at + 1);
+            let least = forgetting.filter(|_| self.bounds.forgotten_return).map_or(start, |at| at + 1);
             actions.extend((least..=state.log.len()).map(|keep| Action::RollBack { keep }));
         }
         actions.extend((!state.given_up.is_empty()).then_some(Action::Return));
@@ -458,11 +480,17 @@ impl Model for Rules {
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
             actions.extend(self.takes(Shortcut::RefusedCopyIsHeard).then_some(Action::OfferOlderCopy { disk }));
         }
-        actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
+        let matters = |entry: &Entry| match entry {
+            Entry::Told(owner) => !is_last_history && (*owner == Lenders || state.puts < self.bounds.values),
+            Entry::Drop => !self.bounds.starts_empty,
+            _ => true,
+        };
+        actions.extend(self.proposals(state, &applied).into_iter().filter(matters).map(Action::Append));
         // In the last history, what a client learns can't be taken back any more.
         // A disk that can take a put has been given a seat, or else others have.
         let may_put = !is_last_history && applied.has_panel() || state.log.contains(&Entry::Recover);
-        actions.extend((state.puts < self.bounds.values && may_put).then_some(Action::Put));
+        let are_told = applied.seats.iter().all(|seats| !seats.is_untold) || self.takes(Shortcut::PutsWaitForNobody);
+        actions.extend((state.puts < self.bounds.values && may_put && are_told).then_some(Action::Put));
         if !is_last_history {
             let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position);
             actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
@@ -520,8 +548,8 @@ impl Model for Rules {
         }
         // Whatever can be read is read at once.
         let applied = self.apply(&state.log);
-        if self.served(&state, &applied).is_some() {
-            state.retired |= applied.ended;
+        if let Some(value) = self.served(&state, &applied) {
+            state.retired |= applied.ended | ((1 << value) - 1);
         }
         Some(state)
     }
@@ -544,10 +572,11 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 18] = {
+const SEARCHES: [Bounds; 22] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
+        starts_empty: false,
         next_panel: None,
         forgets: 0,
         forgotten_return: false,
@@ -558,7 +587,12 @@ const SEARCHES: [Bounds; 18] = {
         returns: 0,
     };
     const LENT: Bounds = Bounds { owner: Lenders, ..ONCE };
+    const FORKED: Bounds = Bounds { starts_empty: true, returns: 1, ..ONCE };
     [
+        Bounds { panel: 0b111, ..FORKED },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), ..FORKED },
+        Bounds { owner: Lenders, next_panel: Some((Lenders, 0b001)), ..FORKED },
+        Bounds { owner: Lenders, panel: 0b001, next_panel: Some((Lenders, 0b010)), ..FORKED },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },
@@ -620,6 +654,8 @@ fn every_shortcut_of_the_witnesses_fails() {
         HalfOfLendersActInDoubt,
         EmptyLendersLeave,
         CopyLeavesLenders,
+        PutsWaitForNobody,
+        IdleLendersLeaveUntold,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
@@ -636,7 +672,9 @@ fn every_shortcut_of_the_witnesses_fails() {
         LendersAreIgnored | EmptyLendersLeave => bounds.owner == Lenders,
         HalfOfLendersActInDoubt => bounds.owner == Lenders && bounds.returns > 0,
         CopyLeavesLenders => bounds.owner == Lenders && matches!(bounds.next_panel, Some((Nodes, _))),
-        _ => true,
+        PutsWaitForNobody => bounds.starts_empty,
+        IdleLendersLeaveUntold => bounds.starts_empty && bounds.owner == Lenders && bounds.panel == 0b001,
+        _ => !bounds.starts_empty,
     };
     let is_caught = |shortcut| SEARCHES.into_iter().any(|it| could_use(shortcut, &it) && fails(shortcut, it));
     let survivors = shortcuts.into_iter().filter(|&shortcut| !is_caught(shortcut));

@@ -8,6 +8,7 @@ use super::{
     barriers::Barriers,
     purges::Purges,
     roll_call::RollCall,
+    seating::Seating,
     witnesses::{Answer, Witnesses},
 };
 use crate::context::{Caller, Context};
@@ -110,9 +111,11 @@ impl Admin {
         witnesses: &mut Witnesses,
     ) {
         let catalog = cx.catalog;
+        let seating = Seating { catalog, namespaces };
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
             Until::Applied | Until::Enrolled(_) => true,
-            Until::Forgotten(id) => is_condemned(catalog, id) != Some(true),
+            // The masters may be stopped as soon as this is answered, and a vacant seat would then cost records.
+            Until::Forgotten(id) => is_condemned(catalog, id) != Some(true) && !seating.is_filling_seats(),
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
         };
         for (caller, until) in self.waiting.extract_if(.., is_due) {

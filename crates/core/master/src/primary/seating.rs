@@ -4,20 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, Command, Mounted, Panel, Seats};
+use kvkeep_catalog::{Catalog, Command, LEAST_HOSTS, Mounted, Panel, Seats};
 use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
     NamespaceId, TenantId,
     admin::Problem,
     mount::Health,
+    objects::Reserved,
     probe::{self, Guard},
 };
 
 /// Any three of seven may be dead, and a removal waits for the quickest four.
 const MAX_SEATS: usize = 7;
-
-/// With fewer, the loss of one host would stall a roll call. So nodes that are away keep their seats down to this many.
-const LEAST_HOSTS: usize = 3;
 
 /// A disk's claim to a seat, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +24,7 @@ enum Claim {
     Serves,
     /// Of these, the lowest ids sit. Ids are random, so the seats do not go to the rack that started first.
     Could,
-    /// It is sound and draining, so it sits only beside one of the following, or to make up [`LEAST_HOSTS`].
+    /// It is sound and draining, so it sits only beside one of the following, or to widen a panel of under [`LEAST_HOSTS`].
     Leaving,
     /// It has a seat and is silent, but not yet dormant.
     MayReturn,
@@ -75,6 +73,20 @@ impl<'a> Seating<'a> {
         self.catalog.doubts().can_witness_for(tenant, |disk| !self.is_away(disk))
     }
 
+    /// The answer to a put, if the tenant's witnesses have yet to learn of the last doubt.
+    pub fn holds_up_puts(&self, tenant: TenantId) -> Option<Reserved> {
+        let doubts = self.catalog.doubts();
+        let mut untold = [None, Some(tenant)].into_iter().filter(|owner| doubts.untold.contains(owner)).peekable();
+        untold.peek()?;
+        let is_soon = untold.all(|owner| doubts.can_tell(owner, |disk| !self.is_away(disk)));
+        Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
+    }
+
+    /// Whether these are lenders that may leave unasked. Not after a doubt: the tenant may hold anything in other history.
+    fn are_idle(&self, owner: Option<TenantId>) -> bool {
+        self.catalog.is_idle(owner) && !self.catalog.doubts().untold.contains(&owner)
+    }
+
     /// Whether a roll call names the disk, or its absence keeps its panel from witnessing. Forgetting it would give up
     /// what those protect.
     pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted) -> bool {
@@ -107,7 +119,7 @@ impl<'a> Seating<'a> {
         let doubts = self.catalog.doubts();
         let is_short = !doubts.can_agree(owner, panel, |disk| self.is_up(disk));
         doubts.can_agree(owner, panel, |disk| counts(disk) || is_short && self.is_gone(disk))
-            || self.catalog.is_idle(owner)
+            || self.are_idle(owner)
             || probe::broken(Guard::OldWitnessesAgree)
     }
 
@@ -126,6 +138,7 @@ impl<'a> Seating<'a> {
             (true, true) if mounted.owner.is_some() => Some(Claim::Serves),
             (_, true) => Some(Claim::Could),
             (true, false) if self.is_gone(mounted.id) || self.is_drained(mounted) => None,
+            (true, false) if mounted.is_dormant() && self.are_idle(mounted.owner) => None,
             (true, false) => {
                 Some(if self.is_away(mounted.id) || !namespace.silent { Claim::Away } else { Claim::MayReturn })
             }
@@ -155,22 +168,38 @@ impl<'a> Seating<'a> {
             }
         }
 
+        let is_drained = |disk: &Mounted| self.is_drained(disk);
         let change = |(owner, claims): (Option<TenantId>, Vec<_>)| {
             let Some(Seats { sitting, leaving }) = all_seats.get(&owner) else {
-                return Some(Command::Seat { owner, panel: choose(owner, 0, claims) });
+                return Some(Command::Seat { owner, panel: choose(owner, 0, claims, is_drained) });
             };
             if let Some((old, since)) = leaving {
                 return self
                     .agrees(owner, old, |disk| stored(disk) >= Some(*since))
                     .then_some(Command::Retire { owner });
             }
-            let panel = choose(owner, sitting.0.len(), claims);
+            let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
+            // Any newcomer could take a vacant seat unknown to the disks that are away, so a restart would cost their records.
+            let is_deserted = panel.0.is_empty() && sitting.is_deserted();
+            if is_deserted && self.catalog.needs_panel(owner) && !self.catalog.doubts().is_in_doubt(owner) {
+                panel = self.catalog.heirs(owner);
+            }
             let is_due = panel != *sitting
                 && !(panel.0.is_empty() && self.catalog.needs_panel(owner))
                 && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
             is_due.then_some(Command::Seat { owner, panel })
         };
         claims.into_iter().filter_map(change).collect()
+    }
+
+    /// Whether a panel that is wholly vacant is about to be replaced.
+    pub fn is_filling_seats(&self) -> bool {
+        let seats = &self.catalog.doubts().seats;
+        let is_deserted = |owner| seats.get(owner).is_some_and(|it| it.panels().any(Panel::is_deserted));
+        let changes = self.changes(|_| None, |_| false);
+        changes
+            .iter()
+            .any(|it| matches!(it, Command::Seat { owner, .. } | Command::Retire { owner } if is_deserted(owner)))
     }
 
     pub fn problems(&self, problems: &mut Vec<Problem>) {
@@ -196,6 +225,8 @@ impl<'a> Seating<'a> {
             }
             let harm = if doubts.can_witness(owner, &panel, is_there) {
                 "A restart of the masters would hide every object"
+            } else if doubts.untold.contains(&owner) {
+                "The masters have restarted, so all puts and removes are unavailable"
             } else {
                 "Removes are unavailable, and so are puts of keys that have had a value"
             };
@@ -211,9 +242,14 @@ impl<'a> Seating<'a> {
 }
 
 /// Disks that may return keep a panel of this many `seats` from shrinking, and those that are away keep it from its least.
-fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounted)>) -> Panel {
+fn choose(
+    owner: Option<TenantId>,
+    seats: usize,
+    mut claims: Vec<(Claim, &Mounted)>,
+    is_drained: impl Fn(&Mounted) -> bool,
+) -> Panel {
     claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
-    let with_draining = spread(&claims, Claim::Away);
+    let all = claims.clone();
     if claims.iter().any(|(claim, _)| *claim <= Claim::Could) {
         let is_any_absent = claims.iter().any(|(claim, disk)| *claim > Claim::Leaving && !disk.draining);
         claims.retain(|(claim, disk)| !disk.draining || *claim == Claim::Leaving && is_any_absent);
@@ -226,24 +262,51 @@ fn choose(owner: Option<TenantId>, seats: usize, mut claims: Vec<(Claim, &Mounte
     if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
         groups = among(Claim::Away);
     }
-    if owner.is_none() && groups.len() < LEAST_HOSTS && with_draining.len() >= LEAST_HOSTS {
-        groups = with_draining[..LEAST_HOSTS].to_vec();
+
+    // Draining disks sit where they make the panel wider. An empty one is about to be stopped, so it sits only as the
+    // third, which the other two can unseat.
+    let with_draining = |groups: &[Group<'_>], drained: bool| {
+        let joins = |claim, disk: &Mounted| {
+            disk.draining && is_drained(disk) == drained && (owner.is_none() || claim < Claim::Away)
+        };
+        let sits = |disk: &Mounted| groups.iter().flatten().any(|it| it.id == disk.id);
+        let (mut chosen, rest): (Vec<_>, Vec<_>) = all.iter().partition(|(_, disk)| sits(disk));
+        chosen.extend(rest.into_iter().filter(|&(claim, disk)| joins(claim, disk)));
+        Vec::from_iter(spread(&chosen, Claim::Away).into_iter().take(LEAST_HOSTS))
+    };
+    let wider = with_draining(&groups, false);
+    if width(&wider) > width(&groups) {
+        groups = wider;
     }
-    Panel(groups.into_iter().flatten().collect())
+    let wider = with_draining(&groups, true);
+    let drained = wider.iter().filter(|group| group.iter().any(|disk| is_drained(disk))).count();
+    if width(&wider) > width(&groups) && (wider.len(), drained) == (LEAST_HOSTS, 1) {
+        groups = wider;
+    }
+    Panel(groups.into_iter().flatten().map(|disk| disk.id).collect())
+}
+
+/// Disks that may fail together.
+type Group<'a> = Vec<&'a Mounted>;
+
+/// How many hosts, and then how many groups, as far as that matters.
+fn width(groups: &[Group]) -> (usize, usize) {
+    let hosts = BTreeSet::from_iter(groups.iter().flatten().map(|it| &it.disk.host));
+    (hosts.len().min(LEAST_HOSTS), groups.len().min(LEAST_HOSTS))
 }
 
 /// Gives each host the same number of seats, so that no host holds more than half. On one host, each node, and on one
 /// node, each disk.
-fn spread(claims: &[(Claim, &Mounted)], worst: Claim) -> Vec<Vec<NamespaceId>> {
+fn spread<'a>(claims: &[(Claim, &'a Mounted)], worst: Claim) -> Vec<Group<'a>> {
     let has_hosts = claims.iter().any(|(_, mounted)| mounted.disk.host != claims[0].1.disk.host);
     let has_nodes = claims.iter().any(|(_, mounted)| mounted.disk.address != claims[0].1.disk.address);
-    let mut groups: Vec<(&str, Vec<NamespaceId>)> = Vec::new();
-    for (_, Mounted { id, disk, .. }) in claims.iter().filter(|(claim, _)| *claim <= worst) {
+    let mut groups: Vec<(&str, Group)> = Vec::new();
+    for &(_, mounted @ Mounted { disk, .. }) in claims.iter().filter(|(claim, _)| *claim <= worst) {
         let name = if has_hosts { disk.host.as_str() } else { disk.address.as_str() };
         if let Some((_, disks)) = groups.iter_mut().find(|(other, _)| *other == name && (has_hosts || has_nodes)) {
-            disks.push(*id);
+            disks.push(mounted);
         } else if groups.len() < MAX_SEATS {
-            groups.push((name, vec![*id]));
+            groups.push((name, vec![mounted]));
         }
     }
     let each = groups.iter().map(|(_, disks)| disks.len().min(MAX_SEATS / groups.len())).min().unwrap_or_default();

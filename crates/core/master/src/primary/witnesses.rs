@@ -44,6 +44,8 @@ struct Held {
 /// One disk's positions in this epoch.
 #[derive(Default)]
 struct Progress {
+    /// Its fence is durable, and so is some mark.
+    is_fenced: bool,
     stored: Option<u64>,
     /// In this round.
     asked: Option<u64>,
@@ -86,6 +88,11 @@ impl Witnesses {
             self.changed = true;
             self.may_reseat |= catalog.doubts().seats.values().any(|seats| seats.leaving.is_some());
         }
+    }
+
+    pub fn fenced(&mut self, disk: NamespaceId) {
+        self.disks.entry(disk).or_default().is_fenced = true;
+        self.changed = true;
     }
 
     /// The disk is gone, or has been mounted again and may be an older copy.
@@ -191,6 +198,9 @@ impl Witnesses {
             // One change may make way for the next.
             self.may_reseat = !commands.is_empty();
         }
+        let is_fenced = |disk| self.disks.get(&disk).is_some_and(|progress| progress.is_fenced);
+        let told = cx.catalog.doubts().untold.iter().filter(|&&owner| cx.catalog.doubts().can_tell(owner, is_fenced));
+        commands.extend(told.map(|&owner| Command::Told { owner }));
         let awaiting = cx.catalog.doubts().unwitnessed.tenants();
         let positions = awaiting.filter_map(|(tenant, _)| Some((tenant, self.position(cx.catalog, tenant)?)));
         let news = Vec::from_iter(positions.filter(|(tenant, position)| self.logged.get(tenant) < Some(position)));

@@ -332,33 +332,132 @@ fn a_withheld_value_fails_alone_and_its_gets_do_not_wait_for_dormant_witnesses()
 #[test]
 fn a_backup_from_while_every_witness_was_forgotten_brings_no_value_back() {
     for is_lent in [false, true] {
-        let mut stage = Stage::with_nodes(0);
-        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
-        stage.add_node(0.into());
-        lend(&mut stage, 9);
-        put_on(&mut stage, 9, 0);
-        let object = Some(holder(&stage, 0));
-        let lender = stop(&mut stage, 9);
-        stage.pass_ms(LEASE_MS);
-        stop(&mut stage, 0);
-        assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
-        stage.pass_ms(1000);
-        let backup = stage.folder.files();
+        let (mut stage, lender) = with_every_witness_forgotten(is_lent);
+        let (backup, object) = (stage.folder.files(), Some(holder(&stage, 0)));
         stage.add_node(1.into());
         stage.pass_ms(200);
         let id = stage.post(CLIENT, Request::Remove { key: 0.into(), object });
         stage.pass_ms(200);
-        assert_eq!(stage.reply(id), DONE);
+        assert_eq!(stage.reply(id), UNWITNESSED, "the backup would not hear the newcomer");
+        start(&mut stage, 9, lender);
+        assert_eq!(removed(&mut stage, 0), Some(Reply::Removed(Removed::Miss)));
 
         stop(&mut stage, 1);
         stage.folder = MemoryFolder::with_files(backup);
         stage.restart();
-        start(&mut stage, 9, lender);
         stage.pass_ms(2 * LEASE_MS);
-        assert_eq!(stage.find(0), Found::Miss);
-        put_on(&mut stage, 9, 0);
+        assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Miss, Some(MountRefusal::HistoryLost)));
+    }
+}
+
+/// Key 0 is on lent disk 9, which is away. Disk 0 was the only witness.
+fn with_every_witness_forgotten(was_it_lent: bool) -> (Stage, FakeNode) {
+    let mut stage = Stage::with_nodes(0);
+    stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| was_it_lent));
+    stage.add_node(0.into());
+    lend(&mut stage, 9);
+    put_on(&mut stage, 9, 0);
+    let lender = stop(&mut stage, 9);
+    stage.pass_ms(LEASE_MS);
+    stop(&mut stage, 0);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    (stage, lender)
+}
+
+#[test]
+fn a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold() {
+    for is_lent in [false, true] {
+        let (mut stage, lender) = with_every_witness_forgotten(is_lent);
+        stage.restart();
+        stage.pass_ms(2 * LEASE_MS);
+        start(&mut stage, 9, lender);
+        assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE));
+    }
+}
+
+#[test]
+fn nodes_that_had_no_seat_keep_their_objects_if_every_witness_is_forgotten() {
+    let mut stage = Stage::with_nodes(4);
+    put_copies(&mut stage, 0, 4);
+    let spare = stop(&mut stage, 3);
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
+    stage.restart();
+    stage.pass_ms(2 * LEASE_MS);
+    start(&mut stage, 3, spare);
+    assert_eq!(stage.hits(0..1), 1);
+}
+
+#[test]
+fn an_older_folder_takes_no_put_until_its_witnesses_know() {
+    for (is_lent, has_records) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut stage = Stage::with_nodes(0);
+        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
+        stage.add_node(0.into());
+        (1..=has_records.into()).for_each(|key| _ = stage.put(key));
+        let older = stage.folder.files();
+        stage.put(0);
+        let (newer, first) = (stage.folder.files(), stop(&mut stage, 0));
+
+        stage.folder = MemoryFolder::with_files(older);
+        stage.restart();
+        stage.add_node(1.into());
+        stage.pass_ms(200);
+        let again = stage.wanted(0, SMALL);
+        assert_eq!(stage.reserve(CLIENT, &again), Reserved::Later);
+        for _ in 0..2 {
+            stage.pass_ms(LEASE_MS);
+            assert_eq!(stage.reserve(CLIENT, &again), Reserved::Unwitnessed);
+            assert!(problem(&stage, "witnesses_missing").contains("all puts"));
+            stage.master.snapshot_now();
+            stage.restart();
+        }
+
+        stop(&mut stage, 1);
+        stage.folder = MemoryFolder::with_files(newer);
+        stage.restart();
+        start(&mut stage, 0, first);
         assert_eq!(stage.hits(0..1), 1);
     }
+}
+
+#[test]
+fn puts_go_on_after_a_restart_once_the_missing_witness_is_back_replaced_or_forgotten() {
+    let remedies: [fn(&mut Stage, FakeNode); 3] = [
+        |stage, old| start(stage, 0, old),
+        |stage, old| {
+            stage.node(1).mount.disk = old.mount.disk;
+            stage.restart_node(1.into());
+        },
+        |stage, _| assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done),
+    ];
+    for (remedy, is_lent) in remedies.into_iter().flat_map(|remedy| [(remedy, false), (remedy, true)]) {
+        let mut stage = Stage::with_nodes(0);
+        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
+        stage.add_node(0.into());
+        stage.put(0);
+        let old = stop(&mut stage, 0);
+        stage.restart();
+        stage.add_node(1.into());
+        stage.pass_ms(LEASE_MS);
+        remedy(&mut stage, old);
+        stage.pass_ms(200);
+        stage.put(1);
+        assert_eq!(stage.hits(1..2), 1);
+    }
+}
+
+#[test]
+fn a_lender_that_saved_nothing_and_left_does_not_hold_up_puts_after_a_restart() {
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    stop(&mut stage, 9);
+    stage.pass_ms(LEASE_MS);
+    stage.restart();
+    lend(&mut stage, 8);
+    put_on(&mut stage, 8, 0);
+    assert_eq!(removed(&mut stage, 0), DONE);
 }
 
 #[test]
@@ -448,4 +547,47 @@ fn a_roll_call_of_lenders_whose_tenant_holds_nothing_ends_at_once() {
     stage.restart();
     stage.pass_ms(200);
     assert_eq!((stage.hits(0..1), stage.master.catalog().doubts().calls.len()), (1, 0));
+}
+
+#[test]
+fn two_nodes_of_three_that_are_drained_may_stop_together() {
+    let mut stage = Stage::with_nodes(3);
+    (0..9).for_each(|key| _ = stage.put(key));
+    (1..3).for_each(|disk| _ = stage.admin(AdminRequest::Drain { namespace: disk.into(), on: true }));
+    stage.pass_ms(2000);
+    (1..3).for_each(|disk| _ = stage.nodes.remove(&disk.into()));
+    stage.pass_ms(2000);
+    assert_eq!(removed(&mut stage, 0), DONE);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(0..9), 8);
+}
+
+#[test]
+fn a_draining_node_of_two_keeps_its_seat_while_it_holds_objects() {
+    for disks in [2, 4] {
+        let mut stage = Stage::with_nodes(disks);
+        for disk in 1..disks {
+            stage.node(disk).mount.disk.host = "other".into();
+            stage.restart_node(disk.into());
+        }
+        put_copies(&mut stage, 0, 2);
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(2000);
+        (1..disks).for_each(|disk| _ = stop(&mut stage, disk));
+        assert_eq!(removed(&mut stage, 0), DONE, "{disks} disks");
+    }
+}
+
+#[test]
+fn while_one_lender_of_three_is_drained_another_may_stay_dead() {
+    let mut stage = Stage::with_nodes(0);
+    (0..3).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 0, 0);
+    stage.admin(AdminRequest::Drain { namespace: 2.into(), on: true });
+    stage.pass_ms(2000);
+    stage.nodes.remove(&1.into());
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(0..1), 1);
 }

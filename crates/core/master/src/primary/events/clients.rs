@@ -18,6 +18,7 @@ use crate::{
         pinning,
         reads::Read,
         reservations::Reservation,
+        seating::Seating,
     },
     ranking::Advice,
     requests::Asked,
@@ -86,8 +87,11 @@ impl Primary {
         if request.ttl_s > 0 {
             self.sweeps.log_clock(cx);
         }
+        let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
+        } else if let Some(answer) = seating.holds_up_puts(tenant) {
+            Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
         } else {

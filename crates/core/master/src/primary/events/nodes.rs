@@ -52,6 +52,7 @@ impl Primary {
             (NodeMessage::Fenced { epoch, mount }, Some(number))
                 if (epoch, Some(mount)) == (catalog.epoch(), current) =>
             {
+                self.witnesses.fenced(id);
                 self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
             }
             (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {

@@ -1,0 +1,65 @@
+//! Who sits for records that have no witnesses: those of a log from before version 4, and those whose last witness has
+//! been forgotten.
+//!
+//! Invariant: the choice depends on the log alone. So an upgrade and a restore of the same folder name the same disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvkeep_protocol::TenantId;
+
+use crate::{Catalog, Mounted, Panel, Seats, panel::LEAST_HOSTS};
+
+/// Lenders that went dormant this long before the last of them have probably left for good.
+const LENDERS_LEAVE_TOGETHER_S: u32 = 60;
+
+fn panel<'a>(disks: impl IntoIterator<Item = &'a Mounted>) -> Panel {
+    Panel(disks.into_iter().map(|disk| disk.id).collect())
+}
+
+impl Catalog {
+    /// The owner's disks that may be expected back. A disk is not if it was drained, or went dormant
+    /// and another has its host and path.
+    fn expected(&self, owner: Option<TenantId>) -> Vec<&Mounted> {
+        let owned = self.namespaces().map(|(_, it)| it).filter(|it| it.mounted.owner == owner);
+        let kept = Vec::from_iter(owned.filter(|it| !it.mounted.forgetting));
+        let mut latest = BTreeMap::new();
+        for Mounted { disk, path, mount, .. } in kept.iter().map(|it| &it.mounted) {
+            latest.entry((&disk.host, path)).and_modify(|it| *it = *mount.max(it)).or_insert(*mount);
+        }
+        let is_replaced = |it: &Mounted| latest[&(&it.disk.host, &it.path)] > it.mount;
+        let has_left = |it: &Mounted, records| it.is_dormant() && (is_replaced(it) || it.draining && records == 0);
+        let stay = kept.iter().filter(|it| !has_left(&it.mounted, it.usage.records));
+        let mut disks = Vec::from_iter(stay.map(|it| &it.mounted));
+        let left_at = |disk: &Mounted| disk.dormant_since_unix_s.unwrap_or(u32::MAX);
+        let last = disks.iter().map(|disk| left_at(disk)).max().unwrap_or_default();
+        disks.retain(|disk| owner.is_none() || last - left_at(disk) <= LENDERS_LEAVE_TOGETHER_S);
+        disks
+    }
+
+    /// The panel for records that would otherwise have none. It is empty if the owner has no disk left.
+    pub fn heirs(&self, owner: Option<TenantId>) -> Panel {
+        panel(self.expected(owner))
+    }
+
+    /// Gives a log that names no witnesses its own disks as such.
+    ///
+    /// Every node that it expects must witness, since an earlier backup may name any of them. But some may have left for
+    /// good, so those that are in service sit, if they are enough, and the rest only have to agree to that.
+    pub(crate) fn seat_heirs(&mut self) {
+        // The nodes come first, and if they sit then no lenders need to.
+        for owner in BTreeSet::from_iter(self.namespaces().map(|(_, it)| it.mounted.owner)) {
+            if !self.needs_panel(owner) {
+                continue;
+            }
+            let expected = self.expected(owner);
+            let in_service = || expected.iter().copied().filter(|disk| !disk.is_dormant());
+            let hosts = BTreeSet::from_iter(in_service().map(|it| &it.disk.host)).len();
+            let all = panel(expected.iter().copied());
+            let sitting = if hosts >= LEAST_HOSTS { panel(in_service()) } else { all.clone() };
+            if !sitting.0.is_empty() {
+                let leaving = (all != sitting).then_some((all, self.position));
+                self.doubts.seats.insert(owner, Seats { sitting, leaving });
+            }
+        }
+    }
+}
