@@ -105,15 +105,17 @@ class AsyncClient:
 
     async def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
         deadline = time.monotonic() + (self._client.timeout if timeout is None else timeout)
-        [found] = await self._run(Request(Kind.EXISTS, [key], (), timeout))
-        if found.status is not Status.HIT:
-            return None
-        buffer = bytearray(found.size)
-        try:
-            read = await self.get_into(key, buffer, timeout=max(0.0, deadline - time.monotonic()))
-        except BufferSizeError:
-            return None  # The object went, and a larger one has taken its key.
-        return bytes(memoryview(buffer)[: read.size]) if read.status is Status.HIT else None
+        while True:
+            [found] = await self._run(Request(Kind.EXISTS, [key], (), timeout))
+            if found.status is not Status.HIT:
+                return None
+            buffer = bytearray(found.size)
+            try:
+                read = await self.get_into(key, buffer, timeout=max(0.0, deadline - time.monotonic()))
+                return bytes(memoryview(buffer)[: read.size]) if read.status is Status.HIT else None
+            except BufferSizeError:
+                # A larger object has taken the key, which may never have been empty.
+                timeout = max(0.0, deadline - time.monotonic())
 
     async def get_into(self, key: Key, buffer: Buffer, *, timeout: float | None = None) -> Result:
         return (await self.get_many_into([key], [buffer], timeout=timeout))[0]

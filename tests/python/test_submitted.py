@@ -144,3 +144,15 @@ def test_a_blocked_call_lets_other_threads_run(stuck):
     stuck.close()
     caller.join(PATIENCE)
     assert results == [Status.UNAVAILABLE]
+
+
+def test_an_awaited_get_follows_its_key_to_a_larger_object(cache):
+    class Overtaken(kvkeep.AsyncClient):
+        async def get_into(self, key, buffer, **options):
+            if len(buffer) == len(b"old"):
+                cache.remove(key)
+                assert cache.put(key, b"a larger one") is Status.SAVED
+            return await super().get_into(key, buffer, **options)
+
+    assert cache.put("key", b"old") is Status.SAVED
+    assert asyncio.run(Overtaken(cache).get("key")) == b"a larger one"

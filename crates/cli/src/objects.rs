@@ -152,7 +152,7 @@ fn fetch(client: &Client, key: &[u8]) -> anyhow::Result<(Answer, Vec<u8>)> {
     let answer = found.answers?[0];
     let Some(location) = found.location else { return Ok((answer, Vec::new())) };
     let mut body = vec![0; location.size as usize];
-    let answer =
-        client.with_timeout(client.timeout().saturating_sub(began.elapsed())).read_into(&location, &mut body)?;
+    let client = client.with_timeout(client.timeout().saturating_sub(began.elapsed()));
+    let answer = client.run(Operation::finish_get(&location, &mut body))?.answers?[0];
     Ok((answer, body))
 }

@@ -189,7 +189,7 @@ impl Client {
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.
         let sink = unsafe { Sink::from_raw([(memory, location.size as usize)]) };
-        let read = run(py, &within(&self.0, timeout, began)?, Operation::read_into(&location, sink), Held::default())?;
+        let read = run(py, &within(&self.0, timeout, began)?, Operation::finish_get(&location, sink), Held::default())?;
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 

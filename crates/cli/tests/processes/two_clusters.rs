@@ -144,6 +144,26 @@ fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed(
 }
 
 #[test]
+fn the_first_list_still_leads_to_the_last_master_once_the_others_are_removed() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let objects = rig.put("kept", 20, &[KB])?;
+    let [last, leaving @ ..] = rig.roles()?;
+    for master in leaving {
+        rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
+        rig.masters[master].kill();
+    }
+    // It knows them from its log, whatever its own list says.
+    let listed = rig.masters[last].argv.iter().position(|word| word == "--masters").unwrap() + 1;
+    rig.masters[last].argv[listed] = rig.masters[last].address.as_str().into();
+    for _ in 0..2 {
+        let client = Client::new(Config::new(rig.addresses(), TENANT))?.with_timeout(BRIEFLY);
+        eventually("hits", || Ok(count(&objects.try_get(&client)?, Status::Hit) == objects.len()))?;
+        rig.masters[last].restart()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn masters_that_are_down_are_known_as_members_by_their_other_names() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let [primary, standby, _] = rig.roles()?;

@@ -47,6 +47,8 @@ pub enum Call {
     Read {
         location: Location,
         capacity: u64,
+        /// It is the second half of a get, which asks for the key. Otherwise it asks for that one object.
+        ends_a_get: bool,
     },
     /// With `prefix`, `keys` is a whole chain and `sizes` describes its last blocks.
     Put {
@@ -88,7 +90,7 @@ impl Call {
                 }
                 Ok(())
             }
-            Call::Read { location, capacity } if *capacity < location.size => {
+            Call::Read { location, capacity, .. } if *capacity < location.size => {
                 Err(CallError::BufferSize { index: 0, buffer: *capacity, object: location.size })
             }
             Call::Read { location, .. } => storable(&location.size),

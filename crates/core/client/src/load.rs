@@ -104,11 +104,11 @@ impl Load {
         }
     }
 
-    pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64) -> Self {
+    pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64, ends_a_get: bool) -> Self {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
         load.slots[0].location = Some(location);
         load.unasked_from = 1;
-        load.is_of_object = true;
+        load.is_of_object = !ends_a_get;
         // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
         load.is_fresh = cx.has_local_cache || probe::broken(Guard::PeersNeedLookup);
         if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);

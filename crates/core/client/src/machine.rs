@@ -121,7 +121,9 @@ impl Machine {
             Call::Get { keys, capacities, prefix } => {
                 Box::new(Load::new(terms, Goal::Bytes, prefix, keys, &capacities))
             }
-            Call::Read { location, capacity } => Box::new(Load::at(&self.cx, terms, location, capacity)),
+            Call::Read { location, capacity, ends_a_get } => {
+                Box::new(Load::at(&self.cx, terms, location, capacity, ends_a_get))
+            }
             Call::Put { keys, sizes, prefix, options } => {
                 self.cx.effects.push(Effect::Plan(id));
                 Box::new(Save::new(terms, &keys, &sizes, prefix, options))

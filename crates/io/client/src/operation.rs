@@ -31,7 +31,7 @@ enum Kind {
     ReadPrefix { locations: Vec<Location>, times: Option<Times> },
     Prefetch,
     Get { prefix: bool },
-    Read(Location),
+    Read { location: Location, ends_a_get: bool },
     Put { prefix: bool },
     Remove,
 }
@@ -92,7 +92,12 @@ impl<'a> Operation<'a> {
     }
 
     pub fn read_into(location: &Location, buffer: impl Into<Sink<'a>>) -> Self {
-        Self::new(Kind::Read(location.clone()), &[] as &[&[u8]], sinks([buffer]))
+        Self::new(Kind::Read { location: location.clone(), ends_a_get: false }, &[] as &[&[u8]], sinks([buffer]))
+    }
+
+    /// As `read_into`, but a key that has been replaced since its `locate` is no miss.
+    pub fn finish_get(location: &Location, buffer: impl Into<Sink<'a>>) -> Self {
+        Self::new(Kind::Read { location: location.clone(), ends_a_get: true }, &[] as &[&[u8]], sinks([buffer]))
     }
 
     pub fn put_many(keys: &[impl AsRef<[u8]>], bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
@@ -142,7 +147,7 @@ impl<'a> Operation<'a> {
             Kind::Prefetch => Call::Prefetch { keys },
             Kind::Locate => Call::Locate { key: keys[0] },
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
-            Kind::Read(location) => Call::Read { location, capacity: sizes[0] },
+            Kind::Read { location, ends_a_get } => Call::Read { location, capacity: sizes[0], ends_a_get },
             Kind::Put { prefix } => Call::Put { keys, sizes, prefix, options },
             Kind::Remove => Call::Remove { keys },
         };

@@ -28,7 +28,7 @@ const SNAPSHOT_WRITERS: usize = 2;
 pub enum SnapshotTask {
     Write(Box<SnapshotJob>),
     Increment(Box<IncrementJob>),
-    Load(LoadJob),
+    Load(Box<LoadJob>),
     /// Freeing gigabytes takes time.
     Discard(Box<State>),
 }

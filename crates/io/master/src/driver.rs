@@ -143,7 +143,7 @@ impl Driver {
                 Effect::RunPolicy(turn) => _ = background.policy.send(turn),
                 Effect::WriteSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Write(job)),
                 Effect::WriteIncrement(job) => _ = background.snapshots.send(SnapshotTask::Increment(job)),
-                Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(*job)),
+                Effect::LoadSnapshot(job) => _ = background.snapshots.send(SnapshotTask::Load(job)),
             }
         }
         self.lookups.log_grew();

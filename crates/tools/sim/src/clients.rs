@@ -152,7 +152,7 @@ impl World {
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },
             (10..=11, _) => Call::Locate { key: keys[0] },
-            (12..=13, Some(location)) => Call::Read { capacity: location.size, location },
+            (12..=13, Some(location)) => Call::Read { capacity: location.size, location, ends_a_get: false },
             _ => Call::Get { keys, capacities: sizes, prefix },
         }
     }

@@ -24,15 +24,24 @@ fn a_buffer_is_never_given_a_second_value_of_its_key() {
 
 #[test]
 fn a_held_location_of_a_replaced_object_is_a_miss() {
+    assert_eq!(read_a_replaced_object(false), [Miss]);
+}
+
+#[test]
+fn a_get_in_two_halves_does_not_miss_a_replaced_key() {
+    assert_eq!(read_a_replaced_object(true), [Unavailable]);
+}
+
+fn read_a_replaced_object(ends_a_get: bool) -> Vec<Status> {
     let mut stage = Stage::new();
     let call = stage.start(Call::Locate { key: keys(1)[0] });
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
     let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
-    let call = stage.start(Call::Read { location, capacity: MIB });
+    let call = stage.start(Call::Read { location, capacity: MIB, ends_a_get });
     stage.end(0, Err(Failure::Refused(Refusal::Absent)));
     stage.wait_ms(1);
     stage.answer(Reply::Found(vec![hit(2, MIB, &[2])]));
-    assert_eq!(stage.statuses(call), [Miss]);
+    stage.statuses(call)
 }
 
 #[test]

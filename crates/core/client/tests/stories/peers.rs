@@ -171,7 +171,7 @@ fn a_held_location_and_a_call_with_little_time_are_not_referred() {
     let call = stage.start(Call::Locate { key: keys(1)[0] });
     stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
     let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!("it was found") };
-    stage.start(Call::Read { location, capacity: MIB });
+    stage.start(Call::Read { location, capacity: MIB, ends_a_get: false });
     assert_eq!(asked(&stage), node(1));
     stage.finish_all();
 
