@@ -1,9 +1,14 @@
-# B172: record limit lifts pins
+# The record limit lifted pins beside unpinned objects
 
-Open, and no fix has been tried. **Found by** an independent test of the fixes of eviction (model-run).
+**Found by.** An independent test of the fixes of eviction (model-run).
 
-**How it shows.** At `--max-records`, pins can be lifted while unpinned objects remain, if some disk holds only pins.
+**How it showed.** A lender pinned 400 objects, at a limit of 1,000 records. After 2,801 of another tenant's puts, 196 were left, beside 804 unpinned ones.
 
-**Cause,** by reading. `keep_to_record_limit` draws six disks. If each draw hits a disk with only pins, `take_advice` sets `found_no_victim`, and the next round cuts the pins. B141's fix missed this.
+**Cause.** The victims come from six disks that are drawn at random. A draw of disks with only pins was taken to mean that nothing else was left.
 
-**Script.** `tests/known_bugs/eviction/record_limit_lifts_pins.py`
+**Fix.** An empty draw leads to a search of every disk. Pins are lifted only if the policy then holds no unpinned copy at all, in the cluster or in
+the tenant that is over its share. A draw itself lifts none.
+
+**Test.** `the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks`. It makes thousands of draws, so it depends on none.
+
+**Cost.** Pins that take nearly the whole limit leave the others only the rest.

@@ -1,9 +1,19 @@
-# B173: long prompt evicts itself
+# A prompt that nearly filled the cache evicted its own blocks
 
-Open, and no fix has been tried. **Found by** an independent test of the fixes of eviction (model-run).
+**Found by.** An independent test of the fixes of eviction (model-run).
 
-**How it shows.** A prompt that nearly fills the cache can evict its own blocks, if it has two copies on hosts of unequal size or pins take some of its room.
+**How it showed.** With two copies on nodes of 16 and 64 MiB, all 120 blocks were `SAVED` and 8 could be loaded. Likewise beside pins on a lent disk or in a quota.
 
-**Cause,** by reading. `outgrows_cache` and `Chain::prefer` add up capacities, though a host holds only one copy of a block and pinned room can't be used. B136's fix missed this.
+**Cause.** The longest chain was reckoned from the sum of the capacities, though a host holds only one copy of a block and pinned room can't be had.
 
-**Script.** `tests/known_bugs/eviction/long_prompt_evicts_itself.py`
+**Fix.** `grants/capacity.rs` reckons it by host, less the pins, and by index slots and the record limit too. The policy publishes what is pinned
+after each turn. No host counts for more than the least of the largest ones that the copies need.
+
+**Test.** `a_chain_keeps_its_head_where_pins_or_its_copies_leave_less_room_than_there_seems_to_be`.
+
+**Cost.** With several copies beside one very large host, a chain is declined sooner than perfect placement would need: at 86 blocks of 128 in the script.
+
+**What failed.** Declining a block once only its own chain is left to evict needs no reckoning. But blocks are granted out of order, and a client must
+retry a declined block that later ones have passed, so saves waited until their deadline or lost their heads all the same.
+
+**Left as it is.** Saves that fit one by one, and not together, still cut each other as a last resort.

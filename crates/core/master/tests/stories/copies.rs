@@ -766,7 +766,7 @@ fn a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room() {
 }
 
 #[test]
-fn on_full_disks_the_repair_of_an_evicted_copy_waits_for_puts_and_is_no_problem() {
+fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem() {
     for nodes in 0..4 {
         let mut stage = Stage::with_nodes(nodes);
         lend(&mut stage);
@@ -780,6 +780,54 @@ fn on_full_disks_the_repair_of_an_evicted_copy_waits_for_puts_and_is_no_problem(
         stage.pass_ms(20_000);
         assert_eq!((evicted(&stage), problems(&stage)), (totals.evicted, vec![]), "{nodes}");
         assert!(stage.hits(500..600) >= 50, "{nodes}");
+    }
+}
+
+/// Three nodes and a lent disk, where some 400 copies fill the disks, a quota, or the record limit.
+fn lender_at_each_limit() -> [Stage; 3] {
+    let configures: [fn(&mut Config); 3] = [|_| {}, |_| {}, |config| config.max_records = 400];
+    let mut stages = configures.map(|configure| Stage::new(0, configure));
+    set_quota(&mut stages[1], 400);
+    for (stage, blocks) in stages.iter_mut().zip([112, 4000, 4000]) {
+        (0..3u128).for_each(|disk| stage.add_disk(disk.into(), blocks * 4096, 1 << 16));
+        lend(stage);
+        stage.pass_ms(2000);
+        lender_puts_twice(stage, 0..1000);
+        stage.pass_ms(1000);
+    }
+    stages
+}
+
+#[test]
+fn a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy() {
+    for (scene, mut stage) in lender_at_each_limit().into_iter().enumerate() {
+        let copied = stage.master.status().totals.copied;
+        assert!(copied >= 100, "{scene}: there was free room at first");
+        lender_puts_twice(&mut stage, 1000..2000);
+        stage.pass_ms(20_000);
+        // Now and then one of these small disks has over 5% free.
+        let (copied, most) = (stage.master.status().totals.copied - copied, if scene == 0 { 50 } else { 0 });
+        assert!(copied <= most && problems(&stage).is_empty(), "{scene}: {copied}");
+        assert!(stage.hits(1000..2000) >= 300, "{scene}: {}", stage.hits(1000..2000));
+    }
+}
+
+#[test]
+fn no_repair_takes_the_room_that_a_put_has_freed_in_its_quota() {
+    for blocks in [1, 6, 12, 50] {
+        let mut stage = Stage::new(0, |_| {});
+        set_quota(&mut stage, 400);
+        for disk in [8, LENT] {
+            stage.lent.push(disk.into());
+            stage.add_disk(disk.into(), 1 << 24, 1 << 16);
+        }
+        stage.pass_ms(2000);
+        lender_puts_twice(&mut stage, 0..200);
+        for key in 1000..1020 {
+            let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, blocks * SMALL) };
+            stage.save(CLIENT, &twice);
+            assert_eq!(stage.hits(key..key + 1), 1);
+        }
     }
 }
 

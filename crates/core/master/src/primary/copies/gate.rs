@@ -1,9 +1,9 @@
 //! What room a spare, a repair or a drain may take.
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare takes nothing
-//! else. A drain, and the repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a
-//! copy that may yet return, or that was evicted. It takes a byte for each byte that puts commit while it waits, and so
-//! does a repair that waits for the room of a disk that is away.
+//! else, and nor does the repair of a copy that was evicted, or eviction and repair would feed each other. A drain, and the
+//! repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a copy that may yet return.
+//! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 
 use std::collections::BTreeSet;
 
@@ -113,7 +113,10 @@ impl Gate {
         let is_bereft = is_counted && record.is_bereft();
         let was_evicted = is_counted && !is_bereft && !is_move;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
-        let is_within_limits = !is_counted || evictions.has_free_room(cx, charge);
+        let is_within_limits = match was_evicted {
+            true => evictions.is_far_from_limits(cx, name, charge),
+            false => !is_counted || evictions.has_free_room(cx, name, charge),
+        };
 
         if is_within_limits && let Some(home) = placement.place_in_free_room(cx, namespaces, evictions, &need, |_| true)
         {
@@ -122,11 +125,7 @@ impl Gate {
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
-            Err(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
-            // A lent disk would evict another lone copy for it, whose repair would evict the next.
-            Ok(home) if was_evicted && (!is_within_limits || cx.catalog.namespace(home).mounted.owner.is_some()) => {
-                return Err(NotAdmitted::Displaced);
-            }
+            Ok(_) | Err(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
             Err(Reserved::Refused(NoRoom::TooFewHosts)) => {
                 let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
                 return Err(NotAdmitted::TooFewHosts(draining.collect()));
@@ -148,7 +147,7 @@ impl Gate {
             if !is_move && self.starved.len() < MAX_UNCHECKED {
                 self.starved.insert(name);
             }
-            return Err(if was_evicted { NotAdmitted::Displaced } else { NotAdmitted::Stuck(why.into()) });
+            return Err(NotAdmitted::Stuck(why.into()));
         }
         if is_counted {
             evictions.make_room_within_limits(cx, name, charge, MAX_RESERVATION)?;

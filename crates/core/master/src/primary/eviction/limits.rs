@@ -158,9 +158,18 @@ impl Evictions {
     }
 
     /// Whether these copies can become records, and have nothing evicted for them.
-    pub fn has_free_room(&self, cx: &Context, charge: Charge) -> bool {
-        self.fits_quota(cx.catalog, charge, 0)
+    pub fn has_free_room(&self, cx: &Context, name: Name, charge: Charge) -> bool {
+        self.is_within_limits(cx, name, charge)
             && cx.catalog.counted_records() + self.reserved_records + charge.records <= record_line(cx)
+    }
+
+    /// Whether these copies leave the limits a quota's headroom short of where eviction starts. So they take none of the room
+    /// that eviction frees in a full cache, which is for the puts.
+    pub fn is_far_from_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
+        let (catalog, records) = (cx.catalog, cx.catalog.counted_records() + self.reserved_records + charge.records);
+        let margin = |tenant| self.claimed(cx.now, tenant, name) + 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
+        self.fits_quota(catalog, charge, charge.tenant.map_or(0, margin))
+            && records + cx.config.max_records / QUOTA_HEADROOM <= record_line(cx)
     }
 
     pub fn has_room_for_spare(&self, cx: &Context, charge: Charge) -> bool {
