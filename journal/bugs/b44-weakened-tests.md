@@ -11,9 +11,9 @@ a lower floor, tolerated alerts, or ran alone. Some failed now and then.
 
 | Test | Now |
 |---|---|
-| Peers, `read_at_once`, routine work, the hot prefix | The first try must hit. `Starvation` excuses one spell of 3 s, and prints it. An unreachable node counts only if the client has logged it as silent, and an offline one only if a master has. The head of an excused load must have the right bytes |
+| Peers, `read_at_once`, routine work | The first try must hit. `Starvation` excuses one spell of 3 s, and prints it. An unreachable node counts only if the client has logged it as silent, and an offline one only if a master has. |
 | Peers | The referred try itself must hit, and only the second chunk is damaged. The Python test always checks the save and the bytes |
-| `bench io` | A second run only if every failure has one of those two causes and a log shows a silent node. The first run is printed |
+| `bench io`, the hot prefix | As in 0.3.0, with no excuse. The hot prefix failed because of [B240](b240-lagging-standby-cuts-a-hot-prefix.md). `bench io` passed 25 runs of 25, at load averages of 36 to 210 |
 | The fleet | A lease of 3 s, three join storms of 140 nodes at once with no election, and a bound on memory under the shipped allocator |
 | Bursts | 99.9% on time before the burst |
 | The systemd guide | No stray alert, and 5% late bytes or 1% slow lookups as evidence for the two that may be right |
@@ -22,7 +22,7 @@ a lower floor, tolerated alerts, or ran alone. Some failed now and then.
 | `scripts/test` | Gets its system packages, and runs the voting model in wider bounds |
 
 **Shown by** making the client fail its read when a peer fails: `a_peer_that_is_stale_damaged_foreign_dead_or_frozen_leads_back_to_the_node` then fails.
-The occasional failures of the hot prefix, `bench io` and the pins were not repeated, so their fixes are not shown to be the cure.
+The occasional failures of `bench io` and the pins were not repeated, so their causes are not known for sure.
 
 **Left: an election under load.** Three storms of 220 nodes caused none in the 10 runs that finished, some on four cores and two without the heartbeat thread's
 priority. The test now has 140 nodes in each, as 660 left too few process ids. Three copies of the large fleet tests at once used up the machine's 32,768 process ids, which may be why four copies used to fail. In that run, at a load

@@ -1,6 +1,6 @@
 //! Running `kvkeep` as a user would, for both suites of process tests.
 
-pub mod starvation;
+mod starvation;
 
 use std::{
     env,

@@ -14,8 +14,8 @@ use tracing_subscriber::{filter::Targets, fmt, layer::SubscriberExt, util::Subsc
 
 const LONGEST_SPELL: Duration = Duration::from_secs(3);
 /// Has a client log each node that it finds silent. A session that merely broke leaves no such line.
-pub const SILENCE_FILTER: &str = "kvkeep_client_core::transfers=debug";
-pub const CLIENT_FOUND_SILENCE: &str = "a node fell silent";
+const SILENCE_FILTER: &str = "kvkeep_client_core::transfers=debug";
+const CLIENT_FOUND_SILENCE: &str = "a node fell silent";
 const MASTER_FOUND_SILENCE: &str = ": silent ";
 
 /// What every client in this process has logged.
@@ -34,7 +34,7 @@ impl Write for ClientLog {
 }
 
 /// Shows even if the test passes, as the test harness captures only `eprintln!` and its kin.
-pub fn report_excuse(failure: &str, evidence: &str) {
+fn report_excuse(failure: &str, evidence: &str) {
     let _ = writeln!(io::stderr(), "excused, as a node was silent: {failure}\n  {evidence}");
 }
 
@@ -81,7 +81,7 @@ impl<'a> Starvation<'a> {
     }
 
     /// The line in which whoever decides on this cause found one of the cluster's nodes silent.
-    pub fn evidence(&self, cause: Cause) -> Option<String> {
+    fn evidence(&self, cause: Cause) -> Option<String> {
         let (log, saying) = match cause {
             Cause::Unreachable => (CLIENT_LOG.lock().unwrap().clone(), CLIENT_FOUND_SILENCE),
             Cause::Offline => {

@@ -2,49 +2,16 @@
 
 use std::fs;
 
-use kvkeep::Cause;
-
-use crate::{
-    common::starvation::{CLIENT_FOUND_SILENCE, SILENCE_FILTER, Starvation, report_excuse},
-    support::*,
-};
+use crate::support::*;
 
 const SMALL: [&str; 10] =
     ["--sizes", "300KB", "--clients", "2", "--working-set", "12MB", "--round-size", "3MB", "--rounds", "2"];
-
-/// The benchmark tries each call once, and rightly fails if a node got no CPU for a second. That alone earns a second run,
-/// and only if a log shows the silence. Without a rig it starts a cluster, whose logs go with it.
-fn unless_starved(rig: Option<&Rig>, arguments: &[&str]) -> Ran {
-    let filter = format!("warn,{SILENCE_FILTER}");
-    let arguments = [arguments, &["--log", &filter]].concat();
-    let run = || rig.map_or_else(|| kvkeep(&arguments), |rig| rig.run(&arguments));
-    let starvation = rig.map(|rig| Starvation::watch(rig));
-    let ran = run();
-    let causes: Vec<String> = match serde_json::from_str::<serde_json::Value>(&ran.out) {
-        Ok(report) => {
-            let rows = report["rows"].as_array().unwrap();
-            rows.iter().flat_map(|row| row["failures"].as_object().unwrap().keys().cloned()).collect()
-        }
-        Err(_) => ran.out.lines().filter_map(|line| Some(line.split_once(" failed: ")?.1.into())).collect(),
-    };
-    let excuses = [Cause::Offline, Cause::Unreachable].map(|cause| cause.to_string());
-    let may_be_starved = !causes.is_empty() && causes.iter().all(|cause| excuses.contains(cause));
-    let by_client = ran.error.lines().find(|line| line.contains(CLIENT_FOUND_SILENCE)).map(String::from);
-    let is_only_offline = causes.iter().all(|cause| *cause == Cause::Offline.to_string());
-    match by_client.or_else(|| starvation.filter(|_| is_only_offline)?.evidence(Cause::Offline)) {
-        Some(evidence) if may_be_starved && ran.error.contains(" 0 bytes were wrong") => {
-            report_excuse(&format!("{ran:?}"), &evidence);
-            run()
-        }
-        _ => ran,
-    }
-}
 
 #[test]
 fn it_moves_every_byte_measures_the_limits_and_cleans_up() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let own = ["bench", "io", "--json", "--nodes", "2", "--dir", dir.path().to_str().unwrap()];
-    let report = unless_starved(None, &[&own[..], &SMALL].concat()).json();
+    let report = kvkeep([&own[..], &SMALL].concat()).json();
     let rows = report["rows"].as_array().unwrap();
     assert_eq!(rows.iter().map(|row| &row["operation"]).collect::<Vec<_>>(), ["fill", "get", "put"]);
     assert!(rows.iter().all(|row| row["wrong_bytes"] == 0 && row["slowest_round"].as_f64() > Some(0.0)), "{report}");
@@ -57,7 +24,7 @@ fn it_moves_every_byte_measures_the_limits_and_cleans_up() -> Result<()> {
 #[test]
 fn it_leaves_nothing_on_a_running_cluster() -> Result<()> {
     let rig = Rig::with(spec(2))?;
-    unless_starved(Some(&rig), &[&["bench", "io"][..], &SMALL].concat()).succeeds();
+    rig.run(&[&["bench", "io"][..], &SMALL].concat()).succeeds();
     assert_eq!(rig.dump()?.len(), 0);
     rig.finish()
 }
@@ -66,7 +33,7 @@ fn it_leaves_nothing_on_a_running_cluster() -> Result<()> {
 fn it_sustains_gets_at_each_rate_and_refuses_a_start_that_has_passed() -> Result<()> {
     let rig = Rig::with(spec(2))?;
     let sustain = [&["bench", "io", "--sustain", "1s"][..], &SMALL[..8]].concat();
-    let report = unless_starved(Some(&rig), &[&sustain[..], &["--rates", "0,12MB", "--json"]].concat()).json();
+    let report = rig.run(&[&sustain[..], &["--rates", "0,12MB", "--json"]].concat()).json();
     let rates: Vec<_> = report["rows"].as_array().unwrap().iter().map(|row| row["gb_per_second"].as_f64()).collect();
     assert!(rates.len() == 3 && rates.iter().all(|rate| *rate > Some(0.0)), "{report}");
     // Each client's third batch is the last that can be due.

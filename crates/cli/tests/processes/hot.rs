@@ -12,7 +12,7 @@ use std::{
 use kvkeep::{Client, Config, LocalCache, Operation};
 use kvkeep_cluster::{PATIENCE, Value};
 
-use crate::{common::Starvation, support::*};
+use crate::support::*;
 
 const LINK_BYTES: usize = 20_000_000;
 
@@ -45,14 +45,11 @@ fn a_hot_prefix_spreads_over_every_node() -> Result<()> {
     let clients = clients(&rig, 8)?;
     assert_eq!(count(&clients[0].save_prefix(&keys, &bodies)?, Status::Saved), BLOCKS);
     assert_eq!(rig.status()?.namespaces.iter().filter(|disk| disk.objects > 0).count(), 2);
-    let starvation = Starvation::watch(&rig);
     let load = |reader: usize, _| {
         let mut buffers = vec![vec![0; MB / 4]; BLOCKS];
         let loaded = clients[reader].run(Operation::load_prefix(&keys, buffers.iter_mut().map(Vec::as_mut_slice)))?;
-        let answers = loaded.answers?;
-        let head = answers.iter().take_while(|answer| answer.is_hit()).count();
-        assert!(buffers[..head] == bodies[..head]);
-        assert!(head == BLOCKS || starvation.spoiled(&answers));
+        assert_eq!(loaded.answers?.iter().find(|answer| !answer.is_hit()), None);
+        assert!(buffers == bodies);
         Ok(())
     };
     let is_spread = || Ok(shares(&rig, "kvkeep_node_read_bytes_total", 40 * MB)?.iter().all(|&share| share > 0.1));

@@ -11,6 +11,8 @@ use crate::{CallOutcome, Catalog, Command, Name, Slot};
 pub struct Unapplied {
     /// Not hashed, since clients choose the keys.
     names: BTreeSet<Name>,
+    /// The keys whose object may gain a copy, and lose none by that.
+    copied: BTreeSet<Name>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
     /// The namespaces that go into quarantine. A promotion does that to all.
@@ -32,13 +34,17 @@ impl Unapplied {
             | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
             Command::Promote { .. } => self.promotes = true,
             Command::Mount { namespace, .. } => self.mounted.push(namespace),
-            Command::AddCopy { name, .. } | Command::MoveCopy { name, .. } => _ = self.names.insert(name),
+            Command::AddCopy { name, .. } => _ = self.copied.insert(name),
+            Command::MoveCopy { name, .. } => _ = self.names.insert(name),
             _ => command.names(|name| _ = self.names.insert(name)),
         }
     }
 
-    /// Whether the key, which now has these copies, may come to hold another object, other copies or none, or may go
-    /// into quarantine.
+    pub fn may_add_copy(&self, name: Name) -> bool {
+        self.copied.contains(&name)
+    }
+
+    /// Whether the key, which now has these copies, may come to hold another object, lose a copy, or go into quarantine.
     pub fn may_change(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
         let affects = |&slot: &Slot| {
             let home = || catalog.namespace(catalog.namespace_of(slot)).mounted.id;

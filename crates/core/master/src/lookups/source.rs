@@ -8,7 +8,7 @@ use kvkeep_eviction::Used;
 use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
-    objects::{Found, Lookup},
+    objects::{Found, Lookup, Stored},
     probe::{self, Guard},
 };
 
@@ -103,10 +103,8 @@ impl Source {
     fn find(&self, catalog: &Catalog, name: Name, copies: &[Slot], unix_s: u32) -> Found {
         let found = match self {
             Self::Primary { directory, .. } => directory.look_up(catalog, copies),
-            Self::Standby(standby) if !standby.may_be_stale(catalog, name, copies) => {
-                standby.briefed.directory.look_up(catalog, copies)
-            }
-            Self::Standby(_) | Self::Abstaining => Found::Later,
+            Self::Standby(standby) => standby.find(catalog, name, copies),
+            Self::Abstaining => Found::Later,
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.
         let is_overdue = || catalog.record(copies[0]).terms().expired(unix_s);
@@ -119,9 +117,22 @@ impl Source {
 }
 
 impl Standby {
-    fn may_be_stale(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
-        let bears_on_key = |entry: &Arc<Entry>| entry.decoded().is_none_or(|it| it.may_change(catalog, name, copies));
-        self.backlog.iter().any(bears_on_key) && !probe::broken(Guard::UnappliedEntries)
+    fn find(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> Found {
+        if self.may_have(|entry| entry.may_change(catalog, name, copies)) {
+            return Found::Later;
+        }
+        match self.briefed.directory.look_up(catalog, copies) {
+            found if !self.may_have(|entry| entry.may_add_copy(name)) => found,
+            // A further copy leaves a hit true, and a hot prefix gains them all the time.
+            Found::Hit(stored) => Found::Hit(Stored { has_hidden_copies: true, ..stored }),
+            _ => Found::Later,
+        }
+    }
+
+    /// Whether such an entry may have committed.
+    fn may_have(&self, is_such: impl Fn(&Unapplied) -> bool) -> bool {
+        let may_be_such = |entry: &Arc<Entry>| entry.decoded().is_none_or(&is_such);
+        self.backlog.iter().any(may_be_such) && !probe::broken(Guard::UnappliedEntries)
     }
 }
 
