@@ -16,6 +16,8 @@ meanwhile. They leave when they turn dormant instead, so that one which saved no
 
 **Cost.** After a restart that over half of the witnesses miss, every put is `UNAVAILABLE` until they return, are replaced in place, or are forgotten. With no node,
 that is whenever half of a tenant's seated lenders stay away. Log entries and snapshots are version 6.
+The fuzzer's last put failed where its lying node had left with half of the seats. Its operator now forgets such a disk, if `status` says that puts wait for it.
+That showed `status` describing the milder of two panels that were short.
 
 ## Still open: a folder from before the first node
 

@@ -207,8 +207,9 @@ impl<'a> Seating<'a> {
         let is_there = |disk| !self.is_away(disk);
         let mut panels = Vec::new();
         for (&owner, seats) in &doubts.seats {
-            panels
-                .extend(seats.panels().find(|it| !doubts.can_agree(owner, it, is_there)).map(|it| (owner, it.clone())));
+            let short = seats.panels().filter(|it| !doubts.can_agree(owner, it, is_there));
+            let worst = short.min_by_key(|it| doubts.can_witness(owner, it, is_there));
+            panels.extend(worst.map(|it| (owner, it.clone())));
         }
         // Nodes that have no seats yet keep lenders from taking any.
         let is_vacant = |seats: &Seats| seats.disks().all(Panel::is_vacant);

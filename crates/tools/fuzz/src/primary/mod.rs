@@ -137,6 +137,7 @@ fn check_recovery(world: &mut World) {
         assert!(world.judge.tampered.len() > 1 || !world.judge.has_room, "a tenant stopped the cluster");
         return;
     }
+    forget_the_liar_if_puts_wait_for_it(world);
     let status = world.host.master.status();
     let nodes = world.disks[..LENT_DISK].iter().map(|disk| disk.id).filter(|id| !world.judge.tampered.contains(id));
     let mut nodes =
@@ -147,6 +148,18 @@ fn check_recovery(world: &mut World) {
     }
     if world.judge.has_room {
         check_a_drain_ends(world);
+    }
+}
+
+/// After a restart no put is granted without the witnesses, so an operator must give up on one that has left.
+fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
+    let status = world.host.master.status();
+    for disk in status.namespaces.iter().filter(|disk| disk.silent).map(|disk| disk.id) {
+        let is_awaited = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
+        if world.judge.tampered.contains(&disk) && status.problems.iter().any(|it| is_awaited(&it.message)) {
+            world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Forget(disk)));
+            world.pass(LEASE);
+        }
     }
 }
 
