@@ -14,6 +14,9 @@ The scheduler learns nothing from a transfer that a pause of its drive overlappe
 **Test.** `as_root_a_drive_that_hangs_at_a_start_is_named_keeps_no_other_out_and_joins_later`, `a_flush_that_stands_still_counts_as_failed_until_it_ends`,
 `a_load_that_has_waited_out_a_pause_of_its_drive_is_not_cut_short`, `a_read_that_outlasts_a_stop_keeps_only_its_own_disk_locked`.
 
-**Left.** A process that is killed outright while a thread hangs in the kernel keeps all its descriptors, and so its locks and its port, until that thread returns.
-Threads share their descriptors, so a fix would take a process, or a table of descriptors, for each drive. None was tried. A successor that has any free disk takes the others as they come free.
-Script: `killed_node_keeps_its_disks.py`.
+**After SIGKILL.** A thread that hung in the kernel kept all of the process's descriptors, and so its other disks' locks and its port. Each disk's I/O now runs on threads whose table of
+descriptors holds only that disk. The hung disk stays locked, since a write to it may still land. The test is `as_root_a_node_that_is_killed_while_a_drive_hangs_keeps_only_that_disk`.
+
+**Cost.** Each I/O passes to another thread and back, and a busy disk has up to twice the threads. Disks on tmpfs are spared that. So are kernels before 5.9, which lack `close_range` and behave as before.
+
+**Considered.** Giving the disk threads themselves such a table. They wake the lanes through descriptors that are made later. A thread that only holds the lock would free it while writes are in flight.

@@ -2,7 +2,8 @@
 
 use std::{
     ffi::OsStr,
-    fs,
+    fs::{self, File},
+    net::TcpStream,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -13,6 +14,7 @@ use anyhow::ensure;
 use kvkeep::PutOptions;
 use kvkeep_cluster::{Cluster, PATIENCE};
 use kvkeep_protocol::admin::{ClusterStatus, Problem};
+use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -139,5 +141,32 @@ fn as_root_a_drive_that_hangs_at_a_start_is_named_keeps_no_other_out_and_joins_l
     let new = rig.put("new", 40, &[40 * KB])?;
     rig.all_hit(&new)?;
     assert!(rig.status()?.namespaces.iter().all(|disk| disk.objects > 0));
+    rig.finish()
+}
+
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_node_that_is_killed_while_a_drive_hangs_keeps_only_that_disk() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let mut cluster = Cluster::plan(Spec { disks_per_node: 2, ..spec(1) })?;
+    let (drive, _unmount) = give_own_drive(&mut cluster, scratch.path())?;
+    let mut rig = Rig::start(cluster)?;
+    let old = rig.put("old", 40, &[40 * KB])?;
+    let [hung, good] = [File::open(drive.join("disk"))?, File::open(&rig.disks(0)[1])?];
+
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    Objects::new("new", 20, &[40 * KB]).try_put(&rig.client)?;
+    rig.wait_for("a write to hang", |status| status.namespaces.iter().any(|disk| !disk.writable))?;
+    rig.nodes[0].signal(Signal::KILL);
+    eventually("the other disk and the port to come free", || {
+        Ok(good.try_lock().is_ok() && TcpStream::connect(rig.nodes[0].address.as_str()).is_err())
+    })?;
+    assert!(hung.try_lock().is_err(), "its write may still land");
+
+    drop((thaw, hung, good));
+    rig.nodes[0].restart()?;
+    rig.wait_for("both disks", |status| status.namespaces.iter().all(|disk| disk.writable))?;
+    rig.all_hit(&old)?;
     rig.finish()
 }

@@ -1,8 +1,9 @@
 //! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, shared blocks, a
-//! predecessor's port and locks, and what a forked child must not keep.
+//! predecessor's port and locks, and what a forked child or a hung thread must not keep.
 
 mod fork;
 mod huge_pages;
+mod own_table;
 mod predecessor;
 mod shared_blocks;
 
@@ -13,6 +14,7 @@ use std::{
 
 pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
+pub use own_table::OwnTable;
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};
 pub use shared_blocks::shared_ranges;

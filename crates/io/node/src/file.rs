@@ -4,13 +4,16 @@ use std::{
     fs::{self, File, Metadata, Permissions},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
-    os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    },
     path::Path,
     thread,
     time::Duration,
 };
 
-use kvkeep_host::ParentOnly;
+use kvkeep_host::{OwnTable, ParentOnly};
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
 use kvkeep_protocol::Extent;
 use kvkeep_protocol::{
@@ -39,10 +42,29 @@ pub(crate) struct DiskFile {
     direct: Option<File>,
     /// As it was opened. `None` for a device.
     length: Option<u64>,
+    /// Where its I/O runs, unless it is in memory, which does not hang.
+    threads: Option<OwnTable>,
 }
 
 /// One descriptor of a disk file.
-pub(crate) struct Descriptor<'a>(&'a File);
+pub(crate) struct Descriptor<'a> {
+    file: &'a File,
+    threads: Option<&'a OwnTable>,
+}
+
+impl Descriptor<'_> {
+    /// For each call that waits for the drive.
+    fn call<T: Send>(&self, call: impl FnOnce(&File) -> T + Send) -> T {
+        match self.threads {
+            Some(threads) => threads.run(|| call(self.file)),
+            None => call(self.file),
+        }
+    }
+
+    fn fallocate(&self, flags: FallocateFlags, offset: u64, length: u64) -> rustix::io::Result<()> {
+        self.call(|file| retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, length)))
+    }
+}
 
 impl DiskFile {
     /// Formats the disk if it is missing or empty, and grows it if it is smaller than asked.
@@ -68,6 +90,7 @@ impl DiskFile {
             // also let one bad sector fail the reads around it.
             rustix::fs::fadvise(&*disk.file, 0, None, Advice::Random).map_err(io::Error::from)?;
         }
+        disk.threads = disk.start_threads(path)?;
         let (formatted, asked) = if is_device(&disk.file)? {
             let asked = size.unwrap_or(disk.metadata().size()?.min(MAX_DISK_BYTES));
             (disk.prepare_device(asked)?, Some(asked))
@@ -85,10 +108,24 @@ impl DiskFile {
         Ok(disk)
     }
 
+    fn start_threads(&self, path: &Path) -> io::Result<Option<OwnTable>> {
+        if kvkeep_host::is_in_memory(&self.file) && !is_device(&self.file)? {
+            return Ok(None);
+        }
+        let files = Vec::from_iter([&*self.file].into_iter().chain(&self.direct).map(File::as_fd));
+        match OwnTable::new(&files) {
+            Err(error) if !kvkeep_host::is_shortage(&error) => {
+                tracing::debug!(path = %path.display(), %error, "the disk's I/O shares the process's descriptors");
+                Ok(None)
+            }
+            started => started.map(Some),
+        }
+    }
+
     /// Fails if the next start would not find what is written now. Writes and syncs would go on succeeding.
     pub fn check_still_there(&self) -> Result<(), DiskProblem> {
         let Some(length) = self.length else { return Ok(()) };
-        let found = self.file.metadata()?;
+        let found = self.metadata().call(File::metadata)?;
         if found.nlink() == 0 || found.len() < length { Err(DiskProblem::Deleted) } else { Ok(()) }
     }
 
@@ -124,9 +161,9 @@ impl DiskFile {
         if holes > 0 {
             check_room(&self.file, holes)?;
             // It may have been cut short since, which must not be hidden.
-            retry_on_intr(|| rustix::fs::fallocate(&*self.file, FallocateFlags::KEEP_SIZE, 0, length))?;
+            self.metadata().fallocate(FallocateFlags::KEEP_SIZE, 0, length)?;
         }
-        let shared = kvkeep_host::shared_ranges(&self.file)?;
+        let shared = self.metadata().call(kvkeep_host::shared_ranges)?;
         check_room(&self.file, shared.iter().map(|range| range.end - range.start).sum())?;
         for range in shared {
             for start in range.clone().step_by(UNSHARED_AT_ONCE as usize).take_while(|_| in_use()) {
@@ -134,7 +171,7 @@ impl DiskFile {
                     FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE,
                     UNSHARED_AT_ONCE.min(range.end - start),
                 );
-                retry_on_intr(|| rustix::fs::fallocate(&*self.file, flags, start, length))?;
+                self.metadata().fallocate(flags, start, length)?;
             }
         }
         Ok(())
@@ -161,7 +198,7 @@ impl DiskFile {
         }
         // A device zeroes only whole sectors, which may be larger than a block.
         let metadata = kvkeep_node::metadata_bytes(asked).next_multiple_of(SIGNATURES_BYTES).min(actual);
-        rustix::fs::fallocate(&*self.file, FallocateFlags::ZERO_RANGE, 0, metadata).map_err(io::Error::from)?;
+        disk.fallocate(FallocateFlags::ZERO_RANGE, 0, metadata).map_err(io::Error::from)?;
         disk.sync()?;
         kvkeep_node::format(&disk, asked, random_id()?)?;
         Ok(None)
@@ -212,12 +249,12 @@ impl DiskFile {
     }
 
     pub fn bodies(&self) -> Descriptor<'_> {
-        Descriptor(self.direct.as_ref().unwrap_or(&self.file))
+        Descriptor { file: self.direct.as_ref().unwrap_or(&self.file), threads: self.threads.as_ref() }
     }
 
     /// The descriptor for opening, formatting and checking.
     pub fn metadata(&self) -> Descriptor<'_> {
-        Descriptor(&self.file)
+        Descriptor { file: &self.file, threads: self.threads.as_ref() }
     }
 
     fn lock(path: &Path, options: &mut fs::OpenOptions) -> Result<Self, DiskProblem> {
@@ -233,15 +270,15 @@ impl DiskFile {
             opened => opened?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
-            Ok(Self { file, direct: None, length: None })
+            Ok(Self { file, direct: None, length: None, threads: None })
         } else {
             Err(DiskProblem::Locked)
         }
     }
 
     fn format_file(&self, size: u64) -> Result<(), DiskProblem> {
-        self.file.set_permissions(Permissions::from_mode(PRIVATE))?;
-        self.file.set_len(0)?;
+        self.metadata()
+            .call(|file| file.set_permissions(Permissions::from_mode(PRIVATE)).and_then(|()| file.set_len(0)))?;
         kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))
     }
 }
@@ -266,10 +303,6 @@ fn check_room(file: &File, bytes: u64) -> io::Result<()> {
     if is_short { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
-fn reserve(file: &File, size: u64) -> rustix::io::Result<()> {
-    retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size))
-}
-
 /// Says why a disk could not be given this size.
 fn name_cause(error: OpenError, size: u64) -> DiskProblem {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull, Unsupported};
@@ -292,19 +325,19 @@ impl Drop for DiskFile {
 impl Disk for Descriptor<'_> {
     fn size(&self) -> io::Result<u64> {
         // A device's metadata gives no length.
-        Ok(rustix::fs::seek(self.0, SeekFrom::End(0))?)
+        Ok(rustix::fs::seek(self.file, SeekFrom::End(0))?)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.call(|file| file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.call(|file| file.write_all_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.call(File::sync_data)
     }
 
     fn pause(&self) {
@@ -312,7 +345,7 @@ impl Disk for Descriptor<'_> {
     }
 
     fn zero(&self, extent: Extent) -> io::Result<()> {
-        match rustix::fs::fallocate(self.0, FallocateFlags::ZERO_RANGE, extent.offset, extent.length) {
+        match self.fallocate(FallocateFlags::ZERO_RANGE, extent.offset, extent.length) {
             // A hole would give up space that is reserved. A device refuses parts of its sectors.
             Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INVAL) => self.write_zeros(extent),
             outcome => Ok(outcome?),
@@ -321,18 +354,18 @@ impl Disk for Descriptor<'_> {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         let before = self.size()?;
-        if is_device(self.0)? {
+        if is_device(self.file)? {
             return if size <= before { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) };
         }
-        check_room(self.0, size.saturating_sub(before))?;
+        check_room(self.file, size.saturating_sub(before))?;
         let mut huge_pages = 0..size / kvkeep_host::HUGE_PAGE_BYTES as u64;
-        if kvkeep_host::is_in_memory(self.0)
-            && let Err(error) = huge_pages.try_for_each(|page| kvkeep_host::make_huge_page(self.0, page))
+        if kvkeep_host::is_in_memory(self.file)
+            && let Err(error) = huge_pages.try_for_each(|page| kvkeep_host::make_huge_page(self.file, page))
         {
             tracing::debug!(%error, "part of a disk file in RAM is on small pages");
         }
         // A failure can leave part of the space taken.
-        Ok(reserve(self.0, size).inspect_err(|_| drop(self.0.set_len(before)))?)
+        Ok(self.fallocate(FallocateFlags::empty(), 0, size).inspect_err(|_| drop(self.file.set_len(before)))?)
     }
 }
 
