@@ -30,7 +30,7 @@ pub(crate) struct Session {
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
     settled: bool,
     owes_fenced: bool,
-    /// The index has entries that no report has listed.
+    /// The index has entries that no report has listed, or is full of ones that no record names.
     owes_report: bool,
     is_displaced: bool,
     next_heartbeat: Time,

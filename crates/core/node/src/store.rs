@@ -130,7 +130,7 @@ impl Node {
         let serial = self.next_serial();
         if !self.copies.begin(entry, serial) {
             probe::reached("node: the index is full");
-            self.report_afresh(now);
+            self.owe_report();
             return Err(Refusal::Fenced);
         }
         let access = access_to(self.copies.get(generation).expect("just added"), true);
