@@ -1,9 +1,13 @@
-# B178: large put starves among holes
+# B178: smaller puts starved a large one among small holes
 
-Open, and no fix has been tried. **Found by** an independent test of the fixes of eviction (model-run).
+**Found by** an independent test of the fixes of eviction (model-run).
 
-**How it shows.** If the free room is in small holes, a stream of smaller puts can keep a large one waiting until its deadline.
+**How it showed.** Beside a stream of 2 MB puts, one of 40 MB was `UNAVAILABLE` after 5 s and 5,860 moves.
 
-**Cause,** by reading. `make_room` returns `Later` from `waits_for_moves` with no claim, so smaller puts take what each round clears. B16's fix brought this, and is kept because the put used to evict.
+**Cause.** The put had no claim, so the others took what each round cleared.
 
-**Script.** `tests/known_bugs/eviction/large_put_starves_among_holes.py`
+**Fix.** The windows are set aside for the put (B174), with all that comes free in them. Puts get the disks in the order in which they began to wait.
+
+**Tests.** `smaller_puts_do_not_take_what_is_cleared_for_a_large_one`, `large_puts_with_two_copies_take_their_turns`, `a_put_that_gives_up_leaves_its_windows_to_others`.
+
+**Cost.** Other puts that fit in no holes wait for it, unless another disk is free. A put that gives up keeps its windows for a second.

@@ -1,9 +1,13 @@
-# B179: slow node holds up all moves
+# B179: one slow node held up the moves on every disk
 
-Open, and no fix has been tried. **Found by** an independent test of moves within a disk (model-run).
+**Found by** an independent test of moves within a disk (model-run).
 
-**How it shows.** One slow node that is joining small holes holds up large puts that need the same on any other disk.
+**How it showed.** While a slow node joined holes for one tenant, another's put to its own healthy disk timed out.
 
-**Cause,** by reading. `Evictions::clear_windows` has one round for the whole cluster, with no time limit while the disk writes, and it goes on after its put has gone. B16's fix brought this.
+**Cause.** The cluster had one round of moves at a time. Its orders also counted among the 32 copies that may be under way, so they held up repairs and drains too.
 
-**Script.** `tests/known_bugs/moves/slow_node_holds_up_all_moves.py`
+**Fix.** Each disk has its own rounds (B174), and orders no more once its put has gone. A put takes the next disk in turn that is not moving anything. Moves count toward no other limit.
+
+**Test.** `a_slow_node_holds_up_no_other_disks_moves_and_no_drain`.
+
+**Cost.** That disk need not be the emptiest, so more may be moved. A put that has begun on a slow node stays there.

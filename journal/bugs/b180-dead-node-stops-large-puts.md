@@ -1,9 +1,13 @@
-# B180: dead node stops large puts
+# B180: a dead node stopped large puts for its lease
 
-Open, and no fix has been tried. **Found by** an independent test of the fixes of eviction (model-run).
+**Found by** an independent test of the fixes of eviction (model-run).
 
-**How it shows.** If the free room is in small holes, one dead node stops large puts for its lease.
+**How it showed.** Three nodes had their room in small holes. With one killed, two puts of 30 MB were `UNAVAILABLE`.
 
-**Cause,** by reading. `Search::is_room_opening` counts the dead disk's free bytes, and `choose` returns `Later` before any move is planned.
+**Cause.** A put that found no room waited for the room of a disk that was away, before any move was planned.
 
-**Script.** `tests/known_bugs/eviction/dead_node_stops_large_puts.py`
+**Fix.** That wait now only forbids eviction. The disks that are there join their holes meanwhile.
+
+**Test.** `a_dead_node_stops_no_put_that_the_others_can_join_holes_for`.
+
+**Cost.** Objects may be moved for a put that the absent node could soon have taken.

@@ -1,9 +1,13 @@
-# B183: lacking remove
+# B183: a key that missed was `REMOVED`
 
-Open, and no fix has been tried. **Found by** an independent test of moves within a disk (model-run).
+**Found by** an independent test of moves within a disk (model-run).
 
-**How it shows.** A key that a restored disk lacks is a `MISS`, and yet its remove says `REMOVED`.
+**How it showed.** After a node's disk was restored, the keys that it lacked missed, and their removes said `REMOVED`.
 
-**Cause,** by reading. Such a record is now kept as absent, and a remove counts it. B11's fix brought this.
+**Cause.** Since B11's fix such a record is kept for the original's return, and a remove counted it.
 
-**Script.** `tests/known_bugs/moves/lacking_remove.py`
+**Fix.** The remove still takes the record, and answers by the rule that lookups use.
+
+**Test.** `what_an_older_copy_lacks_returns_with_the_original_unless_it_was_removed_or_replaced`, which had asserted the wrong answer.
+
+**Cost.** None.

@@ -1,7 +1,7 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_catalog::{Absence, Catalog, NamespaceNumber, Slot, Trust};
+use kvkeep_catalog::{Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
     Address, MountGeneration, NamespaceId,
     mount::Health,
@@ -147,14 +147,9 @@ fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumbe
     };
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);
-        let has_hidden_copies = copies.iter().filter(|&&slot| is_held(catalog, slot)).nth(located.len()).is_some();
+        let has_hidden_copies = copies.iter().filter(|&&slot| catalog.is_held(slot)).nth(located.len()).is_some();
         Found::Hit(Stored { object: record.object, size: record.size(), copies: located, has_hidden_copies })
     })
-}
-
-/// Whether the copy keeps its key from being a miss.
-fn is_held(catalog: &Catalog, slot: Slot) -> bool {
-    catalog.is_live(slot) && catalog.absence(slot) != Some(Absence::Lacking)
 }
 
 fn each_readable<'a>(
@@ -165,7 +160,7 @@ fn each_readable<'a>(
 ) -> Result<(), Found> {
     // The best that any copy offers.
     let mut best = Err(Found::Miss);
-    for &slot in copies.iter().filter(|&&slot| is_held(catalog, slot)) {
+    for &slot in copies.iter().filter(|&&slot| catalog.is_held(slot)) {
         let this = match catalog.trust(slot) {
             Trust::Trusted if catalog.absence(slot).is_some() => Err(Found::Hidden),
             Trust::Trusted => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),

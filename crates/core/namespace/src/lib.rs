@@ -114,6 +114,7 @@
 //! # }
 //! ```
 
+mod aside;
 mod directory;
 mod hold;
 mod namespace;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::{Allocation, Catalog, Namespace as Logged, NamespaceNumber, Record};
+use kvkeep_catalog::{Allocation, Catalog, Name, Namespace as Logged, NamespaceNumber, Record};
 use kvkeep_protocol::{
     Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
     data::{Grant, GrantKey},
@@ -13,7 +13,7 @@ use kvkeep_protocol::{
 };
 use kvkeep_space::FreeMap;
 
-use crate::{Hold, rebuild::Occupancy};
+use crate::{Hold, aside::Aside, rebuild::Occupancy};
 
 /// Where an open namespace is read.
 #[derive(Clone)]
@@ -24,6 +24,7 @@ pub(crate) struct Site {
 
 pub struct Serving {
     pub(crate) free: FreeMap,
+    aside: Option<Box<Aside>>,
     pub(crate) site: Site,
     pub(crate) last_grant: ExtentGeneration,
     number: NamespaceNumber,
@@ -39,7 +40,8 @@ impl Serving {
         let Occupancy { mount, rebuild, freed, .. } = occupancy;
         let (ticket, key) = rebuild.expect("the free map came from its rebuild");
         freed.into_iter().for_each(|extent| free.release(extent));
-        Self { free, site, last_grant, number: ticket.number, mount, key, grants: VecDeque::new(), granted_extents: 0 }
+        let (number, grants) = (ticket.number, VecDeque::new());
+        Self { free, aside: None, site, last_grant, number, mount, key, grants, granted_extents: 0 }
     }
 
     pub fn locate(&self, record: &Record) -> CopyAt {
@@ -50,12 +52,14 @@ impl Serving {
         self.mount
     }
 
+    /// Without what is set aside.
     pub fn free_map(&self) -> &FreeMap {
         &self.free
     }
 
+    /// With what is set aside.
     pub fn free_bytes(&self) -> u64 {
-        self.free.free_bytes()
+        self.free.free_bytes() + self.aside.as_ref().map_or(0, |aside| aside.kept_bytes)
     }
 
     /// Asks for what a grant touches when it begins or ends, beside the free map.
@@ -99,7 +103,11 @@ impl Serving {
             leaves_out_records || probe::broken(Guard::RebuildFromRecords) || probe::broken(Guard::FreeAfterCommit),
             "a free map holds the ranges of records"
         );
-        let extents = self.free.take(bytes, self.extent_limit(logged))?;
+        let (name, limit) = (Name { tenant, key: identity.key }, self.extent_limit(logged));
+        let extents = match self.aside.take_if(|aside| aside.can_take(name, bytes, limit)) {
+            Some(aside) => aside.take(bytes, &mut self.free),
+            None => self.free.take(bytes, limit)?,
+        };
         self.last_grant = self.last_grant.next();
         self.grants.push_back(self.last_grant);
         self.granted_extents += extents.len() as u64;
@@ -120,19 +128,38 @@ impl Serving {
         Some((Hold { home: self.number, place, object: identity.object }, grant))
     }
 
-    /// Whatever `allocate` takes lies outside these ranges.
-    pub fn outside<T>(&mut self, ranges: &[Extent], allocate: impl FnOnce(&mut Self) -> T) -> T {
-        let set_aside = Vec::from_iter(ranges.iter().flat_map(|&range| self.free.take_within(range)));
-        let allocated = allocate(self);
-        set_aside.into_iter().for_each(|extent| self.free.release(extent));
-        allocated
+    /// Keeps these windows for the put of this key, until it is granted them or [`Self::end_aside`] is called.
+    pub fn set_aside(&mut self, name: Name, windows: Vec<Extent>) {
+        self.end_aside();
+        self.aside = Some(Box::new(Aside::new(name, windows, &mut self.free)));
+    }
+
+    pub fn end_aside(&mut self) {
+        self.aside.take().into_iter().for_each(|aside| aside.give_back(&mut self.free));
+    }
+
+    /// Whether windows are set aside, and hold nothing.
+    pub fn is_aside_clear(&self) -> bool {
+        self.aside.as_ref().is_some_and(|aside| aside.is_clear())
+    }
+
+    /// Whether [`Self::allocate`] would give this key what is set aside.
+    pub fn can_allocate_aside(&self, logged: &Logged, name: Name, bytes: u64) -> bool {
+        self.aside.as_ref().is_some_and(|aside| aside.can_take(name, bytes, self.extent_limit(logged)))
+    }
+
+    pub(crate) fn release(&mut self, extent: Extent) {
+        self.free.release(extent);
+        if let Some(aside) = &mut self.aside {
+            aside.keep(extent, &mut self.free);
+        }
     }
 
     pub(crate) fn end_grant(&mut self, place: &Allocation, recorded: bool) {
         self.grants.remove(self.grants.binary_search(&place.generation).expect("a grant ends once"));
         self.granted_extents -= place.extents.len() as u64;
         if !recorded {
-            place.extents.iter().for_each(|&extent| self.free.release(extent));
+            place.extents.iter().for_each(|&extent| self.release(extent));
         }
     }
 }

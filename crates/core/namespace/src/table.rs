@@ -193,7 +193,7 @@ impl Namespaces {
     /// The one place where a record's range becomes free: when the entry that removes it has committed.
     pub fn free_record(&mut self, removal: &Removal) {
         match &mut self.at(removal.namespace).state {
-            State::Serving(serving) => removal.extents.iter().for_each(|&extent| serving.free.release(extent)),
+            State::Serving(serving) => removal.extents.iter().for_each(|&extent| serving.release(extent)),
             State::Quarantined(Some(occupancy)) => occupancy.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }

@@ -28,7 +28,7 @@ pub(super) use self::gate::Parts;
 use self::{
     found::{Found, cannot_open, disk_of, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
-    moves::Moving,
+    moves::Moves,
 };
 use super::{eviction::Evictions, grants::allocate, loads::DiskLoad};
 use crate::context::Context;
@@ -70,8 +70,6 @@ struct Ordered {
     link: ConnectionId,
     room: Admitted,
     last_progress: Time,
-    /// Within the disk.
-    is_move: bool,
 }
 
 pub(super) struct Copies {
@@ -81,7 +79,9 @@ pub(super) struct Copies {
     in_log: BTreeMap<Name, (Proposed, Admitted)>,
     /// Those of both that are spares, with the disk that each relieves.
     spares: BTreeMap<Name, NamespaceNumber>,
-    moving: Option<Moving>,
+    /// Those of both that are moves within a disk.
+    moved_keys: BTreeSet<Name>,
+    moves: Moves,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -107,7 +107,8 @@ impl Copies {
             ordered: BTreeMap::new(),
             in_log: BTreeMap::new(),
             spares: BTreeMap::new(),
-            moving: None,
+            moved_keys: BTreeSet::new(),
+            moves: Moves::default(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             awaits_disks_since: None,
@@ -185,7 +186,7 @@ impl Copies {
         for (name, ordered) in failed {
             if self.spares.remove(&name).is_none() {
                 self.check(name);
-                if is_stalled(&ordered) {
+                if !self.moved_keys.remove(&name) && is_stalled(&ordered) {
                     self.failed(
                         now,
                         format!("disk {} takes orders to copy, and writes nothing", ordered.hold.namespace()),
@@ -228,7 +229,6 @@ impl Copies {
 
     /// Checks some of the keys that wait for it.
     pub fn flush(&mut self, cx: &mut Context, parts: &mut Parts) {
-        self.advance_moves(cx, parts);
         for _ in 0..CHECKS_PER_FLUSH {
             if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
@@ -375,7 +375,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(name, room.charge);
-        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, is_move: false });
+        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
         true
     }
 
@@ -403,7 +403,7 @@ impl Copies {
         }
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
-        cx.out.propose(&match ordered.is_move {
+        cx.out.propose(&match self.moved_keys.contains(&name) {
             true => Command::MoveCopy { name, object: copy.object, place },
             false => Command::AddCopy { name, object: copy.object, place },
         });
@@ -425,19 +425,22 @@ impl Copies {
         }
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
+        let was_move = self.moved_keys.remove(&name);
         cx.catalog.holder(name).into_iter().for_each(|record| move_pin(cx, parts.namespaces, record));
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {
             parts.evictions.made_spare(name, room.home);
         } else {
-            self.failure.iter_mut().for_each(|failure| failure.since = cx.now);
+            self.failure.iter_mut().filter(|_| !was_move).for_each(|failure| failure.since = cx.now);
             self.unchecked.push_front(name);
         }
     }
 
     fn not_made(&mut self, now: Time, name: Name) {
-        if self.spares.remove(&name).is_none() {
+        if self.moved_keys.remove(&name) {
+            self.check(name);
+        } else if self.spares.remove(&name).is_none() {
             self.failed(now, "the nodes fail to copy the object between them".into());
             self.audit_soon();
         }
@@ -447,9 +450,9 @@ impl Copies {
         self.ordered.contains_key(&name) || self.in_log.contains_key(&name)
     }
 
-    /// Spares do not count, so that they never hold up a repair.
+    /// Spares and moves do not count, so that they never hold up a repair.
     fn under_way(&self) -> usize {
-        self.ordered.len() + self.in_log.len() - self.spares.len()
+        self.ordered.len() + self.in_log.len() - self.spares.len() - self.moved_keys.len()
     }
 }
 

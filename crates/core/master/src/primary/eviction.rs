@@ -6,7 +6,6 @@
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
 //! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
-mod clearing;
 mod contiguous;
 mod crowds;
 mod growing;
@@ -29,13 +28,13 @@ use kvkeep_protocol::{
 use kvkeep_space::Stalled;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::{clearing::Clearing, growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
 pub(super) use self::{
-    clearing::Round,
-    contiguous::Cleared,
+    contiguous::{Cleared, REST_PER_RECORD},
     crowds::Crowd,
     limits::{CLAIM_LIFETIME, Charge},
+    windows::{Grid, TooFew},
 };
+use self::{growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
 pub(super) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
@@ -54,7 +53,6 @@ pub(super) struct Evictions {
     debts: FxHashMap<Scope, u64>,
     surplus: Surplus,
     pub growing: Growing,
-    pub clearing: Clearing,
     /// As of the last review.
     pub over_share: OverShare,
     /// As of the last review.
@@ -85,7 +83,6 @@ impl Evictions {
             debts: FxHashMap::default(),
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
-            clearing: Clearing::default(),
             over_share: OverShare::default(),
             stalled: FxHashMap::default(),
             reserved_records: 0,

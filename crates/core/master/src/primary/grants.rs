@@ -163,7 +163,8 @@ impl Granting<'_> {
         let (mut standing, mut is_blocked) = (0.0f64, false);
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
-            is_cut |= chain.outgrows_with(wanted);
+            // A disk that is still mounting has room that does not count yet.
+            is_cut |= chain.outgrows_with(wanted) && self.own_disk != Err(Reserved::Later);
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);

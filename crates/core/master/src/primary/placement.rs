@@ -7,6 +7,7 @@
 //! on a few disks that could not carry all of the traffic. A put that must wait claims its room on one disk, and however often it asks
 //! again, evicts only there.
 
+mod clearing;
 mod pools;
 mod reachability;
 mod room;
@@ -17,14 +18,16 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ConnectionId, KeyedHash, KeyedMap, NamespaceId, TenantId, Time, objects::Reserved};
 use kvkeep_space::Next;
 
+pub(super) use self::{
+    clearing::Clearing,
+    pools::{Debt, NodeNumber},
+    reachability::Reachability,
+};
 use self::{
+    clearing::{Clearings, Turn},
     pools::Pools,
     room::{Claim, make_room},
     search::{Choice, Search},
-};
-pub(super) use self::{
-    pools::{Debt, NodeNumber},
-    reachability::Reachability,
 };
 use super::{
     eviction::Evictions,
@@ -38,6 +41,7 @@ const CHAIN_PART: u64 = 4;
 pub(super) struct Placement {
     pub reachability: Reachability,
     pub loads: Loads,
+    pub clearings: Clearings,
     pools: Pools,
     /// By key and by which of its copies.
     claims: KeyedMap<(Name, usize), Claim>,
@@ -94,7 +98,7 @@ impl<'a> Need<'a> {
 pub(super) enum Placed {
     /// With what to [owe](Placement::owe) once it has committed.
     Now(NamespaceNumber, Debt),
-    /// Once an eviction has committed, or the puts under way have ended.
+    /// Once an eviction has committed, holes have been joined, or the puts under way have ended.
     Soon(NamespaceNumber),
     /// Others wait there already. It has no claim yet.
     Queued(NamespaceNumber),
@@ -105,6 +109,7 @@ impl Placement {
         Self {
             reachability: Reachability::default(),
             loads: Loads::default(),
+            clearings: Clearings::default(),
             pools: Pools::default(),
             claims: KeyedHash::map(hash_seed),
         }
@@ -113,7 +118,7 @@ impl Placement {
     /// Brings the list of disks and their shares up to date, if it may be behind.
     pub fn refresh(&mut self, cx: &Context, namespaces: &Namespaces, evictions: &Evictions) {
         if self.pools.is_stale(namespaces) {
-            self.pools.refresh(cx, namespaces, evictions, &self.reachability, &self.loads);
+            self.pools.refresh(cx, namespaces, evictions, &self.reachability, &self.loads, &self.clearings);
         }
     }
 
@@ -159,7 +164,7 @@ impl Placement {
         Reserved::Declined
     }
 
-    /// The disk for a copy. If none has room, one starts to evict. Follow a grant with [`Self::release_claim`] and
+    /// The disk for a copy. If none has room, one starts to join its holes or to evict. Follow a grant with [`Self::release_claim`] and
     /// [`Self::spend`].
     pub fn place(
         &mut self,
@@ -171,7 +176,7 @@ impl Placement {
         self.refresh(cx, namespaces, evictions);
         let claim = self.take_claim(need.name, need.beside.len());
         let mut search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
-        let Choice { first, claim, room } = search.choose(claim)?;
+        let Choice { first, claim, room, awaits_room } = search.choose(claim)?;
         let wanted = room.unwrap_or(first);
         if !self.pools[wanted].is_within_budget(cx.now, need) {
             return Err(self.decline(cx, wanted, need));
@@ -187,6 +192,20 @@ impl Placement {
         }
 
         let earlier = claim.filter(|claim| claim.bytes == need.bytes);
+        match self.clearings.take_turn(cx, &search, first) {
+            Some(Turn::On(home, displaced)) => {
+                displaced.into_iter().for_each(|other| self.release_claim(other.name, other.copy));
+                let earlier = earlier.filter(|claim| claim.home == home);
+                if earlier.is_none() {
+                    self.pools.take_turn(home, need, &mut cx.out.rng);
+                }
+                self.add_claim(need, earlier.unwrap_or(Claim::new(home, need.bytes)).renewed(cx.now));
+                return Ok(Placed::Soon(home));
+            }
+            Some(Turn::Later(home)) => return Ok(Placed::Queued(home)),
+            None if awaits_room => return Err(Reserved::Later),
+            None => {}
+        }
         let can_ask = cx.ranking.is_at_hand();
         match make_room(cx, evictions, &search, first, earlier) {
             Ok(Some(claim)) => {
@@ -259,13 +278,20 @@ impl Placement {
             self.pools[claim.home].claimed -= claim.bytes;
         }
         self.reachability.review(now);
+        self.clearings.review(now);
         self.pools.mark_stale();
+    }
+
+    /// No disk goes on clearing for a put that has been granted, has gone elsewhere or has given up.
+    pub fn end_unclaimed_clearings(&mut self) {
+        self.clearings.retain(|disk, it| self.claims.get(&(it.name, it.copy)).is_some_and(|claim| claim.home == disk));
     }
 
     /// The disk has been mounted again, perhaps elsewhere, or forgotten.
     pub fn forget(&mut self, disk: NamespaceNumber) {
         self.reachability.forget(disk);
         self.loads.forget(disk);
+        self.clearings.forget(disk);
         // Its number may go to another disk, or to none.
         for (_, claim) in self.claims.extract_if(|_, claim| claim.home == disk) {
             self.pools[disk].claimed -= claim.bytes;

@@ -13,12 +13,12 @@ fn tried(stage: &mut Stage, node: u128, key: u128, copy: CopyId, is_readable: bo
     tell(stage, node, |mount| NodeMessage::Tried { mount, tenant: tenant(), key: key.into(), copy, is_readable });
 }
 
-fn remove(stage: &mut Stage, key: u128) {
+fn remove(stage: &mut Stage, key: u128, expected: Removed) {
     let key = key.into();
     let held = stage.try_ask(CLIENT, Request::Remove { key, object: None });
     let Some(Reply::Removed(Removed::Holds(object))) = held else { panic!("{held:?}") };
     let answer = stage.try_ask(CLIENT, Request::Remove { key, object: Some(object) });
-    assert_eq!(answer, Some(Reply::Removed(Removed::Done)));
+    assert_eq!(answer, Some(Reply::Removed(expected)));
 }
 
 fn is_named(stage: &Stage, kind: &str) -> bool {
@@ -60,7 +60,7 @@ fn what_an_older_copy_lacks_returns_with_the_original_unless_it_was_removed_or_r
             copy: original[4],
             is_corrupt: false,
         });
-        remove(&mut stage, 8);
+        remove(&mut stage, 8, Removed::Miss);
         stage.put(9);
         for key in 100..130 {
             let range = stage.put(key).extents[0];
@@ -218,7 +218,7 @@ fn the_originals_of_hosts_that_were_restored_in_turn_still_serve() {
             let keys = Vec::from_iter((0..5).map(|key| (tenant(), key.into())));
             tell(&mut stage, node, |_| NodeMessage::Unread(keys));
         }
-        remove(&mut stage, 4);
+        remove(&mut stage, 4, Removed::Done);
         for _ in 0..3 {
             stage.restart();
             stage.pass_ms(3000);

@@ -15,6 +15,7 @@ mod relief;
 mod scale;
 mod seats;
 mod shares;
+mod small_holes;
 mod stage;
 mod upkeep;
 mod wasted_puts;

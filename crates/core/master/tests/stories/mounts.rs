@@ -286,6 +286,7 @@ fn start_twin(stage: &mut Stage, id: u128) {
     let mount = Mount { replaces: None, ..stage.node(0).mount.clone() };
     let twin = FakeNode {
         copies: Vec::new(),
+        slow_copies: None,
         most_read: Vec::new(),
         mount,
         link: ConnectionId(0),

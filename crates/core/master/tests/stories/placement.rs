@@ -418,3 +418,14 @@ fn a_drain_ends_though_an_objects_other_two_copies_share_a_host() {
     let objects = [0, 1, 2, 3].map(|disk| stage.namespace(disk).objects);
     assert!(matches!(objects, [1, 0, 0, 1] | [0, 0, 1, 1]), "{objects:?}");
 }
+
+#[test]
+fn a_long_save_waits_for_its_lenders_first_mount_and_is_not_declined() {
+    let mut stage = Stage::with_nodes(1);
+    let mut block = Reserve { own_disk: Some(1.into()), ..stage.wanted(0, SMALL) };
+    block.objects[0].link = Some(Link { parent: Some(99.into()), depth: 2 * BLOCKS as u16, is_last: true });
+    assert_eq!(stage.reserve(CLIENT, &block), Reserved::Later);
+    stage.lent.push(1.into());
+    stage.add_disk(1.into(), 10 * BLOCKS * 4096, 1000);
+    assert_eq!(stage.save(CLIENT, &block)[0].namespace, 1.into());
+}

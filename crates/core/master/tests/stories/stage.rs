@@ -37,6 +37,10 @@ pub struct FakeNode {
     pub witnesses: bool,
     /// While set, releases and pings are lost on their way to it.
     pub is_deaf: bool,
+    /// While `Some`, orders to copy wait here.
+    pub slow_copies: Option<Vec<NodeOrder>>,
+    /// While set, it gives up each order to copy.
+    pub refuses_copies: bool,
     pub refusal: Option<MountRefusal>,
 }
 
@@ -177,6 +181,8 @@ impl Stage {
                 reports: true,
                 witnesses: true,
                 is_deaf: false,
+                slow_copies: None,
+                refuses_copies: false,
                 refusal: None,
             },
         );
@@ -241,6 +247,15 @@ impl Stage {
         for turn in self.slow_policy.replace(Vec::new()).unwrap_or_default() {
             self.master.policy_ran(Time(self.now), turn.run());
         }
+        self.settle();
+    }
+
+    /// Makes the copies that wait on this node. Later ones wait too.
+    pub fn end_slow_copies(&mut self, id: u128) {
+        for order in self.node(id).slow_copies.take().unwrap_or_default() {
+            self.obey(self.nodes[&id.into()].link, id.into(), order);
+        }
+        self.node(id).slow_copies = Some(Vec::new());
         self.settle();
     }
 
@@ -313,6 +328,13 @@ impl Stage {
                 copies: Generations(node.copies.iter().map(|copy| copy.generation).collect()),
                 next: None,
             },
+            NodeOrder::Copy { .. } if node.slow_copies.is_some() => {
+                return node.slow_copies.get_or_insert_default().push(order);
+            }
+            NodeOrder::Copy { tenant, identity, grant, .. } if node.refuses_copies => {
+                let copy = CopyId { generation: grant.generation, object: identity.object };
+                NodeMessage::CopyNotBegun { tenant, key: identity.key, copy }
+            }
             NodeOrder::Copy { tenant, identity, grant, .. } => {
                 let copy = CopyId { generation: grant.generation, object: identity.object };
                 node.copies.push(copy);

@@ -1,64 +1,199 @@
-//! Moving objects within their disk, as a [`Round`] plans. The node copies each from itself, and the log swaps the two.
+//! Moving objects within their disk, to clear its emptiest windows for a put. The node copies each from itself, and the log
+//! swaps the two.
+//!
+//! The windows are set aside, so nothing comes into them and each plan leaves less to move than the last. Each disk has its
+//! own rounds of moves, one at a time.
 
-use kvkeep_catalog::{CopyName, NamespaceNumber};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
-use kvkeep_protocol::{mount::NodeOrder, probe};
+use kvkeep_protocol::{ConnectionId, Time, mount::NodeOrder, probe};
 
 use super::{Copies, Ordered, Parts, gate::Admitted};
 use crate::{
     context::Context,
-    primary::eviction::{Charge, Round},
+    primary::{
+        eviction::{Charge, Grid, REST_PER_RECORD, TooFew},
+        placement::Clearing,
+    },
 };
 
-/// The round whose moves have been ordered.
-pub(super) struct Moving {
-    home: NamespaceNumber,
+const MOVES_PER_ROUND: usize = 256;
+/// How long rounds may move nothing on a node that answers. One that has just woken refuses orders until its old ones end.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Moves {
+    disks: BTreeMap<NamespaceNumber, Moving>,
+    next_scan: Time,
+}
+
+#[derive(Default)]
+struct Moving {
+    /// The connection that its orders went on.
+    link: Option<ConnectionId>,
+    /// The put that windows are set aside for, and their copies that have not been ordered yet.
+    plan: Option<(Clearing, Vec<CopyName>)>,
+    round: Option<Round>,
+    /// The time that rounds have taken since one last moved anything.
+    wasted: Duration,
+    idle_until: Time,
+}
+
+struct Round {
+    began: Time,
     /// As they were before. They are taken off as they end.
     copies: Vec<CopyName>,
     has_moved: bool,
 }
 
 impl Copies {
-    pub(super) fn advance_moves(&mut self, cx: &mut Context, parts: &mut Parts) {
-        if let Some(round) = parts.evictions.clearing.planned.take() {
-            self.order_moves(cx, parts, &round);
-            self.moving = Some(Moving { home: round.home, copies: round.copies, has_moved: false });
-        }
-        let Some(mut moving) = self.moving.take() else { return };
-        while let Some(copy) = moving.copies.pop_if(|copy| !self.is_being_copied(copy.name)) {
-            moving.has_moved |= cx.catalog.find_copy(moving.home, copy).is_none();
-        }
-        match moving.copies.is_empty() {
-            true => parts.evictions.clearing.end_round(cx.now, moving.has_moved),
-            false => self.moving = Some(moving),
+    /// Unless it `may_order`, it only ends what is over.
+    pub fn advance_moves(&mut self, cx: &mut Context, parts: &mut Parts, may_order: bool) {
+        parts.placement.end_unclaimed_clearings();
+        for home in BTreeSet::from_iter(parts.placement.clearings.disks().chain(self.moves.disks.keys().copied())) {
+            let mut moving = self.moves.disks.remove(&home).unwrap_or_default();
+            let link = writable_link(cx.catalog, parts, home);
+            if mem::replace(&mut moving.link, link) != link || link.is_none() {
+                // Its moves are cancelled, or wait for its drive, which says nothing of whether it can make any.
+                (moving.round, moving.wasted) = (None, Duration::ZERO);
+                moving.drop_plan(parts, home);
+            }
+            self.end_round(cx, parts, home, &mut moving);
+            let clearing = parts.placement.clearings.on(home);
+            if moving.plan.as_ref().is_some_and(|&(planned_for, _)| Some(planned_for) != clearing) {
+                moving.drop_plan(parts, home);
+            }
+            if let Some(clearing) = clearing
+                && link.is_some()
+                && may_order
+                && moving.round.is_none()
+                && cx.now >= moving.idle_until
+            {
+                self.begin_round(cx, parts, home, clearing, &mut moving);
+            }
+            parts.placement.clearings.set_moving(home, moving.round.is_some());
+            if clearing.is_some() || moving.round.is_some() || !moving.wasted.is_zero() {
+                self.moves.disks.insert(home, moving);
+            }
         }
     }
 
-    fn order_moves(&mut self, cx: &mut Context, parts: &mut Parts, &Round { home, ref windows, ref copies }: &Round) {
-        let catalog = cx.catalog;
-        // The disk may have been forgotten or mounted again since the plan.
-        let Some(logged) = catalog.get_namespace(home) else { return };
-        let Some(link) = parts.namespaces[home].writable(&logged.mounted).and(parts.namespaces[home].link) else {
+    fn end_round(&self, cx: &Context, parts: &mut Parts, home: NamespaceNumber, moving: &mut Moving) {
+        let Some(round) = &mut moving.round else { return };
+        while let Some(copy) = round.copies.pop_if(|copy| !self.is_being_copied(copy.name)) {
+            round.has_moved |= cx.catalog.find_copy(home, copy).is_none();
+        }
+        let Some(round) = moving.round.take_if(|round| round.copies.is_empty()) else { return };
+        if round.has_moved {
+            moving.wasted = Duration::ZERO;
             return;
-        };
-        let order_all = |serving: &mut Serving| {
-            for &named @ CopyName { name, .. } in copies {
-                let Some(record) = catalog.find_copy(home, named).map(|slot| catalog.record(slot)) else { continue };
-                let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
-                if !self.is_being_copied(name)
-                    && !catalog.doubts().is_lost_for(tenant)
-                    && let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes)
-                {
-                    probe::reached("master: moved an object within its disk");
-                    let sources = vec![serving.locate(record)];
-                    cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
-                    parts.placement.spend(cx.now, home, bytes);
-                    let room = Admitted { home, charge: Charge::NONE, debt: None };
-                    self.ordered
-                        .insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now, is_move: true });
-                }
-            }
-        };
-        parts.namespaces.serving(home).expect("it is writable").outside(windows, order_all);
+        }
+        moving.idle_until = cx.now + RETRY_GAP;
+        moving.wasted += moving.idle_until - round.began;
+        if moving.wasted >= PATIENCE {
+            parts.placement.clearings.rest(cx.now, home);
+        }
     }
+
+    fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        parts: &mut Parts,
+        home: NamespaceNumber,
+        clearing: Clearing,
+        moving: &mut Moving,
+    ) {
+        let (catalog, logged) = (cx.catalog, cx.catalog.namespace(home));
+        let serving = parts.namespaces.serving(home).expect("it is writable");
+        if moving.plan.is_some() && serving.is_aside_clear() {
+            if !serving.can_allocate_aside(logged, clearing.name, clearing.bytes) {
+                // Its index is full.
+                parts.placement.clearings.fail(home);
+            }
+            return;
+        }
+        let is_new_plan = moving.plan.as_ref().is_none_or(|(_, unordered)| unordered.is_empty());
+        // Whether a plan that moves nothing now may do better in a moment.
+        let (mut copies, mut may_change) = (Vec::new(), false);
+        if is_new_plan {
+            if cx.now < self.moves.next_scan {
+                return;
+            }
+            self.moves.next_scan = cx.now + 2 * REST_PER_RECORD * logged.usage.records as u32;
+            let planned = plan(catalog, home, serving, clearing);
+            may_change =
+                serving.is_aside_clear() || matches!(planned, Err(TooFew::AreSettled)) || catalog.doubts().is_calling();
+            moving.plan = planned.ok().map(|copies| (clearing, copies));
+        }
+        while copies.len() < MOVES_PER_ROUND
+            && let Some(copy) = moving.plan.as_mut().and_then(|(_, unordered)| unordered.pop())
+        {
+            let Some(slot) = catalog.find_copy(home, copy) else { continue };
+            if !catalog.is_live(slot) || self.is_being_copied(copy.name) {
+                may_change = true;
+            } else if self.order_move(cx, parts, slot) {
+                copies.push(copy);
+            }
+        }
+        if !copies.is_empty() {
+            moving.round = Some(Round { began: cx.now, copies, has_moved: false });
+        } else if is_new_plan && may_change {
+            moving.idle_until = cx.now + RETRY_GAP;
+        } else if is_new_plan {
+            parts.placement.clearings.fail(home);
+        }
+    }
+
+    /// Says whether the disk has room for it outside the windows.
+    fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot) -> bool {
+        let catalog = cx.catalog;
+        let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
+        let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
+        let link = parts.namespaces[home].link.expect("it is writable");
+        let serving = parts.namespaces.serving(home).expect("it is writable");
+        let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
+        probe::reached("master: moved an object within its disk");
+        let sources = vec![serving.locate(record)];
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
+        parts.placement.spend(cx.now, home, bytes);
+        let room = Admitted { home, charge: Charge::NONE, debt: None };
+        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
+        self.moved_keys.insert(name);
+        true
+    }
+}
+
+impl Moving {
+    fn drop_plan(&mut self, parts: &mut Parts, home: NamespaceNumber) {
+        self.plan = None;
+        parts.namespaces.serving(home).into_iter().for_each(Serving::end_aside);
+    }
+}
+
+fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
+    let namespace = parts.namespaces.get(home)?;
+    namespace.writable(&catalog.get_namespace(home)?.mounted).and(namespace.link)
+}
+
+/// Sets aside the windows that have the least to move, and lists their copies.
+fn plan(
+    catalog: &Catalog,
+    home: NamespaceNumber,
+    serving: &mut Serving,
+    put: Clearing,
+) -> Result<Vec<CopyName>, TooFew> {
+    serving.end_aside();
+    let can_go = |slot| !catalog.is_live(slot) || catalog.absence(slot).is_none() && !catalog.is_in_doubt(slot);
+    let grid = Grid::of(catalog.namespace(home), put.bytes);
+    let (windows, records): (_, Vec<_>) = grid.emptiest(catalog, home, serving.free_map(), can_go)?.into_iter().unzip();
+    serving.set_aside(put.name, windows);
+    let name = |slot| CopyName { name: catalog.name_of(slot), copy: catalog.record(slot).copy_id() };
+    Ok(BTreeSet::from_iter(records.into_iter().flatten()).into_iter().map(name).collect())
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{NamespaceNumber, Record, Slot};
+use kvkeep_protocol::Time;
 use kvkeep_space::FreeMap;
 use rand::Rng;
 
@@ -16,17 +17,21 @@ use super::{
 use crate::{context::Context, ranking::Scope};
 
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
-pub(super) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
+pub(in crate::primary) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
 
 pub(in crate::primary) enum Cleared {
     Yes,
-    NotYet,
     /// Too few windows are clear of pins, of puts under way and of what is to be spared.
     No,
     TooMuchPinned,
 }
 
 impl Evictions {
+    /// Whether a put may begin to call [`Self::evict_windows`], for one disk after another.
+    pub fn may_scan(&self, now: Time) -> bool {
+        now >= self.next_scan
+    }
+
     /// Evicts about `bytes` from the disk, in ranges that one object can take, or else nothing.
     pub fn evict_windows(
         &mut self,
@@ -36,17 +41,14 @@ impl Evictions {
         bytes: u64,
         spares: impl Fn(&Record) -> bool,
     ) -> Cleared {
-        if cx.now < self.next_scan {
-            return Cleared::NotYet;
-        }
         let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
         let pins = self.pin_limit(cx.catalog, scope);
         let ranker = cx.ranking.at_hand(cx.now);
-        self.next_scan = cx.now + REST_PER_RECORD * logged.usage.records as u32;
         let data = logged.mounted.disk.geometry.data;
         if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {
             return Cleared::TooMuchPinned;
         }
+        self.next_scan = self.next_scan.max(cx.now) + REST_PER_RECORD * logged.usage.records as u32;
         let grid = Grid::of(logged, bytes);
         // Every so many of the disk's windows are candidates.
         let step = (grid.count / (grid.needed * CHOICES)).max(1);

@@ -1,6 +1,11 @@
 //! A disk cut into equal windows, so wide that an object fits in as many as it may have extents.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    iter,
+    ops::RangeInclusive,
+};
 
 use kvkeep_catalog::{Catalog, Namespace, NamespaceNumber, Slot};
 use kvkeep_protocol::{
@@ -14,7 +19,13 @@ pub(super) const CHOICES: u64 = 16;
 /// A window takes every record that it touches. With this many to a window, those at its ends add little.
 const RECORDS_PER_WINDOW: u64 = 4;
 
-pub(super) struct Grid {
+pub(in crate::primary) enum TooFew {
+    CanBeCleared,
+    /// Puts under way have a part of the others.
+    AreSettled,
+}
+
+pub(in crate::primary) struct Grid {
     start: u64,
     width: u64,
     /// For the object.
@@ -36,8 +47,43 @@ impl Grid {
     }
 
     /// It may end with the disk's odd end, which is no window.
-    pub fn touched_by(&self, extent: Extent) -> RangeInclusive<u64> {
+    fn touched_by(&self, extent: Extent) -> RangeInclusive<u64> {
         (extent.offset - self.start) / self.width..=(extent.end() - 1 - self.start) / self.width
+    }
+
+    /// As many windows as are needed, with their records: those with the fewest bytes to move, of which no put under way has a
+    /// part, and whose records all `can_go`.
+    pub fn emptiest(
+        &self,
+        catalog: &Catalog,
+        home: NamespaceNumber,
+        free: &FreeMap,
+        can_go: impl Fn(Slot) -> bool,
+    ) -> Result<Vec<(Extent, Vec<Slot>)>, TooFew> {
+        // The bytes to move, and the bytes of the window that they take.
+        let mut contents = vec![Some((0, 0)); self.count as usize];
+        for (slot, extent) in catalog.freeze(home).extents() {
+            let footprint = can_go(slot).then(|| catalog.record(slot).footprint());
+            for window in self.touched_by(extent).filter(|&window| window < self.count) {
+                let (sums, part) = (&mut contents[window as usize], self.part_in(window, extent));
+                *sums = sums.zip(footprint).map(|((to_move, stored), more)| (to_move + more, stored + part));
+            }
+        }
+        let mut by_cost =
+            BinaryHeap::from_iter(contents.into_iter().zip(0..).filter_map(|(it, at)| Some(Reverse((it?, at)))));
+        if (by_cost.len() as u64) < self.needed {
+            return Err(TooFew::CanBeCleared);
+        }
+        let settled = iter::from_fn(|| by_cost.pop()).filter(|&Reverse(((_, stored), window))| {
+            stored + free.free_bytes_within(self.range(window)) == self.width
+        });
+        let chosen = self.survey(catalog, home, free, settled.map(|Reverse((_, at))| at).take(self.needed as usize));
+        (chosen.len() as u64 == self.needed).then_some(chosen).ok_or(TooFew::AreSettled)
+    }
+
+    fn part_in(&self, window: u64, extent: Extent) -> u64 {
+        let range = self.range(window);
+        extent.end().min(range.end()) - extent.offset.max(range.offset)
     }
 
     /// Each of these windows with its records, unless a put under way has a part of it.
@@ -53,8 +99,8 @@ impl Grid {
         found.keys().for_each(|&window| is_wanted[window as usize] = true);
         for (slot, extent) in catalog.freeze(home).extents() {
             for window in self.touched_by(extent).filter(|&window| is_wanted.get(window as usize) == Some(&true)) {
-                let ((stored, records), range) = (found.entry(window).or_default(), self.range(window));
-                *stored += extent.end().min(range.end()) - extent.offset.max(range.offset);
+                let (stored, records) = found.entry(window).or_default();
+                *stored += self.part_in(window, extent);
                 records.push(slot);
             }
         }

@@ -13,7 +13,7 @@ use kvkeep_protocol::{NamespaceId, TenantId, Time, mount::Health};
 use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
-use super::{Need, Prefer, Reachability};
+use super::{Clearings, Need, Prefer, Reachability};
 use crate::{
     context::Context,
     primary::{
@@ -238,6 +238,7 @@ impl Pools {
         evictions: &Evictions,
         reachability: &Reachability,
         loads: &Loads,
+        clearings: &Clearings,
     ) {
         if self.version.replace(namespaces.version()) != self.version {
             self.list_disks(cx, namespaces);
@@ -252,10 +253,12 @@ impl Pools {
             let (freeing, slots) = (evictions.freeing(Scope::Namespace(number)), mounted.disk.geometry.max_extents);
             // A disk is as full as its bytes or its index, whichever is fuller.
             let free_slots = (slots + freeing.extents).saturating_sub(logged.usage.extents);
-            let free = (unused + freeing.bytes).saturating_sub(self[number].claimed);
+            // A put that waits for holes to be joined has evicted nothing, and must not make others evict.
+            let claimed = self[number].claimed.saturating_sub(clearings.on(number).map_or(0, |it| it.bytes));
+            let free = (unused + freeing.bytes).saturating_sub(claimed);
             let free = free.min((capacity as f64 * free_slots as f64 / slots.max(1) as f64) as u64);
             if serving.is_some() {
-                self[number].free_before_away = Some(free + self[number].claimed);
+                self[number].free_before_away = Some(free + claimed);
             }
             let free = self[number].awaited_room(logged, free);
             let busy = loads.of(number).busy();

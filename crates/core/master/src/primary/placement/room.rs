@@ -10,7 +10,6 @@ use kvkeep_protocol::{
     objects::{NoRoom, Reserved},
     probe,
 };
-use kvkeep_space::is_full;
 
 use super::{Prefer, search::Search};
 use crate::{
@@ -25,7 +24,7 @@ const CLAIMED_PART: u64 = 100;
 const FEW_CLAIMS: u64 = 4;
 /// Bounds the work of one put where most disks have nothing to give up. Its next try starts at another. Disks that are
 /// mostly pinned do not count, since they seldom take their turn and so gather at the front.
-const DISKS_TRIED: usize = 8;
+pub(super) const DISKS_TRIED: usize = 8;
 
 /// Room that is being freed for a put that waits.
 #[derive(Clone, Copy)]
@@ -40,6 +39,11 @@ pub(super) struct Claim {
 }
 
 impl Claim {
+    /// It holds once it has been renewed.
+    pub fn new(home: NamespaceNumber, bytes: u64) -> Self {
+        Self { home, bytes, until: Time::default(), has_evicted: false, has_windows: false }
+    }
+
     pub fn renewed(self, now: Time) -> Self {
         Self { until: now + CLAIM_LIFETIME, ..self }
     }
@@ -58,16 +62,14 @@ pub(super) fn make_room(
     if !cx.ranking.is_at_hand() {
         return earlier.map(Some).ok_or(Reserved::Later);
     }
-    if waits_for_moves(cx, evictions, search, first) {
-        return Err(Reserved::Later);
-    }
-    let (bytes, until) = (search.need.bytes, cx.now + CLAIM_LIFETIME);
+    let bytes = search.need.bytes;
     let only_of = match search.is_room_disputed(first) {
         true => Some(cx.catalog.tenant_number(search.need.name.tenant).ok_or(Reserved::Declined)?),
         false => None,
     };
+    let may_scan = evictions.may_scan(cx.now);
     for effort in [Effort::Usual, Effort::LastResort] {
-        let (mut is_room_coming, mut tried) = (false, 0);
+        let (mut is_room_coming, mut tried, mut lacks_windows) = (false, 0, None);
         for home in search.evicting_from(first) {
             tried += usize::from(!is_mostly_pinned(cx, home));
             if tried > DISKS_TRIED {
@@ -79,8 +81,7 @@ pub(super) fn make_room(
             let being_written = geometry.data.length.saturating_sub(free + logged.usage.bytes);
             is_room_coming |= being_written > 0 || effort == Effort::LastResort && freeing != Amount::NONE;
             let earlier = earlier.filter(|claim| claim.home == home);
-            let claim = earlier.unwrap_or(Claim { home, bytes, until, has_evicted: false, has_windows: false });
-            let claim = claim.renewed(cx.now);
+            let claim = earlier.unwrap_or(Claim::new(home, bytes)).renewed(cx.now);
 
             let extents = bytes.div_ceil(mean_footprint(logged)).min(MAX_EXTENTS as u64);
             let wanted = Amount {
@@ -111,6 +112,9 @@ pub(super) fn make_room(
                 if claim.has_windows || only_of.is_some() {
                     return Err(Reserved::Declined);
                 }
+                if !may_scan {
+                    return Err(Reserved::Later);
+                }
                 // While the disks have room, a quota keeps its tenant and the others from taking each other's.
                 let (catalog, has_room) = (cx.catalog, search.has_room_in_reach(home));
                 let own = catalog.tenant_number(search.need.name.tenant);
@@ -118,13 +122,13 @@ pub(super) fn make_room(
                 let spares = |record: &Record| {
                     has_room && Some(record.tenant) != own && (has_quota(record.tenant) || own.is_some_and(has_quota))
                 };
-                return match evictions.evict_windows(cx, home, serving.free_map(), bytes, spares) {
-                    Cleared::Yes => Ok(Some(Claim { has_evicted: true, has_windows: true, ..claim })),
-                    Cleared::NotYet => Err(Reserved::Later),
-                    Cleared::No if being_written > 0 => continue,
-                    Cleared::No => Err(Reserved::Declined),
-                    Cleared::TooMuchPinned => Err(Reserved::Refused(NoRoom::Pinned)),
-                };
+                match evictions.evict_windows(cx, home, serving.free_map(), bytes, spares) {
+                    Cleared::Yes => return Ok(Some(Claim { has_evicted: true, has_windows: true, ..claim })),
+                    Cleared::No if being_written > 0 => {}
+                    Cleared::No => lacks_windows = Some(Reserved::Declined),
+                    Cleared::TooMuchPinned => _ = lacks_windows.get_or_insert(Reserved::Refused(NoRoom::Pinned)),
+                }
+                continue;
             }
             let victims_from = only_of.map_or(scope, |tenant| Scope::TenantOn(home, tenant));
             let over_share = evictions.over_share.of_slots.filter(|_| wanted.bytes == 0 && only_of.is_none());
@@ -135,30 +139,15 @@ pub(super) fn make_room(
                 return Ok(Some(Claim { has_evicted: claim.has_evicted || wanted != Amount::NONE, ..claim }));
             }
         }
+        if let Some(answer) = lacks_windows {
+            return Err(answer);
+        }
         // The later blocks of its chain go on, since they may hold the claims that it waits for.
         if is_room_coming {
             return Ok(None);
         }
     }
     Err(if only_of.is_some() { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) })
-}
-
-/// While the disks have room, but in holes that are too small for the copy, the emptiest disk joins some.
-fn waits_for_moves(cx: &Context, evictions: &mut Evictions, search: &Search, first: NamespaceNumber) -> bool {
-    let capacity = |disk| cx.catalog.namespace(disk).mounted.disk.geometry.data.length;
-    let unused = |disk| capacity(disk).saturating_sub(cx.catalog.namespace(disk).usage.bytes);
-    let are_full = match search.need.is_own(first) {
-        true => is_full(capacity(first), unused(first)),
-        false => !search.has_room_in_reach(first),
-    };
-    if are_full {
-        return false;
-    }
-    let home = search.evicting_from(first).max_by_key(|&disk| (unused(disk), disk)).unwrap_or(first);
-    let (free, bytes) = (search.open(home).expect("it was just checked").free_map(), search.need.bytes);
-    // What puts under way hold is not in holes. The moves' own room counts as theirs.
-    let has_room = if evictions.clearing.is_under_way { unused(home) } else { free.free_bytes() } >= bytes;
-    has_room && !free.can_take(bytes, MAX_EXTENTS) && evictions.clear_windows(cx, home, free, bytes)
 }
 
 fn is_mostly_pinned(cx: &Context, disk: NamespaceNumber) -> bool {

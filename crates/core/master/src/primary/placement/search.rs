@@ -28,6 +28,8 @@ pub(super) struct Choice {
     pub claim: Option<Claim>,
     /// A disk that can take it with no eviction.
     pub room: Option<NamespaceNumber>,
+    /// Whether a disk that is away has room, so that none may evict for it.
+    pub awaits_room: bool,
 }
 
 /// A need, beside all that decides which disks suit it.
@@ -61,7 +63,7 @@ impl<'a> Search<'a> {
         };
         let room = self.free_room(first, claim.is_some());
         if self.need.is_own(first) {
-            return Ok(Choice { first, claim, room });
+            return Ok(Choice { first, claim, room, awaits_room: false });
         }
         let (owner, is_full) = (self.mounted(first).owner, self.pools.beside(first).is_full);
         // A lent disk evicts for no other client while the nodes have room.
@@ -70,16 +72,32 @@ impl<'a> Search<'a> {
             && let Some(nodes) = self.pools.of_nodes().filter(|nodes| !nodes.is_full)
         {
             if let Some(disk) = nodes.in_turn().find(|&disk| self.has_room(disk)) {
-                return Ok(Choice { first: disk, claim: None, room: Some(disk) });
+                return Ok(Choice { first: disk, claim: None, room: Some(disk), awaits_room: false });
             }
             if self.is_room_opening(None) {
                 return Err(Reserved::Later);
             }
         }
-        if room.is_none() && !is_full && self.is_room_opening(owner) {
+        let awaits_room = room.is_none() && !is_full && self.is_room_opening(owner);
+        if awaits_room && !self.may_join_holes(first) {
             return Err(Reserved::Later);
         }
-        Ok(Choice { first, claim, room })
+        Ok(Choice { first, claim, room, awaits_room })
+    }
+
+    /// Whether a disk that is here has the copy's room, though not in a form that it can take yet.
+    fn may_join_holes(&self, first: NamespaceNumber) -> bool {
+        self.evicting_from(first).any(|disk| self.unused_bytes(disk) >= self.need.bytes)
+            && self.has_room_in_reach(first)
+    }
+
+    /// With what puts under way hold.
+    pub fn unused_bytes(&self, number: NamespaceNumber) -> u64 {
+        self.mounted(number).disk.geometry.data.length.saturating_sub(self.catalog.namespace(number).usage.bytes)
+    }
+
+    pub fn is_disk_full(&self, number: NamespaceNumber) -> bool {
+        is_full(self.mounted(number).disk.geometry.data.length, self.unused_bytes(number))
     }
 
     fn first_choice(&mut self) -> Result<NamespaceNumber, Reserved> {
@@ -252,8 +270,9 @@ impl<'a> Search<'a> {
 
     fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
         self.open(number).is_some_and(|serving| {
-            serving.free_bytes() >= self.need.bytes + claimed
-                && serving.can_allocate(self.catalog.namespace(number), self.need.bytes)
+            let (logged, Need { name, bytes, .. }) = (self.catalog.namespace(number), *self.need);
+            serving.free_bytes() >= bytes + claimed
+                && (serving.can_allocate(logged, bytes) || serving.can_allocate_aside(logged, name, bytes))
         })
     }
 
