@@ -10,6 +10,6 @@ needed room for the prompt twice, and it blocked the queue.
 **Fix.** A request that waits with no computed tokens leaves that list, at each step and when vLLM asks about it. That covers loads that failed, too. The first try missed
 the second list that vLLM 0.36 keeps.
 
-**Test.** `test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try` in `test_vllm_memory.py`.
+**Test.** `test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try` in `test_vllm_memory.py`, and for LMCache's connector in `test_lmcache_engine.py`.
 
 **Cost.** None to speak of.

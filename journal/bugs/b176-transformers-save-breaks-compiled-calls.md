@@ -1,9 +1,14 @@
-# B176: transformers save breaks compiled calls
+# B176: transformers' `save` broke other threads' compiled calls
 
-Open, and no fix has been tried. **Found by** an independent test of the fixes of the adapters (model-run).
+**Found by** an independent test of the fixes of the adapters (model-run).
 
-**How it shows.** While transformers' `save` runs, another thread's call of anything compiled with `fullgraph=True` can raise.
+**How it showed.** While `save` ran, another thread's call of anything compiled with `fullgraph=True` could raise, and all compiled code ran eagerly.
 
-**Cause,** by reading. `second_pass.on_copies` sets `force_eager` for the whole process, and restores it in the middle of that call. B76's fix brought this, and is kept because wrong tokens are worse. The compiler should be off for the saving thread alone.
+**Cause.** B76's second pass set the compiler's stance to `force_eager`, which holds for the whole process, and restored it in the middle of that call.
 
-**Script.** `tests/known_bugs/adapters/transformers_save_breaks_compiled_calls.py`
+**Fix.** torch has no stance for one thread, so `eager.py` makes the stance's field a property. It reads `force_eager` in a thread that is in a second pass, and
+whatever the program has set in all others. Second passes no longer take turns.
+
+**Test.** `test_the_second_pass_leaves_other_threads_compiled` in `test_transformers_generate.py`.
+
+**Cost.** It leans on a private class of torch's.

@@ -32,6 +32,23 @@ that has imported a library built on the engine shares only with those that have
 
 **Guessed wrongly.** That any package which the engine does not import is a stranger. NIXL's classes come from one, so a server with NIXL would have shared with no other.
 
-**What is left.** A change that the user's own code makes under no such name, as with `torch.library`, or in a table. A script in tests/known_bugs shows it. No list can be
+## Kernels, tables and helpers (all adapters)
+
+**How it showed.** The user's code registered another kernel for `aten::embedding` with `torch.library`, and an unpatched server answered wrongly from that state. transformers
+did the same if the kernel came after its fixed prompt.
+
+**Fix.** `kernels.py` asks torch's dispatcher where each kernel was registered. One that replaces another, or serves an operator of torch's or the engine's, counts by its
+package. The dispatcher does not give the function back, so one from the user's files needs a `model_id`. So does one that came through `torch.library.impl`, which hides its caller,
+and a patch that calls an operator written in Python. The keys now also cover the kernels of a `custom_op`, code in the engine's tables and in `torch._C._nn`, the classes and patched methods of a layer's
+helpers, and the engine's own Python files. A torch function or dispatch mode counts as a hook. The keys' version is 5.
+
+**Tests.** In `test_vllm_config.py`, from `test_an_edit_of_vllms_own_files_makes_another_key` to `test_a_layers_helper_counts_by_its_code`, and
+`test_a_kernel_that_is_registered_after_the_first_call_is_not_saved` in `test_transformers_generate.py`.
+
+**Cost.** A tenth of a second at each inspection of a server, for 3,839 operators. transformers asks only about those with kernels in Python.
+
+## What is left
+
+The user's code can still patch an object that none of these walks reaches, such as a buffer of vLLM's model runner. A script in tests/known_bugs shows it. No list can be
 complete, and a fixed prompt would miss a patch that spares that prompt. It would still be a net, and it was not built. vLLM's dummy step does not run a real prompt,
 so it would take a hand-made request through every kind of runner, rank and sibling connector.

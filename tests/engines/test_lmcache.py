@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import urllib.request
+from unittest import mock
 
 import pytest
 import torch
@@ -57,6 +58,28 @@ def test_basic_check(options, tmp_path):
     check = [sys.executable, "-m", "lmcache.inprocess.v1.basic_check", "--mode", "test_l2_adapter"]
     output = run([*check, *adapter(options | ANY)], tmp_path)
     assert "FAIL" not in output
+
+
+def test_each_serde_has_its_own_keys(options):
+    from lmcache.v1.distributed.l2_adapters import create_l2_adapter
+    from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
+
+    def is_first_to_save(**serde):
+        spec = json.loads(adapter(options | ANY)[1]) | ({"serde": serde} if serde else {})
+        config = NativePluginL2AdapterConfig.from_dict(spec)
+        config.serde_config = config._parse_serde_config(spec)
+        with mock.patch(
+            "lmcache.v1.distributed.l2_adapters.native_connector_l2_adapter.NativeConnectorL2Adapter"
+        ) as made:
+            create_l2_adapter(config)
+        with contextlib.closing(made.call_args.args[0]) as connector:
+            _, [is_there] = finish(connector, connector.submit_batch_exists(["key"]))
+            assert finish(connector, connector.submit_batch_set(["key"], [memoryview(b"state")])) == (True, [True])
+        return not is_there
+
+    serdes = [{}, {"type": "fp8"}, {"type": "fp8", "fp8_dtype": "float8_e5m2"}, {"type": "turboquant"}]
+    assert [is_first_to_save(**serde) for serde in serdes * 2] == [True] * 4 + [False] * 4
+    assert not is_first_to_save(type="fp8", max_workers=4)
 
 
 @pytest.fixture(scope="module")
@@ -109,6 +132,14 @@ def test_vllm_hits_through_lmcaches_own_connector_if_the_operator_allows_it(clus
         wait_for(has_loaded, "a load from the cluster")
         with urllib.request.urlopen(metrics) as reply:
             assert_feeds_the_dashboard(reply.read().decode())
+
+
+def test_the_models_path_is_in_no_key_that_our_connector_made(options):
+    saved = ["/a#kvkeep-0@0@0@00@salt", "/a@0@0@00"]
+    asked = ["/b#kvkeep-0@0@0@00@salt", "/a#kvkeep-1@0@0@00@salt", "/a#kvkeep-0@0@0@00@other", "/b@0@0@00"]
+    with contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as connector:
+        assert finish(connector, connector.submit_batch_set(saved, [memoryview(b"chunk")] * 2))[0]
+        assert finish(connector, connector.submit_batch_exists(asked))[1] == [True, False, False, False]
 
 
 def test_keys_that_our_connector_did_not_make_are_neither_served_nor_saved(options, caplog):

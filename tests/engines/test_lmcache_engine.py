@@ -272,3 +272,19 @@ def test_an_update_while_a_request_is_parked_for_its_load(engine):
     engine.reload(next(SEEDS))
     assert engine.finish(name)[0] == engine.computed(prompt)
     engine.assert_loads(prompt, 2)
+
+
+def test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try(engine):
+    prompt = engine.cached_prompt(1500)
+    expected = engine.computed(prompt)
+    assert engine.llm.reset_prefix_cache()
+    name = engine.park(prompt)
+    (request,) = engine.scheduler.requests.values()
+    spare = engine.pool.get_num_free_blocks() - engine.scheduler._request_remaining_blocks(request)
+    assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+    others = engine.pool.get_new_blocks(spare)
+    try:
+        assert engine.finish(name)[0] == expected
+    finally:
+        engine.pool.free_blocks(others)
+    engine.assert_loads(prompt, 5)

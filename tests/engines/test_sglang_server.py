@@ -24,12 +24,13 @@ def folder(tmp_path_factory):
 
 @pytest.fixture(scope="class")
 def pair(cluster, folder):
-    """Two servers, each with its own copy of one model, and its own sizes."""
+    """Two servers, each with its own copy of one model, and its own name and sizes."""
     options = {"masters": cluster.masters, **PATIENT}
     for name in "ab":
         tiny_model().save_pretrained(folder / name)
     other = ["--max-total-tokens", "6400", "--max-running-requests", "5", "--context-length", "3000"]
     other += ["--hicache-ratio", "3", "--schedule-policy", "lpm", "--log-requests", "--chunked-prefill-size", "2048"]
+    other += ["--served-model-name", "another"]
     a = Sglang(folder / "a.log", folder / "a", options, *FLAGS)
     b = Sglang(folder / "b.log", folder / "b", options, *FLAGS, *other, SGLANG_ROUTER_SERVICE_HOST="127.0.0.1")
     with running(a, b) as servers:
@@ -102,6 +103,26 @@ class TestFullAttention:
         expected = a.fill(prompt + first[:, 1].int().tolist() + more, cache_salt="recomputed")
         b.assert_hit(more, expected, 0, session_params=session)
         b.call("/close_session", {"session_id": session["id"]})
+
+    @pytest.mark.parametrize(("second", "loaded"), [({}, 368), ({"lora_path": "for a turn"}, 112)])
+    def test_a_session_shares_nothing_after_a_turn_with_another_adapter(self, pair, folder, second, loaded):
+        from peft import LoraConfig, get_peft_model
+
+        (a, b), chat, salt = pair, [], {"cache_salt": f"session {loaded}"}
+        config = LoraConfig(target_modules=["o_proj"], init_lora_weights=False, lora_alpha=32)
+        get_peft_model(tiny_model(1), config).save_pretrained(folder / "turn")
+        a.call("/load_lora_adapter", {"lora_name": "for a turn", "lora_path": str(folder / "turn")})
+        session = {"id": json.loads(a.call("/open_session", {"capacity_of_str_len": 10000, "streaming": True}))}
+        before = a.count("saved_objects")
+        for turn, fields in enumerate([{}, second, {}]):
+            shared = session | {"share_history": True}
+            answer = a.ask(said := tokens(20 + turn, 120), session_params=shared, **fields, **salt)[1]
+            chat += said + answer[:, 1].int().tolist()
+        a.call("/close_session", {"session_id": session["id"]})
+        a.call("/unload_lora_adapter", {"lora_name": "for a turn"})
+        a.flush()
+        wait_for(lambda: a.count("saved_objects") >= before + loaded // PAGE, "the saves")
+        b.assert_hit(chat, b.fill(chat, pages=len(chat) // PAGE, cache_salt=f"computed {loaded}"), loaded, **salt)
 
     def test_keys_follow_weights_that_are_replaced_under_the_same_path(self, pair, folder):
         def replace(server, name, seed, **fields):

@@ -192,9 +192,19 @@ def test_an_attention_function_counts_by_its_code(options):
 
     def registered(scaling):
         transformers.AttentionInterface.register("mine", lambda *args, **_: sdpa(*args, scaling=scaling))
+        transformers.AttentionMaskInterface.register("mine", transformers.AttentionMaskInterface()["sdpa"])
         return tiny_model(attn_implementation="mine")
 
     assert_only_equals_share(options, registered, [0.1, 0.2])
+
+
+def test_an_attention_function_without_a_mask_gives_the_uncached_output(options):
+    """It is then causal only in a call that starts at the first token."""
+    transformers.AttentionInterface.register("unmasked", transformers.AttentionInterface()["sdpa"])
+    run_once(model := tiny_model(attn_implementation="unmasked"), options)
+    with PrefixCache(model, **options) as cache:
+        output = model.generate(IDS, past_key_values=cache.load(IDS), **GREEDY)
+    assert_same_output(output, model.generate(IDS, **GREEDY))
 
 
 def test_one_checkpoint_is_shared_from_any_folder(options, tmp_path):
@@ -215,7 +225,7 @@ def test_each_field_of_the_configuration_is_in_the_key_or_reviewed():
         with mock.patch.dict(vars(model.config), {name: "changed"}):
             if state.keyspace() == before:
                 left_out.add(name)
-    assert left_out <= {"_name_or_path", "_commit_hash", "transformers_version"}
+    assert left_out <= {"_name_or_path", "_commit_hash", "transformers_version", "architectures"}
 
 
 def test_attention_that_is_not_causal_is_refused(dead_options):

@@ -12,6 +12,7 @@ import transformers
 from harness import tiny_model, tokens
 from peft import LoraConfig, get_peft_model
 from test_transformers import GREEDY, IDS, PROMPT, assert_same_output, changed, run, run_once
+from transformers.models.llama import modeling_llama
 
 from kvkeep.transformers import PrefixCache, PrefixMismatch
 
@@ -146,6 +147,18 @@ def patch_preparation(model, before):
     return model
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_save_pretrained_changes_no_key(options, tmp_path, is_loaded, monkeypatch):
+    # Its progress bar would leave a thread running beside later tests.
+    monkeypatch.setattr("tqdm.tqdm.monitor_interval", 0)
+    tiny_model().save_pretrained(tmp_path)
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path) if is_loaded else tiny_model()
+    with PrefixCache(model, **options) as cache:
+        run(model, cache)
+        model.save_pretrained(tmp_path / "again")
+        assert cache.load(IDS).get_seq_length() == 384
+
+
 def test_a_prepared_prompt_is_the_one_that_counts(options):
     run_once(tiny_model(), options)
     assert_loads(patch_preparation(tiny_model(), lambda ids, past: changed(5, 7, ids)), options, IDS, 384)
@@ -261,7 +274,28 @@ def flips(model):
     def scale():
         layer.self_attn.scaling = 0.5 if layer.self_attn.scaling == 0.125 else 0.125
 
-    return {"nothing": lambda: None, "a weight": weight.neg_, "a parameter": swap, "a setting": scale}
+    def swapping(owner, name, other):
+        spare = [other]
+
+        def flip():
+            spare.append(getattr(owner, name))
+            setattr(owner, name, spare.pop(0))
+
+        return flip
+
+    def hook():
+        hooks = layer.mlp._forward_hooks
+        hooks.clear() if hooks else layer.mlp.register_forward_hook(lambda module, inputs, output: -output)
+
+    return {"nothing": lambda: None, "a weight": weight.neg_, "a parameter": swap, "a setting": scale} | {
+        "a function": swapping(torch.nn.functional, "silu", torch.nn.functional.gelu),
+        "a helper": swapping(modeling_llama, "rotate_half", torch.neg),
+        "a method": swapping(type(layer.mlp), "forward", lambda self, values: values),
+        "a module": swapping(layer.mlp, "act_fn", torch.nn.Tanh()),
+        "a class": swapping(layer.mlp.act_fn, "__class__", torch.nn.Tanh),
+        "a hook": hook,
+        "a harmless field": swapping(model, "name_or_path", "elsewhere"),
+    }
 
 
 @pytest.mark.parametrize(
@@ -272,6 +306,9 @@ def flips(model):
         ("a setting", None, 384),
         ("a weight", "a weight", 0),
         ("a parameter", "a parameter", 0),
+        *((edit, edit, 0) for edit in ("a setting", "a function", "a helper", "a method", "a module", "a hook")),
+        ("a class", "a class", 0),
+        ("a harmless field", "a harmless field", 384),
         ("a setting", "nothing", 0),
         ("nothing", "a setting", 0),
     ],
@@ -284,11 +321,47 @@ def test_another_thread_edits_the_model_by_hand_within_a_pass(options, first, se
         past = cache.load(ids)
         with flipping(edits[first]):
             model.generate(ids, past_key_values=past, **GREEDY)
-        # A pass that meets a changed tensor ends there, so its edit is not undone.
-        with contextlib.suppress(AssertionError), flipping(edits[second]) if second else contextlib.nullcontext():
+        edit = mock.Mock(wraps=edits.get(second))
+        with contextlib.suppress(AssertionError), flipping(edit) if second else contextlib.nullcontext():
             count = cache.save(ids, past)
+        # A pass that meets a change ends there, before the edit is undone.
+        if edit.call_count == 1:
+            edit()
     assert_loads(tiny_model(), options, ids, saved)
     assert count == saved
+
+
+@pytest.mark.parametrize(("name", "saved"), [("nothing", 384), ("a setting", 0), ("a function", 0), ("a method", 0)])
+def test_an_edit_that_is_undone_before_the_next_call_to_torch(options, name, saved):
+    model, ids = tiny_model(), IDS[:, :400]
+    edit = flips(model)[name]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        with flipping(lambda: (edit(), edit())):
+            assert cache.save(ids, past) == saved
+
+
+def experts_model():
+    shape = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 3, "num_attention_heads": 4}
+    config = transformers.MixtralConfig(**shape, num_key_value_heads=2, vocab_size=1024, num_local_experts=4)
+    return transformers.MixtralForCausalLM(config).eval()
+
+
+@pytest.mark.parametrize("kind", ["tiny_model", "tuned", "experts_model", "vision_model"])
+def test_a_model_that_another_thread_only_runs_is_saved(options, kind):
+    model, ids = globals()[kind](), IDS[:, :400]
+
+    def beside():
+        return meddling((0, 0, lambda: model.generate(input_ids=IDS[:, :3], max_new_tokens=2)))
+
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with beside():
+            model.generate(input_ids=ids, past_key_values=past, **GREEDY)
+        with beside():
+            assert cache.save(ids, past) == 384
 
 
 @pytest.mark.parametrize("is_compiled", [False, True])
@@ -296,7 +369,7 @@ def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compi
     model, go, has_run = tiny_model(), threading.Event(), threading.Event()
     if is_compiled:
         model.forward = torch.compile(model.forward, backend="eager")
-    (thread := threading.Thread(target=lambda: go.wait() and has_run.set())).start()
+    (thread := threading.Thread(target=lambda: go.wait() and has_run.set(), daemon=True)).start()
     with PrefixCache(model, **options) as cache:
         for ids, passes in (IDS[:, :200], []), (IDS[:, 200:400], [128]):
             update, past = transformers.DynamicCache.update, cache.load(ids)
@@ -312,6 +385,39 @@ def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compi
                 model.generate(ids, past_key_values=past, **GREEDY)
             thread.join(None if passes else 0)
             assert embedded(functools.partial(cache.save, ids, past)) == (128, passes)
+
+
+def test_the_second_pass_leaves_other_threads_compiled(options):
+    runs = []
+    other = torch.compile(
+        lambda x: x + 1, fullgraph=True, backend=lambda graph, _: lambda *x: runs.append(1) or graph(*x)
+    )
+    model, ids = tiny_model(), IDS[:, :400]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        other(ids)
+        with flipping(lambda: other(ids)):
+            assert cache.save(ids, past) == 384
+    assert len(runs) == 3
+    with torch.compiler.set_stance("force_eager"):
+        other(ids)
+    assert len(runs) == 3
+
+
+def test_a_kernel_that_is_registered_after_the_first_call_is_not_saved(options):
+    model, ids = tiny_model(), IDS[:, :400]
+    with PrefixCache(model, **options) as cache:
+        library = torch.library.Library("aten", "IMPL")
+        library.impl("embedding", lambda weight, tokens, *rest: -weight[tokens], "CPU")
+        try:
+            model.generate(ids, past_key_values=(past := cache.load(ids)), **GREEDY)
+            assert cache.save(ids, past) == 0
+        finally:
+            library._destroy()
+        run(model, cache)
+    assert_loads(tiny_model(), options, ids, 384)
 
 
 @pytest.mark.parametrize("more", [{}, {"num_beams": 2}, {"prompt_lookup_num_tokens": 3}])

@@ -103,6 +103,24 @@ def test_state_that_depends_on_later_tokens_is_not_cached(options, name, caplog)
     assert "neither loaded nor saved" in caplog.text
 
 
+def counting_from_its_pad_token():
+    return transformers.RobertaForCausalLM(transformers.RobertaConfig(**SMALL, is_decoder=True))
+
+
+def resuming_only_by_single_tokens():
+    shape = {"hidden_size": 64, "decoder_ffn_dim": 64, "num_decoder_layers": 2, "num_decoder_attention_heads": 4}
+    return transformers.ProphetNetForCausalLM(
+        transformers.ProphetNetConfig(**shape, vocab_size=1024, num_encoder_layers=2)
+    )
+
+
+@pytest.mark.parametrize("make", [counting_from_its_pad_token, resuming_only_by_single_tokens])
+def test_a_model_that_does_not_resume_as_generate_would_is_not_cached(options, make, caplog):
+    model = make().eval()
+    assert [run_once(model, options)[0] for _ in range(2)] == [0, 0]
+    assert "neither loaded nor saved" in caplog.text
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_causal_models_pass_the_trial(options, dtype):
     experts = transformers.MixtralForCausalLM(transformers.MixtralConfig(**SMALL, num_key_value_heads=4)).eval()

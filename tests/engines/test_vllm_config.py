@@ -17,6 +17,8 @@ from vllm import _custom_ops as ops
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor import custom_op
+from vllm.model_executor.layers import attention  # noqa: F401
 from vllm.model_executor.model_loader import DefaultModelLoader
 from vllm.utils.hashing import sha256
 from vllm.v1.attention.backends import cpu_attn
@@ -27,6 +29,7 @@ from vllm.v1.executor.uniproc_executor import UniProcExecutor
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec
 from vllm.v1.request import Request
 
+from kvkeep.adapter import code
 from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
@@ -93,6 +96,12 @@ def test_each_fact_of_the_model_makes_another_key(config):
         setattr(part, name, value)
         keys.append(model_key(config))
     assert len(set(keys)) == len(keys)
+
+
+def test_what_a_worker_in_the_schedulers_process_writes_changes_no_key(config):
+    before = model_key(config)
+    config.model_config.hf_config._attn_implementation = config.model_config.hf_config._experts_implementation = "vllm"
+    assert model_key(config) == before
 
 
 @pytest.mark.parametrize("model_id", [None, "a name"])
@@ -228,8 +237,8 @@ def install(tmp_path, monkeypatch):
     del sys.modules[tmp_path.name]
 
 
-def code_key(config):
-    return identity.describe_models(config, {}, None).digest_or_secret("worker")
+def code_key(config, model_id=None, **models):
+    return identity.describe_models(config, models, model_id).digest_or_secret("worker")
 
 
 @pytest.mark.parametrize("name", PATCHES)
@@ -248,11 +257,145 @@ def test_a_package_that_imports_vllm_counts_whatever_it_does(config, install):
     assert code_key(config) == code_key(config) != plain
 
 
+def test_an_edit_of_vllms_own_files_makes_another_key(config, tmp_path, monkeypatch):
+    plain = code_key(config)
+    (tmp_path / "edited.py").touch()
+    with monkeypatch.context() as patch:
+        patch.setattr("vllm.__path__", [*sys.modules["vllm"].__path__, str(tmp_path)])
+        patch.setattr("kvkeep.adapter.code.digest_sources", code.digest_sources.__wrapped__)
+        assert code_key(config) == code_key(config) != plain
+
+
+def own_kernel(values, *rest):
+    return -values
+
+
+def through_a_library(name, key, **options):
+    (library := torch.library.Library(name.partition("::")[0], "IMPL")).impl(name, own_kernel, key, **options)
+    return library
+
+
+def through_torch(name, key):
+    """The dispatcher then names one of torch's files as the place of the registration."""
+    torch.library.impl(name, key)(own_kernel)
+    return torch.library._keep_alive.pop()
+
+
+KERNELS = {
+    "in the place of torch's": lambda: through_a_library("aten::erfc", "CPU"),
+    "before a composite one": lambda: through_a_library("aten::embedding", "CPU"),
+    "for autograd": lambda: through_torch("aten::embedding", "AutogradCPU"),
+    "by torch's decorator": lambda: through_torch("aten::embedding", "cpu"),
+    "in the place of a compiled one of vLLM's": lambda: through_torch("_C::rms_norm", "cpu"),
+    "for one of vLLM's in Python": lambda: through_torch("vllm::unified_kv_cache_update", "BackendSelect"),
+}
+
+
+@pytest.mark.parametrize("name", KERNELS)
+def test_a_kernel_that_is_registered_with_torch_needs_a_name(config, name):
+    plain, named = code_key(config), code_key(config, "a name")
+    library = KERNELS[name]()
+    try:
+        assert len({code_key(config), code_key(config), plain}) == 3
+        assert code_key(config, "a name") == code_key(config, "a name") != named
+    finally:
+        library._destroy()
+    assert code_key(config) == plain
+
+
+def test_a_kernel_that_an_installed_package_registers_counts_by_its_files(config, install):
+    plain = code_key(config)
+    package = install("import torch\nlibrary = torch.library.Library('aten', 'IMPL')")
+    package.library.impl("erfc", own_kernel, "CPU")
+    try:
+        assert code_key(config) == code_key(config) != plain
+    finally:
+        package.library._destroy()
+
+
+def test_an_operator_of_ones_own_counts_once_a_patch_calls_it(config):
+    plain, library = code_key(config), torch.library.Library("mine", "FRAGMENT")
+    library.define("norm(Tensor values) -> Tensor")
+    library.impl("norm", own_kernel, "CPU")
+    assert code_key(config) == plain
+    with mock.patch.object(ops, "rms_norm", lambda values: torch.ops.mine.norm(values)):
+        assert code_key(config) != code_key(config)
+        assert code_key(config, "a name") == code_key(config, "a name")
+
+
+def test_a_kernel_that_is_added_to_a_custom_operator_makes_another_key(config, monkeypatch):
+    schema = "(Tensor values) -> Tensor"
+    operator = torch.library.custom_op("mine::added", torch.neg, mutates_args=(), schema=schema)
+    monkeypatch.setattr(ops, "added", operator, raising=False)
+    plain = code_key(config)
+    operator.register_kernel("cpu", own_kernel)
+    assert code_key(config) == code_key(config) != plain
+
+
+def test_an_entry_in_one_of_vllms_tables_makes_another_key(config):
+    plain = code_key(config)
+    with mock.patch.dict(custom_op.op_registry, rms_norm=own_kernel):
+        assert code_key(config) == code_key(config) != plain
+    assert code_key(config) == plain
+
+
+def test_a_mode_that_sees_torchs_calls_shares_nothing(config):
+    class Mode(torch.overrides.TorchFunctionMode):
+        def __torch_function__(self, function, types, args=(), kwargs=None):
+            return function(*args, **kwargs or {})
+
+    plain = code_key(config, model=torch.nn.Identity())
+    with torch.device("cpu"):
+        assert code_key(config, model=torch.nn.Identity()) == plain
+    with Mode():
+        assert code_key(config, model=torch.nn.Identity()) != plain
+
+
+def test_a_layers_helper_counts_by_its_code(config):
+    class Own(cpu_attn.CPUAttentionBackendImpl):
+        forward = own_kernel
+
+    def key(kind, **patches):
+        layer = torch.nn.Identity()
+        vars(helper := object.__new__(kind)).update(patches)
+        layer.impl = helper
+        return code_key(config, model=layer)
+
+    kind = cpu_attn.CPUAttentionBackendImpl
+    keys = [key(kind), key(Own), key(kind, forward=own_kernel)]
+    assert keys == [key(kind), key(Own), key(kind, forward=own_kernel)]
+    assert len(set(keys)) == 3
+
+
+LIBRARY = """
+import os
+
+class Bar:
+    def __call__(self): return os.getpid()
+"""
+
+
+@pytest.mark.parametrize("how", ["vLLM imports it", "an installer lists it", "neither"])
+def test_a_library_outside_site_packages_is_no_patch(config, tmp_path, monkeypatch, how):
+    name, source = tmp_path.name, "from {} import Bar" if how == "vLLM imports it" else "Bar = __import__('{}').Bar"
+    (tmp_path / f"{name}.py").write_text(LIBRARY)
+    if how == "an installer lists it":
+        (tmp_path / f"{name}-1.dist-info").mkdir()
+        (tmp_path / f"{name}-1.dist-info/RECORD").write_text(f"{name}.py,,\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    (file := tmp_path / "user.py").write_text(source.format(name))
+    user = importlib.util.module_from_spec(spec := importlib.util.spec_from_file_location("vllm.user", file))
+    spec.loader.exec_module(user)
+    monkeypatch.setitem(sys.modules, "vllm.user", user)
+    assert (code_key(config) == code_key(config)) == (how != "neither")
+
+
 def test_vllms_own_late_imports_change_no_key(config):
     plain = code_key(config)
     for name in "distributed.kv_transfer.kv_connector.v1.nixl", "v1.structured_output.backend_xgrammar", "lora.layers":
         importlib.import_module(f"vllm.{name}")
-    importlib.import_module("xgrammar")
+    for name in "xgrammar", "torchvision", "torch.distributed.fsdp", "torch._prims.debug_prims", "torch._inductor.ir":
+        importlib.import_module(name)
     assert code_key(config) == plain
 
 

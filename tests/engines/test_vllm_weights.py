@@ -52,6 +52,11 @@ class WorkerExtension:
     def negate_attention_scale(self):
         self.get_model().model.layers[0].self_attn.attn.impl.scale *= -1
 
+    def narrow_window(self):
+        """A second call restores it."""
+        impl = self.get_model().model.layers[0].self_attn.attn.impl
+        impl.sliding_window, self.spare_window = vars(self).get("spare_window", 16), impl.sliding_window
+
     def replace_rope(self):
         """With a negated table in float32, which vLLM's own Llama casts as it steps. A second call swaps it back."""
         name, table = next(pair for pair in self.get_model().named_buffers() if "rotary_emb" in pair[0])
@@ -228,7 +233,7 @@ def test_one_value_written_in_place_changes_the_keys(servers, prompt):
     assert (hit(first, other), hit(first, third)) == (CACHED, 0)
 
 
-@pytest.mark.parametrize("change", ["negate_rope", "negate_attention_scale"])
+@pytest.mark.parametrize("change", ["negate_rope", "negate_attention_scale", "narrow_window"])
 def test_a_buffer_written_in_place_changes_the_keys(servers, prompt, change):
     first, second = servers
     call(first, change)

@@ -5,8 +5,10 @@ from __future__ import annotations
 import dis
 import functools
 import hashlib
+import re
 import sys
 import types
+from collections import OrderedDict, defaultdict
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,6 +17,7 @@ import torch
 
 _INSTALL_FOLDERS = {"site-packages", "dist-packages"}
 _PLAIN = (int, float, str)
+_TABLES = (dict, defaultdict, OrderedDict, list, tuple)
 _FUNCTIONS = (types.FunctionType, functools.partial, functools.partialmethod, staticmethod, classmethod, property)
 
 
@@ -55,11 +58,23 @@ def version_of(code: Any) -> str:
 
 @functools.cache
 def digest_package(name: str) -> str | None:
-    """Of its Python files, since a version need not change with them. None unless it is an installed package."""
-    if name == "__main__" or not all(_INSTALL_FOLDERS.intersection(place.parts) for place in _places(name)):
-        return None
-    digests = (hashlib.sha256(file.read_bytes()).digest() for file in python_files(name))
+    """None unless it is an installed package."""
+    return digest_sources(name) if name != "__main__" and all(map(_is_installed, _places(name))) else None
+
+
+@functools.cache
+def digest_sources(package: str) -> str:
+    """Of its Python files, since a version need not change with them."""
+    digests = (hashlib.sha256(file.read_bytes()).digest() for file in python_files(package))
     return hashlib.sha256(b"".join(digests)).hexdigest()
+
+
+def _is_installed(place: Path) -> bool:
+    """An installer lists what it has put in a folder of any other name, as with `pip install --target`."""
+    if _INSTALL_FOLDERS.intersection(place.parts):
+        return True
+    lists = (file.read_text(errors="replace") for file in place.parent.glob("*.dist-info/RECORD"))
+    return place.is_absolute() and any(re.search(rf"^{re.escape(place.name)}[/,]", text, re.M) for text in lists)
 
 
 def python_files(package: str) -> list[Path]:
@@ -82,6 +97,8 @@ def wrapped_by(code: Any) -> list[Any]:
         inner = [code.__func__]
     elif isinstance(code, property):
         inner = [code.fget]
+    elif isinstance(code, torch.library.CustomOpDef):
+        inner = [code._init_fn, *code._backend_fns.values()]
     else:
         inner = list(closure_of(code).values()) if isinstance(code, types.FunctionType) else []
         inner.append(getattr(code, "__dict__", {}).get("__wrapped__"))
@@ -120,6 +137,14 @@ def code_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
                 for key, value in sorted(members.items()):
                     if type(value) in _FUNCTIONS or callable(value):
                         yield f"{owner}.{key}", value
+                    elif type(value) in _TABLES:
+                        yield from _code_in_table(f"{owner}.{key}", value)
+
+
+def _code_in_table(place: str, table: Any) -> Iterator[tuple[str, Any]]:
+    for index, (key, value) in enumerate(table.copy().items() if isinstance(table, dict) else enumerate(table[:])):
+        if callable(value) and not isinstance(value, torch.nn.Module):
+            yield f"{place}[{key if isinstance(key, str) else index}]", value
 
 
 def operators() -> Iterator[tuple[str, Any]]:

@@ -30,12 +30,15 @@ from typing import Any
 
 import torch
 from torch.nn.modules import module as torch_module
+from torch.overrides import _get_current_function_mode_stack
+from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
-from . import addons, sources
+from . import addons, kernels, sources
 from . import code as codes
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
+from .readings import Attributes, Matters, Readings
 from .tensors import digest_tensors, unpacked
 
 #: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
@@ -46,6 +49,7 @@ _SCALARS = (type(None), bool, int, float, str, bytes, complex)
 _PRINTABLE = (*_SCALARS, enum.Enum, PurePath, range, torch.dtype, torch.qscheme, torch.layout, torch.memory_format)
 _STATELESS = (logging.Logger, type(threading.Lock()), type(threading.RLock()), torch.device)
 _BUILT_IN_CODE = (types.BuiltinFunctionType, types.MethodDescriptorType, types.WrapperDescriptorType)
+_OPERATORS = (torch._ops.OpOverload, torch._ops.OpOverloadPacket)
 #: torch's own attributes of every module. `_add_module` reads those that matter.
 _MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
 #: CPython's flag for most classes that are written in C.
@@ -88,6 +92,8 @@ class Facts:
         self.unknown: list[str] = []
         #: Those of them that are state, and not code which may have been added for one call.
         self.unreadable: list[str] = []
+        #: If it is set, the walk notes there what it reads.
+        self.readings: Readings | None = None
         self._harmless = harmless
         self._named = named
         self._packages = frozenset((*_LIBRARIES, *engine))
@@ -128,27 +134,53 @@ class Facts:
                 self.values[f"${name}"] = repr(value)
 
     def add_model(self, path: str, model: torch.nn.Module) -> None:
-        if torch_module._global_forward_hooks or torch_module._global_forward_pre_hooks:
+        if self._read(torch_module._global_forward_hooks) or self._read(torch_module._global_forward_pre_hooks):
             self.unknown.append("a global forward hook")
+        for mode in *_get_current_function_mode_stack(), *_get_current_dispatch_mode_stack():
+            if not self._is_known(mode):
+                self.unknown.append(f"a mode that sees each of torch's calls, {name_of(type(mode))}")
         self.add(path, model)
         self._add_functions_of(torch.nn.functional)
         # torch replaces some of its own functions as its parts are imported.
-        for owner in torch, torch.Tensor:
-            for name, value in sorted(vars(owner).items()):
+        for owner in torch, torch.Tensor, torch._C._nn:
+            for name, value in sorted(self._read(vars(owner), _is_function).items()):
                 is_plain = isinstance(value, (type, *_BUILT_IN_CODE))
                 if not is_plain and is_code(value) and not all(map(self._is_known, self._parts(value))):
                     self._add_code(f"{owner.__name__}.{name}", value)
 
+    def add_kernels(self, *, compiled: bool) -> None:
+        """Those that have been registered with torch for others' operators. `compiled` is as for `kernels.grafts`."""
+        self._read(torch.library._impls, lambda _, name: not str(name).endswith("/Meta"))
+        for graft in kernels.grafts(compiled=compiled):
+            author, owner = kernels.module_in(graft.file), kernels.module_in(graft.definition)
+            is_aten, path = graft.place.startswith("aten::"), f"kernel {graft.place}"
+            is_engines = owner is not None and self._is_known(owner) and package_of(owner) != "torch"
+            if author is not None and not self._is_users(author):
+                # torch adds kernels of its own as its parts are imported, and so do libraries for their operators.
+                if graft.is_replacement or ((is_aten or is_engines) and package_of(author) != "torch"):
+                    self.values[path] = f"{name_of(author)} {self._release(author)}"
+            elif kernels.is_compiled(graft.file) and not Path(str(graft.file)).exists():
+                self.values[path] = f"compiled from {graft.file}"
+            elif graft.file or graft.is_replacement or is_aten or is_engines:
+                self.values[path] = "the user's"
+                self._needs_name(f"a kernel of its own for {graft.place}")
+
     def add_patches(self, packages: Collection[str]) -> None:
         """What others have done to `packages`, for an engine that can't be tried on a fixed prompt."""
+        self.add_kernels(compiled=True)
+        self.values |= {f"source {package}": codes.digest_sources(package) for package in packages}
         dependants = addons.dependants(packages) - self._packages
         for package in dependants:
             # It may have changed anything as it was imported. The engine imports its own connectors as they are needed.
             is_needed = any(addons.is_dependency(package, engine) for engine in packages)
             if not is_needed and (digest := digest_package(package)):
                 self.values[f"add-on {package}"] = digest
+        libraries = sources.libraries(packages) - dependants
         for place, code in (*codes.code_in({*packages, *_KERNEL_LIBRARIES}), *codes.operators()):
-            if any(self._is_added(part, dependants) for part in self._parts(code)):
+            added = {package_of(definition_of(part)) for part in self._parts(code) if self._is_added(part, dependants)}
+            # What the engine imports is no patch, wherever it lies. But it may have been edited there.
+            self.values |= {f"source {package}": codes.digest_sources(package) for package in added & libraries}
+            if added - libraries:
                 self._add_code(f"patch {place}", code)
         for place, value in sources.departures(packages):
             if not is_code(value):
@@ -189,6 +221,22 @@ class Facts:
         else:
             self._add_object(path, value)
 
+    def _read(self, holder: Any, matters: Matters = lambda name, value: True, is_busy: bool = False) -> Any:
+        """What a dict, list or set holds now."""
+        return holder if self.readings is None else self.readings.read(holder, matters, is_busy)
+
+    def _read_fields(self, owner: object) -> Any:
+        kind: type = type(owner)
+        fields, is_harmless = getattr(owner, "__dict__", {}), functools.partial(self._harmless.covers_field, kind)
+        # A harmless method may be swapped for the length of a call, as PEFT does.
+        is_busy = self.readings is not None and any(callable(it) and is_harmless(n) for n, it in fields.copy().items())
+        return self._read(fields, lambda name, _: not is_harmless(name), is_busy)
+
+    def _inner(self) -> Facts:
+        inner = Facts(self._harmless, self._packages, named=self._named)
+        inner.readings = self.readings
+        return inner
+
     def _cannot_read(self, what: str) -> None:
         self.unknown.append(what)
         self.unreadable.append(what)
@@ -228,17 +276,18 @@ class Facts:
             self.values[path] = "a container that holds itself"
             return
         self._open_containers.add(id(container))
+        items: Any = container if isinstance(container, (tuple, frozenset)) else self._read(container)
         if isinstance(container, Mapping):
             self.values[path] = "a mapping"
-            for key, item in sorted(((self._text(path, k), v) for k, v in container.items()), key=lambda pair: pair[0]):
+            for key, item in sorted(((self._text(path, k), v) for k, v in items.items()), key=lambda pair: pair[0]):
                 self.add(f"{path}[{key}]", item)
         elif isinstance(container, (set, frozenset)):
-            self.values[path] = f"a set of {sorted(self._text(path, item) for item in container)}"
-        elif all(isinstance(item, _PRINTABLE) for item in container):
-            self.values[path] = repr(list(container))
+            self.values[path] = f"a set of {sorted(self._text(path, item) for item in items)}"
+        elif all(isinstance(item, _PRINTABLE) for item in items):
+            self.values[path] = repr(list(items))
         else:
             self.values[path] = "a sequence"
-            for index, item in enumerate(container):
+            for index, item in enumerate(items):
                 self.add(f"{path}[{index}]", item)
         self.add_fields(path, type(container), getattr(container, "__dict__", {}))
         self._open_containers.remove(id(container))
@@ -247,25 +296,26 @@ class Facts:
         """All of `value` in one text, as for a member of a set, which has no place of its own to be known by."""
         if isinstance(value, _PRINTABLE):
             return repr(value)
-        inner = Facts(self._harmless, self._packages, named=self._named)
+        inner = self._inner()
         inner.unknown, inner.unreadable = self.unknown, self.unreadable
         inner._seen = {number: seen for number, seen in self._seen.items() if seen[1] is not value}
         inner.add(path, value)
         return json.dumps([inner.values, digest_tensors(inner.tensors.items())], sort_keys=True)
 
     def _add_module(self, path: str, module: torch.nn.Module) -> None:
+        self._read(Attributes(module, ["__class__"]))
         self._add_class(path, type(module))
         # Their order is that in which a `Sequential` runs them.
-        self.values[f"{path} holds"] = repr(list(module._modules))
-        for name, child in module._modules.items():
+        self.values[f"{path} holds"] = repr(list(children := self._read(module._modules)))
+        for name, child in children.items():
             self.add(f"{path}.{name}", child)
-        fields = {name: value for name, value in vars(module).items() if name not in _MODULE_BOOKKEEPING}
+        fields = {name: value for name, value in self._read_fields(module).items() if name not in _MODULE_BOOKKEEPING}
         if "forward" in fields:
             self._add_hook(path, "forward", module, fields.pop("forward"))
         for kind, hooks in ("before", module._forward_pre_hooks), ("after", module._forward_hooks):
-            for index, hook in enumerate(hooks.values()):
+            for index, hook in enumerate(self._read(hooks).values()):
                 self._add_hook(path, f"{kind}[{index}]", module, hook)
-        self._add_attributes(path, type(module), fields | module._parameters | module._buffers)
+        self._add_attributes(path, type(module), fields | self._read(module._parameters) | self._read(module._buffers))
 
     def _add_attributes(self, path: str, owner: type, attributes: Mapping[str, object]) -> None:
         self.add_fields(path, owner, attributes)
@@ -296,7 +346,7 @@ class Facts:
             self._add_class(f"class {name} base[{index}]", base)
         is_module, is_users = issubclass(kind, torch.nn.Module), self._is_users(kind)
         settings: dict[str, object] = {}
-        for member, value in sorted(vars(kind).items()):
+        for member, value in sorted(self._read(vars(kind), _is_member).items()):
             if is_code(value) and not isinstance(value, (type, torch.nn.Module)):
                 if not (member in _CONSTRUCTORS and (is_module or not is_users)):
                     self._add_code(f"class {name}.{member}", value)
@@ -313,9 +363,8 @@ class Facts:
         if source is None or id(source) in self._seen:
             return
         self._seen[id(source)] = source.__name__, source
-        for name, value in sorted(vars(source).items()):
-            # torch's compiler leaves its own functions there, under names such as `__compiled_fn_1`.
-            if is_code(value) and not isinstance(value, type) and not name.startswith("__"):
+        for name, value in sorted(self._read(vars(source), _is_function).items()):
+            if _is_function(name, value) and not isinstance(value, type):
                 self._add_code(f"{source.__name__}.{name}", value)
 
     def _parts(self, code: Any) -> list[Any]:
@@ -329,7 +378,8 @@ class Facts:
     def _add_code(self, path: str, code: Any) -> None:
         """Any part may have been replaced, also by another of the engine's own functions."""
         parts = self._parts(code)
-        self.values[path] = " around ".join(name_of(definition_of(part)) for part in parts)
+        names = (str(part) if isinstance(part, _OPERATORS) else name_of(definition_of(part)) for part in parts)
+        self.values[path] = " around ".join(names)
         for index, part in enumerate(parts):
             place = f"{path} part[{index}]"
             if isinstance(part, (functools.partial, functools.partialmethod)):
@@ -346,7 +396,7 @@ class Facts:
 
     def _add_users_value(self, path: str, value: object) -> None:
         """All of it, even in a server's modules. What can't be read is the user's to name."""
-        inner = Facts(self._harmless, self._packages, named=self._named)
+        inner = self._inner()
         inner.values, inner.tensors, inner._seen = self.values, self.tensors, self._seen
         inner.add(path, value)
         self.unknown += [what for what in inner.unknown if what not in inner.unreadable]
@@ -357,7 +407,9 @@ class Facts:
         names = codes.names_in(function.__code__)
         outside = set(names.globals & _IMPURE_BUILT_INS | names.attributes & _READERS)
         outside |= {name for name in names.imports if not self._is_pure(name.partition(".")[0])}
-        named = [(name, function.__globals__[name]) for name in sorted(names.globals & function.__globals__.keys())]
+        held = self._read(function.__globals__, lambda name, _: name in names.globals)
+        named = [(name, held[name]) for name in sorted(names.globals & held.keys())]
+        outside |= _python_operators(names.attributes, [*dict(named).values(), *codes.held_by(function).values()])
         followed = set()
         for name, value in named:
             is_module = isinstance(value, types.ModuleType)
@@ -368,7 +420,8 @@ class Facts:
                 self.values[f"{path} global {name}"] = f"{name_of(value)} {self._release(value)}"
             elif is_module:
                 if value not in followed:
-                    named += [(f"{name}.{it}", vars(value)[it]) for it in sorted(names.attributes & vars(value).keys())]
+                    members = self._read(vars(value), lambda name, _: name in names.attributes)
+                    named += [(f"{name}.{it}", members[it]) for it in sorted(names.attributes & members.keys())]
                 followed.add(value)
             elif is_code(value) and not isinstance(value, (type, torch.nn.Module)):
                 self._add_code(f"{path} global {name}", value)
@@ -396,6 +449,9 @@ class Facts:
 
     def _add_function(self, path: str, function: types.FunctionType) -> None:
         self._seen[id(function)] = path, function
+        self._read(Attributes(function, ["__code__", "__defaults__"]))
+        for cell in function.__closure__ or ():
+            self._read(Attributes(cell, ["cell_contents"]))
         self.values[path] = f"{name_of(function)} {self._release(function)}"
         if not self._is_known(function):
             self.values[f"{path} code"] = digest_code(function.__code__)
@@ -413,9 +469,9 @@ class Facts:
 
     def _add_state(self, path: str, value: Any) -> None:
         if _is_written_in_python(type(value)):
-            state = object.__getstate__(value)
-            attributes, slots = state if isinstance(state, tuple) else (state, None)
-            self.add_fields(path, type(value), (attributes or {}) | (slots or {}))
+            slots = state[1] if isinstance(state := object.__getstate__(value), tuple) else {}
+            self._read(Attributes(value, ["__class__", *slots]))
+            self.add_fields(path, type(value), {**self._read_fields(value), **slots})
         else:
             self.add(f"{path} state", _pickled_state(value))
 
@@ -435,6 +491,18 @@ class BuiltModelFacts(Facts):
             is_added = is_code(value) and not all(map(self._is_known, self._parts(value)))
             if is_added and not isinstance(value, type) and not self._harmless.covers_field(owner, name):
                 self._add_code(f"{path}.{name}", value)
+            elif not self._harmless.covers_field(owner, name):
+                self._add_helper(f"{path}.{name}", value)
+
+    def _add_helper(self, path: str, helper: object) -> None:
+        """A layer leaves its work to objects that are no modules, such as an attention backend or a quantiser."""
+        if not _is_written_in_python(kind := type(helper)) or isinstance(helper, torch.nn.Module):
+            return
+        if self._is_users(kind):
+            self._add_class(path, kind)
+        for name, value in sorted(getattr(helper, "__dict__", {}).items()):
+            if is_code(value) and any(self._is_added(part, ()) for part in self._parts(value)):
+                self._add_code(f"{path}.{name}", value)
 
     def _add_module(self, path: str, module: torch.nn.Module) -> None:
         if self._is_users(module):
@@ -453,6 +521,26 @@ class BuiltModelFacts(Facts):
             return isinstance(value, float)
         items = value if isinstance(value, (list, tuple)) else [value]
         return value is not None and all(isinstance(item, _PRINTABLE) for item in items)
+
+
+def _is_member(name: str, value: object) -> bool:
+    return is_code(value) or not name.startswith("__")
+
+
+def _is_function(name: str, value: object) -> bool:
+    """Of a file. torch's compiler leaves its own there, under names such as `__compiled_fn_1`."""
+    return is_code(value) and not name.startswith("__")
+
+
+def _python_operators(attributes: Collection[str], values: Iterable[object]) -> set[str]:
+    """Those that a function names or holds. torch does not give their kernels back."""
+    held = {".".join(str(value).split(".")[:2]) for value in values if isinstance(value, _OPERATORS)}
+    if not held and "ops" not in attributes:
+        return set()
+    named = (
+        name.partition(".")[0].split("::") for name in kernels.written_in_python() if not name.startswith("aten::")
+    )
+    return {f"{space}.{name}" for space, name in named if f"{space}.{name}" in held or {space, name} <= {*attributes}}
 
 
 @functools.cache

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from typing import Any
 
 
-def find_caller(class_name: str) -> Any:
-    """The nearest object of that class whose method is running, or None."""
+def find_caller(class_name: str, variable: str = "self") -> Any:
+    """The nearest object of that class whose method is running, or that a caller holds as `variable`, or None."""
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
-        owner = frame.f_locals.get("self")
+        owner = frame.f_locals.get(variable)
         if any(kind.__name__ == class_name for kind in type(owner).__mro__):
             return owner
     return None

@@ -41,13 +41,16 @@ class _Literal(NamedTuple):
 _Binding = _Defined | _Imported | _Literal
 
 
+class _Source(NamedTuple):
+    #: By class, or "" at the top of the file, and name.
+    bindings: dict[tuple[str, str], list[_Binding]]
+    imports: frozenset[str]
+
+
 def departures(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
     """Each such place, and what it holds now."""
-    for name, module in sorted(sys.modules.copy().items()):
-        fields = getattr(module, "__dict__", {}) if name.partition(".")[0] in packages else {}
-        if not str(file := fields.get("__file__")).endswith(".py"):
-            continue
-        for (kind, member), bindings in _bindings(file, fields.get("__package__")).items():
+    for name, file, fields in _files(packages):
+        for (kind, member), bindings in _parse(file, fields.get("__package__")).bindings.items():
             is_own = not kind or getattr(fields.get(kind), "__module__", None) == fields["__name__"]
             owner = getattr(fields.get(kind), "__dict__", {}) if kind else fields
             if not is_own or member not in owner or any(_holds(each, owner[member], fields) for each in bindings):
@@ -56,6 +59,18 @@ def departures(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
             is_foreign = callable(value := owner[member]) and package_of(definition_of(value)) not in packages
             if is_foreign or not any(_assigns(package, member) for package in packages):
                 yield ".".join(filter(None, (name, kind, member))), value
+
+
+def libraries(packages: Collection[str]) -> set[str]:
+    """The packages that the source of those imported files imports at its top."""
+    return {name for _, file, fields in _files(packages) for name in _parse(file, fields.get("__package__")).imports}
+
+
+def _files(packages: Collection[str]) -> Iterator[tuple[str, str, dict[str, Any]]]:
+    for name, module in sorted(sys.modules.copy().items()):
+        fields = getattr(module, "__dict__", {}) if name.partition(".")[0] in packages else {}
+        if (file := str(fields.get("__file__"))).endswith(".py"):
+            yield name, file, fields
 
 
 def _holds(binding: _Binding, value: Any, fields: dict[str, Any]) -> bool:
@@ -95,23 +110,34 @@ def _assigns(package: str, name: str) -> bool:
 
 
 @functools.cache
-def _bindings(file: str, package: str | None) -> dict[tuple[str, str], list[_Binding]]:
-    """By class, or "" at the top of the file, and name."""
+def _parse(file: str, package: str | None) -> _Source:
     try:
         tree = ast.parse(text := Path(file).read_bytes())
     except (OSError, SyntaxError):
-        return {}
+        return _Source({}, frozenset())
     found: defaultdict[tuple[str, str], list[_Binding | None]] = defaultdict(list)
     for name in re.findall(rb"\w+", b" ".join(re.findall(rb"global ([\w, ]+)", text))):
         found["", name.decode()].append(None)
     for kind, body in ("", tree.body), *((c.name, c.body) for c in tree.body if isinstance(c, ast.ClassDef)):
         for name, binding in (pair for node in body for pair in _bound_by(node, kind, package)):
             found[kind, name].append(binding)
-    return {
+    plain = {
         (kind, name): list(filter(None, bindings))
         for (kind, name), bindings in found.items()
         if None not in bindings and not name.startswith("__") and (kind, "*") not in found
     }
+    return _Source(plain, frozenset(name.partition(".")[0] for name in _imported_by(tree)))
+
+
+def _imported_by(node: ast.AST) -> Iterator[str]:
+    match node:
+        case ast.Import(names):
+            yield from (alias.name for alias in names)
+        case ast.ImportFrom(str(module), _, 0):
+            yield module
+        case ast.Module() | ast.If() | ast.Try() | ast.ExceptHandler() | ast.With():
+            for child in ast.iter_child_nodes(node):
+                yield from _imported_by(child)
 
 
 def _literal(node: ast.expr | None) -> _Literal | None:

@@ -21,12 +21,13 @@ from ..adapter.costs import Sizes
 from ..adapter.counters import SERIES, counters
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
 from ..adapter.settings import Settings
 from ..adapter.store import Hit, Store, sizes_of, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
-from .salts import PrefetchSalts, is_marked
+from .salts import PrefetchSalts, is_marked, without_path
 
 __all__ = ["Connector"]
 
@@ -65,7 +66,7 @@ class Connector:
         #: Whether it runs inside an LMCache whose parts it may wrap.
         self._hosted = release is not None and is_admitted
         engine = f"LMCache {release.version}" if release else "no LMCache"
-        self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id)
+        self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id, encoding=_encoding())
         self._settings = settings
         self._takes_any_key = any_connector
         self._has_warned = False
@@ -95,7 +96,7 @@ class Connector:
         if not self._takes(keys):
             return self._decline(keys)
         hits = [
-            Hit(self._keyspace.key(key), buffer.nbytes, self._origins.pop(key, Origin.NODE))
+            Hit(self._key(key), buffer.nbytes, self._origins.pop(key, Origin.NODE))
             for key, buffer in zip(keys, buffers, strict=False)
         ]
         queued: Sizes = sum(list(self._loading.values()), Counter())
@@ -148,7 +149,7 @@ class Connector:
                 counters.add(queried_objects=len(keys), hit_objects=sum(found))
             else:
                 # Asking again with no one waiting shows whether the masters are slow or gone.
-                self._store.start_match([self._keyspace.key(key) for key in keys])
+                self._store.start_match([self._key(key) for key in keys])
             return answered, found
 
         def submit(ours: list[bytes]) -> int:
@@ -181,6 +182,9 @@ class Connector:
         self._borrowed.close()
         self._store.close()
 
+    def _key(self, key: str) -> bytes:
+        return self._keyspace.key(without_path(key))
+
     def _takes(self, keys: Sequence[str]) -> bool:
         is_taken = self._takes_any_key or all(map(is_marked, keys))
         if not is_taken and not self._has_warned:
@@ -202,7 +206,7 @@ class Connector:
         judge: _Judge,
     ) -> int:
         with self._lock:
-            ours = [self._keyspace.key(key) for key in keys]
+            ours = [self._key(key) for key in keys]
             number = submit and never_raises(None)(self._borrowed.start)(functools.partial(submit, ours))
             if number is None:
                 # LMCache still needs a completion, and only the queue can signal its descriptor.
@@ -213,6 +217,12 @@ class Connector:
 
 def installed_release() -> Release:
     return Release("LMCache", importlib.metadata.version("lmcache"), oldest="0.5.7", newest="0.5")
+
+
+def _encoding() -> object:
+    """The `serde` that LMCache puts around the adapter that it is making. Its keys leave that out."""
+    serde = getattr(find_caller("L2AdapterConfigBase", "config"), "serde_config", None)
+    return serde and (serde.type, {name: value for name, value in serde.kwargs.items() if name != "max_workers"})
 
 
 def _answered(results: list[Result]) -> bool:

@@ -224,7 +224,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             groups=[layer_specs(group) for group in cache.kv_cache_groups],
             layout=(cache.kv_cache_layout, str(config.attention_config.backend)),
             parts=(config.parallel_config.tensor_parallel_size, config.parallel_config.pipeline_parallel_size),
-            draft=has_draft(config) and config.speculative_config.draft_model_config.model,
+            draft=has_draft(config) and config.speculative_config.draft_model_config.architectures,
         )
         # Stages hold different layers, and all need one name.
         name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))

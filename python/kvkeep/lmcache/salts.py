@@ -34,6 +34,11 @@ def is_marked(key: str) -> bool:
     return _MARK in key.partition("@")[0]
 
 
+def without_path(key: str) -> str:
+    """The model's own name is its path as a rule. Our connector's salt knows the weights by their contents."""
+    return key[key.partition("@")[0].rindex(_MARK) :] if is_marked(key) else key
+
+
 def salt_for(
     keyspace: Keyspace,
     cache_salt: str | None,

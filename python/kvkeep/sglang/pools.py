@@ -19,7 +19,7 @@ _SHAPE = (
 
 
 class Pool:
-    def __init__(self, name: str, host: Any, config: HiCacheStorageConfig) -> None:
+    def __init__(self, name: str, host: Any, config: HiCacheStorageConfig, served_name: str) -> None:
         self._host = host
         self.page_tokens: int = l3_page_span(host)
         try:
@@ -36,7 +36,8 @@ class Pool:
         facts = Keyspace().narrow(
             pool=(name, type(host).__name__, self.page_tokens, self._sizes),
             shape=[getattr(host, field, None) for field in _SHAPE],
-            name_and_kv_dtype=config.model_name,
+            # SGLang starts this with the served name, which is the model's path by default.
+            format=(config.model_name or "").removeprefix(served_name),
             tp=(None if config.is_rank_replicated and not sharded else config.tp_rank, config.tp_size),
             pp=(config.pp_rank, config.pp_size),
             cp=(config.attn_cp_rank, config.attn_cp_size),

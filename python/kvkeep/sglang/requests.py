@@ -24,6 +24,8 @@ class Requests:
         self._runner = scheduler.tp_worker.model_runner
         self._adapters: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
         self._alone: WeakSet[Any] = WeakSet()
+        #: The extra keys that each streaming session's turns have had.
+        self._session_keys: WeakKeyDictionary[Any, set[str | None]] = WeakKeyDictionary()
         #: Added to every extra key, to hide what SGLang's own cache held until then.
         self.mark = ""
         self._all_alone = why_prefixes_differ(self._runner)
@@ -51,9 +53,17 @@ class Requests:
             or (self._media_alone and request.multimodal_inputs is not None)
             or any(getattr(request, name) is not None for name in _UNHASHED_INPUTS)
         ):
-            self._alone.add(request)
-            request.extra_key = f"{request.extra_key or ''}|alone={secrets.token_hex(16)}"
+            self._set_apart(request)
+        if request.session is not None and request.session.streaming:
+            # A turn goes on from the state of all earlier ones, whatever adapter or inputs those had.
+            (keys := self._session_keys.setdefault(request.session, set())).add(request.extra_key)
+            if len(keys) > 1 and request not in self._alone:
+                self._set_apart(request)
         return proceed(request, *args, **kwargs)
+
+    def _set_apart(self, request: Any) -> None:
+        self._alone.add(request)
+        request.extra_key = f"{request.extra_key or ''}|alone={secrets.token_hex(16)}"
 
     def on_prefetch(self, prefetch: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
         # A retracted request could find a part of its own state. A streaming session's later turn has its state

@@ -15,7 +15,7 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.disaggregation.utils import DisaggregationMode
-from sglang.srt.runtime_context import get_disagg, get_mm
+from sglang.srt.runtime_context import get_disagg, get_mm, get_serving
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
@@ -48,6 +48,7 @@ class NamedModel:
     """Outside a server there are no weights to look at, so the user names them."""
 
     is_starting = is_decoding = False
+    served_name = ""
 
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
@@ -78,6 +79,7 @@ class Server:
         require_causal(scheduler.tp_worker.model_runner.model)
         require_sound_attention(scheduler.tp_worker.model_runner.attn_backend)
         self._scheduler = scheduler
+        self.served_name: str = get_serving().served_model_name or ""
         self._on_reset = on_reset
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)
         self._wrappers = ExitStack()

@@ -68,7 +68,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self.register_mem_host_pool_v2(mem_pool_host, _KV)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
-        self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config)
+        self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config, self._model.served_name)
 
     @never_raises(0)
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:

@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 import threading
-from typing import Any
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 import torch
 import transformers
+from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
+from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
 
 from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.readings import Readings
 from ..adapter.tensors import checksum_each, digest_tensors
 from .interface import PrefixMismatch
 from .trial import Trial, matmul_precision, try_model
@@ -23,6 +27,8 @@ _KEPT_TRIALS = 64
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
     HUB_CONFIG,
+    # `save_pretrained` writes the model's class here, which the keys hold anyway.
+    "PreTrainedConfig.architectures",
     # Where the model came from and lies, and what chooses its next token. The guards see each pass of `generate`.
     fields_of("Module", "name_or_path hf_device_map generation_config generate warnings_issued _is_hf_initialized"),
     # The compiler's records of its own work.
@@ -39,6 +45,12 @@ HARMLESS = Harmless(
     *HARMLESS_VARIABLES,
     "TRANSFORMERS_CACHE TRANSFORMERS_OFFLINE TRANSFORMERS_VERBOSITY TRANSFORMERS_NO_ADVISORY_WARNINGS",
 )
+
+
+class Snapshot(NamedTuple):
+    #: By its id, each tensor and its checksum.
+    checksums: dict[int, tuple[torch.Tensor, str]]
+    readings: Readings
 
 
 class ModelState:
@@ -93,13 +105,15 @@ class ModelState:
         except Unsupported:
             return None
 
-    def checksums(self, keyspace: Keyspace) -> dict[int, tuple[torch.Tensor, str]]:
-        """By its id, each tensor and the checksum that it has under `keyspace`."""
-        tensors = self._survey().tensors.values()
+    def snapshot(self, keyspace: Keyspace) -> Snapshot:
+        """Of the model as `keyspace` names it."""
+        facts = self._survey(readings := Readings())
+        tensors = facts.tensors.values()
         with self._lock:
-            if keyspace != self._keyspace or len(tensors) != len(self._checksums):
+            is_same = not facts.unknown and (self._weights, facts.values) == self._settings
+            if not is_same or keyspace != self._keyspace or len(tensors) != len(self._checksums):
                 raise PrefixMismatch("a model that has changed")
-            return {id(tensor): (tensor, checksum) for tensor, checksum in zip(tensors, self._checksums, strict=True)}
+            return Snapshot({id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}, readings)
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""
@@ -124,15 +138,20 @@ class ModelState:
             self._warned.add(obstacle)
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
-    def _survey(self) -> ModelFacts:
+    def _survey(self, readings: Readings | None = None) -> ModelFacts:
         facts = ModelFacts(self.entries[0], self._packed, named=self._named)
+        facts.readings = readings
         facts.add_model("model", self.model)
+        facts.add_kernels(compiled=False)
         self._packed = facts.packed
         facts.add_environment(["TRANSFORMERS_"])
         configs = {id(entry.config): entry.config for entry in self.entries}.values()
         for kind in sorted({str(config._attn_implementation) for config in configs}):
-            facts.add(f"{kind} attention", transformers.AttentionInterface().get(kind))
-            facts.add(f"{kind} mask", transformers.AttentionMaskInterface().get(kind))
+            facts.add_entry(f"{kind} attention", transformers.AttentionInterface._global_mapping, kind)
+            facts.add_entry(f"{kind} mask", transformers.AttentionMaskInterface._global_mapping, kind)
+            # The models share one instance, whose own entries come first.
+            facts.add_entry(f"{kind} own attention", ALL_ATTENTION_FUNCTIONS._local_mapping, kind)
+            facts.add_entry(f"{kind} own mask", ALL_MASK_ATTENTION_FUNCTIONS._local_mapping, kind)
         device = self.model.device.type
         facts.add("autocast", torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device))
         facts.add("float32 precision", matmul_precision(device))
@@ -148,6 +167,16 @@ class ModelFacts(Facts):
         self.packed: dict[int, tuple[object, str]] = {}
         self._known = known
         self._entry = entry
+        self._dtype = entry.dtype
+
+    def add_entry(self, path: str, table: Mapping[str, object], key: str) -> None:
+        self.add(path, self._read(table, lambda name, _: name == key).get(key))
+
+    def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
+        # `save_pretrained` writes the weights' type here, as text.
+        if issubclass(owner, transformers.PreTrainedConfig) and "dtype" in fields:
+            fields = {**fields, "dtype": str(fields["dtype"] or self._dtype).removeprefix("torch.")}
+        super().add_fields(path, owner, fields)
 
     def _add_module(self, path: str, module: torch.nn.Module) -> None:
         if module.training and (module is self._entry or isinstance(module, torch.nn.Dropout)):

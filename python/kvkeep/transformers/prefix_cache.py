@@ -129,7 +129,7 @@ class PrefixCache:
                 sources.append(self.load(tokens, salt=salt))
             source = max(sources, key=TrackedCache.get_seq_length)
             ids = torch.tensor([tokens[source.get_seq_length() :]], device="cpu")
-            with on_copies(source, self._state.checksums(trial.keyspace)) if is_second else contextlib.nullcontext():
+            with on_copies(source, self._state.snapshot(trial.keyspace)) if is_second else contextlib.nullcontext():
                 feed(self._state.entries[0], ids, source)
             if source.trial is trial and source.known_tokens() == tokens:
                 return source

@@ -1,15 +1,15 @@
 """A pass beside which another thread ran may have met a change that was undone before the check after it.
 
 So its tokens are computed again before they are saved. That pass reads each of the model's tensors from a copy of its
-own, which must have the right checksum. Settings and code can't be copied, so unless it ran alone, it must also agree
-with the first.
+own, which must have the right checksum. Settings and code can't be copied, so they are looked at again before each
+of its calls to torch, and must not have been written to by its end. Unless it ran alone, it must also agree with the
+first.
 """
 
 from __future__ import annotations
 
 import contextlib
-import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -18,20 +18,20 @@ from torch.utils._pytree import tree_map_only
 
 from ..adapter.probe import distance
 from ..adapter.tensors import checksum_each
+from .eager import eager_in_this_thread
 from .interface import PrefixMismatch
+from .model_state import Snapshot
 from .tracked import TrackedCache
 
 #: A layer of experts reads two or three tensors once for each expert.
 _KEPT_COPIES = 3
-#: The compiler's stance is that of the whole process.
-_stance = threading.Lock()
 
 
 class _Copies(TorchFunctionMode):  # type: ignore[misc]
-    def __init__(self, past: TrackedCache, checksums: Mapping[int, tuple[torch.Tensor, str]]) -> None:
+    def __init__(self, past: TrackedCache, snapshot: Snapshot) -> None:
         super().__init__()
         self._past = past
-        self._checksums = checksums
+        self._checksums, self._readings = snapshot
         self._copies: dict[int, torch.Tensor] = {}
 
     def __torch_function__(self, function: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -39,6 +39,8 @@ class _Copies(TorchFunctionMode):  # type: ignore[misc]
         # An attribute such as a shape reads no values, and an address would outlive its copy.
         is_about = name == "data_ptr" or (name == "__get__" and not isinstance(function(*args), torch.Tensor))
         if self._past.in_forward and not is_about:
+            if self._readings.have_changed():
+                raise PrefixMismatch("a setting or a function that was changed")
             args, kwargs = tree_map_only(torch.Tensor, self._copy, (args, kwargs))
         return function(*args, **kwargs or {})
 
@@ -56,10 +58,12 @@ class _Copies(TorchFunctionMode):  # type: ignore[misc]
 
 
 @contextlib.contextmanager
-def on_copies(past: TrackedCache, checksums: Mapping[int, tuple[torch.Tensor, str]]) -> Iterator[None]:
-    """For a pass into `past`, which raises `PrefixMismatch` if it would read other values than those summed."""
-    with _stance, torch.compiler.set_stance("force_eager"), _Copies(past, checksums):
+def on_copies(past: TrackedCache, snapshot: Snapshot) -> Iterator[None]:
+    """For a pass into `past`, which raises `PrefixMismatch` if it would read other values than the snapshot's."""
+    with eager_in_this_thread(), _Copies(past, snapshot):
         yield
+    if snapshot.readings.were_written():
+        raise PrefixMismatch("a setting or a function that was changed and restored")
 
 
 def agreed_length(first: TrackedCache, second: TrackedCache, start: int, end: int, tolerance: float) -> int:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import inspect
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,7 +12,7 @@ import torch
 from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.probe import tolerance
+from ..adapter.probe import distance, tolerance
 from .causality import known_obstacle, observed_obstacle, require_causal
 from .interface import BLOCK_TOKENS
 
@@ -67,25 +68,47 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     ids[1, :BLOCK_TOKENS] = ids[0, :BLOCK_TOKENS]
     alone = _run(model, ids[:1, :BLOCK_TOKENS])
     rounding = _rounding(alone)
-    obstacle = observed_obstacle(alone, _run(model, ids), tolerance(rounding))
+    pair, limit = _run(model, ids), tolerance(rounding)
+    obstacle = observed_obstacle(alone, pair, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
     return obstacle or Trial(keyspace, [state[..., ::16, :].clone() for state in alone], rounding)
+
+
+def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: list[torch.Tensor], limit: float) -> str | None:
+    """A call may go on from a prefix, and may spell out its positions and mask as `generate` does, or not."""
+    # Qwen's vision models would shift the positions by their last image. The guards see when they do.
+    for is_spelt_out in [True] if any(hasattr(part, "rope_deltas") for part in model.modules()) else [False, True]:
+        try:
+            resumed = _run(model, ids, [BLOCK_TOKENS], is_spelt_out)
+        except Exception as error:
+            return f"a model that can't go on from a prefix ({type(error).__name__})"
+        for parts, rows in zip(resumed, whole, strict=True):
+            apart = distance(*(state[0].transpose(0, 1).flatten(1) for state in (parts, rows)))
+            # A token here and there may go to another expert.
+            if max(apart[:BLOCK_TOKENS].median(), apart[BLOCK_TOKENS:].median()) > limit:
+                return "a model whose state depends on where a call starts, or on whether it is given its positions"
+    return None
 
 
 def matmul_precision(device: str) -> str:
     return str((torch.backends.cuda if device == "cuda" else torch.backends.mkldnn).matmul.fp32_precision)
 
 
-def feed(model: Any, ids: torch.Tensor, past: DynamicCache) -> None:
-    """Adds the state of `ids` to `past`."""
+def feed(model: Any, ids: torch.Tensor, past: DynamicCache, is_spelt_out: bool = False) -> None:
+    """Adds the state of `ids` to `past`. If it `is_spelt_out`, the model is given their positions and a mask."""
     entry = next(module for module in model.modules() if isinstance(module, PreTrainedModel))
-    fewer = {"logits_to_keep": 1} if "logits_to_keep" in inspect.signature(type(entry).forward).parameters else {}
+    options: dict[str, object] = {"logits_to_keep": 1}
+    if is_spelt_out:
+        positions = torch.arange(past.get_seq_length() + ids.shape[1], device=model.device).expand(len(ids), -1)
+        options |= {"position_ids": positions[:, -ids.shape[1] :], "attention_mask": torch.ones_like(positions)}
+    taken = {name: options[name] for name in inspect.signature(type(entry).forward).parameters if name in options}
     with torch.no_grad():
-        model(input_ids=ids.to(model.device), past_key_values=past, use_cache=True, **fewer)
+        model(input_ids=ids.to(model.device), past_key_values=past, use_cache=True, **taken)
 
 
-def _run(model: Any, ids: torch.Tensor) -> list[torch.Tensor]:
+def _run(model: Any, ids: torch.Tensor, cuts: Sequence[int] = (), is_spelt_out: bool = False) -> list[torch.Tensor]:
     past = DynamicCache(config=model.config)
-    feed(model, ids, past)
+    for part in ids.tensor_split(list(cuts), dim=1):
+        feed(model, part, past, is_spelt_out)
     states = [state for layer in past.layers for state in (layer.keys, layer.values)]
     if not states or any(s is None or (s.device, s.shape) != (states[0].device, states[0].shape) for s in states):
         raise Unsupported("every layer must cache keys and values of one shape, on one device")

@@ -21,7 +21,7 @@ from .calls import OWN_PREFIX, leaves_cache_alone
 
 
 def finish_method(settings: Settings) -> str:
-    """The name under which vLLM's worker has `Worker.finish`. It differs for each child of a `MultiConnector`."""
+    """The name under which vLLM's worker has `Worker.finish`."""
     return f"{OWN_PREFIX}finish_{Keyspace().narrow(masters=settings.masters, tenant=settings.tenant)}"
 
 

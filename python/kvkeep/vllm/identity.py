@@ -13,12 +13,15 @@ from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 
 from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
+from ..adapter.harmless import Harmless
 from ..adapter.identity import Keyspace, Unsupported
 from .engine import has_draft, layer_specs
 from .harmless import HARMLESS
 
 #: vLLM's variables, and those that single models read.
 _VARIABLES = ("VLLM_", "ZAYA_", "INKLING_", "MONO_")
+#: A worker writes these as it builds the model, and reports them. Only a scheduler in its process would see them.
+_HARMLESS_TO_SCHEDULER = Harmless(*HARMLESS.patterns, "PreTrainedConfig._*_implementation_internal")
 
 
 def require_supported(config: Any, cache: Any) -> None:
@@ -81,7 +84,7 @@ def _has_reusable_prefixes(config: Any) -> bool:
 
 def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:
     """What all the workers have in common."""
-    facts = Facts(HARMLESS, engine=["vllm"], named=bool(model_id))
+    facts = Facts(_HARMLESS_TO_SCHEDULER, engine=["vllm"], named=bool(model_id))
     fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
     facts.add_fields("config", type(config), fields)
     facts.add("lookahead", config.num_prefill_lookahead_tokens)

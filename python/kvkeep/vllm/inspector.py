@@ -14,7 +14,7 @@ from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller
 from ..adapter.tensors import checksum_tensors
 from .barrier import before_cache_loss
-from .calls import accept_method, idle_method
+from .calls import OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .identity import shard_keyspace
 from .lora import WorkerAdapters
@@ -36,10 +36,13 @@ class Inspector:
         self._has_lost_cache = False
         #: What `_sample_cache` gave as the engine went idle.
         self._idle_sample: str | None = None
+        #: Those of all the worker's connectors, this one too. They share the KV cache, and so its canary.
+        self._siblings: list[Inspector] = getattr(self._worker, "__dict__", {}).setdefault(f"{OWN_PREFIX}siblings", [])
+        self._siblings.append(self)
         if self._worker is not None:
-            setattr(self._worker, finish_method, finish)
-            setattr(self._worker, accept_method(finish_method), self._accept_changes)
-            setattr(self._worker, idle_method(finish_method), self._go_idle)
+            _add_method(self._worker, finish_method, finish)
+            _add_method(self._worker, accept_method(finish_method), self._accept_changes)
+            _add_method(self._worker, idle_method(finish_method), self._go_idle)
             before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
@@ -53,8 +56,9 @@ class Inspector:
         sample, self._idle_sample = self._idle_sample, None
         self._has_lost_cache |= sample is not None and sample != self._sample_cache()
         if self._canary.has_died():
-            # A save that is under way must not see the new one.
-            self._lose_cache()
+            # No connector, and no save that is under way, must take the new one for the old.
+            for sibling in self._siblings:
+                sibling._lose_cache()
         self._canary.plant()
         self._adapters.inspect()
         self._report.inspections.append(Inspection(self.rank, self.shard, block_bytes, self._weights.inspect()))
@@ -95,3 +99,14 @@ class Inspector:
     def _lose_cache(self) -> None:
         self._finish()
         self._has_lost_cache = True
+
+
+def _add_method(worker: Any, name: str, method: Callable[..., None]) -> None:
+    """If a sibling has one of that name, a call reaches both."""
+    earlier = vars(worker).get(name, lambda *args: None)
+
+    def both(*args: Any) -> None:
+        earlier(*args)
+        method(*args)
+
+    setattr(worker, name, both)

@@ -9,6 +9,7 @@ earlier model, until the tensor is written again.
 
 from __future__ import annotations
 
+import enum
 import fnmatch
 import hashlib
 from collections.abc import Iterable
@@ -47,26 +48,31 @@ class Tables:
             for prefix, model in models_of(self._worker).items()
             for path, module in model.named_modules(prefix=prefix)
             for name, value in (vars(module) | module._buffers).items()
-            if type(value) is torch.Tensor
+            if self._is_table(name, value)
+        }
+
+    def _is_table(self, name: str, value: Any) -> bool:
+        return (
+            type(value) is torch.Tensor
             and value.layout == torch.strided
             and not value.is_meta
             and value.untyped_storage().data_ptr() not in self._kv_cache
             and not any(fnmatch.fnmatchcase(name, pattern) for pattern in _SCRATCH)
-        }
+        )
 
     def _values(self) -> dict[str, torch.Tensor]:
-        """As the kernels get them, and with the attention layers' scales, which are in an object that is no module."""
+        """As the kernels get them, and with the attention layers' settings, which no module holds itself."""
         # RoPE's table may be in 32 bits until a step casts it.
         tensors = {
             name: tensor.to(self._worker.model_config.dtype) if name.endswith(".cos_sin_cache") else tensor
             for name, tensor in self.tensors().items()
         }
         return tensors | {
-            f"{path}.impl.{name}": torch.tensor(value, dtype=torch.float64, device="cpu")
+            f"{path}.impl.{name}": value if self._is_table(name, value) else _as_tensor(value)
             for prefix, model in models_of(self._worker).items()
             for path, module in model.named_modules(prefix=prefix)
             for name, value in getattr(vars(module).get("impl"), "__dict__", {}).items()
-            if isinstance(value, float)
+            if self._is_table(name, value) or _is_setting(value)
         }
 
     @never_raises(None)
@@ -107,6 +113,16 @@ class Tables:
         """The checksum of each that is not as it was last seen, or None for one that has gone."""
         checksums = {name: checksum_tensors([(name, tensor)]) for name, tensor in tensors.items()}
         return {name: now for name in self._seen | checksums if (now := checksums.get(name)) != self._seen.get(name)}
+
+
+def _is_setting(value: object) -> bool:
+    if isinstance(value, (list, tuple)):
+        return all(map(_is_setting, value))
+    return value is None or isinstance(value, (int, float, str, enum.Enum, torch.dtype))
+
+
+def _as_tensor(setting: object) -> torch.Tensor:
+    return torch.tensor(list(repr(setting).encode()), dtype=torch.uint8, device="cpu")
 
 
 def _digest(value: object) -> str:

@@ -4,10 +4,11 @@ import os
 
 import torch
 
-if os.environ.get("OWN_KERNEL"):
-    library = torch.library.Library("aten", "IMPL")
-    library.impl("embedding", lambda weight, tokens, *rest: -weight[tokens], "CPU")
-
 
 class Extension:
-    pass
+    def watch_inputs(self):
+        """Nothing but the runner's buffer leads to this code."""
+        if os.environ.get("OWN_INPUTS"):
+            buffer = self.model_runner.input_ids
+            copy = buffer.copy_to_gpu
+            buffer.copy_to_gpu = lambda *count: torch.clamp_(copy(*count), max=500)

@@ -1,5 +1,5 @@
-"""Another thread changes a setting within each pass over a prompt, and restores it before the pass ends. That state is saved,
-and an untouched model answers wrongly.
+"""In each pass over a prompt, another thread swaps a layer's class just after one call to torch, and restores it before the
+next. That state is saved, and an untouched model answers wrongly.
 
 --control: the thread changes nothing.
 """
@@ -19,21 +19,18 @@ def scene(folder, options):
     from kvkeep.transformers import PrefixCache
 
     model, other, ids = tiny_model(), tiny_model(), torch.tensor([tokens(0, 400)])
-    layers = model.model.layers
-    attention, moments = layers[1].self_attn, [layers[0], layers[2]]
+    attention, flips = model.model.layers[1].self_attn, []
+    plain = type(attention)
+    sharper = type("Sharper", (plain,), {"scaling": property(lambda self: 0.5)})
 
     def flip():
-        attention.scaling *= 1 if CONTROL else 4 if moments else 0.25
+        attention.__class__ = plain if CONTROL or len(flips) % 2 else sharper
+        flips.append(type(attention))
 
     def meddle(frame, event, _):
-        """Lets the other thread run as the first and the last layer begin."""
-        if (
-            event == "call"
-            and frame.f_code.co_name == "forward"
-            and moments
-            and frame.f_locals.get("self") is moments[0]
-        ):
-            moments.pop(0)
+        """Lets the other thread run just before the layer reads its scale, and just after."""
+        is_layer = frame.f_back is not None and frame.f_back.f_locals.get("self") is attention
+        if event == "call" and is_layer and frame.f_code.co_name in ("get_interface", "sdpa_attention_forward"):
             (thread := threading.Thread(target=flip)).start()
             thread.join()
 
@@ -41,8 +38,7 @@ def scene(folder, options):
         past = cache.load(ids)
         sys.setprofile(meddle)
         model.generate(ids, past_key_values=past, **GREEDY)
-        assert not moments
-        moments += layers[0], layers[2]
+        assert flips
         cache.save(ids, past)
         sys.setprofile(None)
     with PrefixCache(other, **options) as cache:
