@@ -165,7 +165,7 @@ fn rule_out_rival(operator: &mut Operator, master: &Address) -> anyhow::Result<(
     loop {
         match operator.admin.request_at(master, AdminRequest::RuleOutRival, operator.timeout).map_err(explain)? {
             AdminReply::Busy(why) if Instant::now() >= deadline => bail!(
-                "{why}, so the other masters may be running beyond a partition. Make sure that they and the absent nodes are \
+                "{why}. The other masters may be running beyond a partition. Make sure that they and the absent nodes are \
                  stopped, and add --nodes-lost"
             ),
             AdminReply::Busy(_) => thread::sleep(HEARTBEAT),

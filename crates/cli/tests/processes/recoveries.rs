@@ -288,6 +288,27 @@ fn masters_that_missed_a_recovery_need_every_node_to_go_on_without_its_master() 
 }
 
 #[test]
+fn emptied_masters_make_no_new_cluster_beside_one_that_is_out_of_reach() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let objects = rig.put("kept", 10, &[KB])?;
+    let masters = rig.masters_flag();
+    rig.masters.iter_mut().for_each(|master| master.kill());
+    let backup = rig.path("backup");
+    rig.masters[1].save_copy(&backup)?;
+    for emptied in 0..2 {
+        std::fs::remove_dir_all(&rig.masters[emptied].data)?;
+        rig.masters[emptied].start()?;
+        eventually("it to answer", || Ok(rig.status().is_ok()))?;
+        kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "8s"]).fails(1, "are empty");
+    }
+    rig.masters[1].kill();
+    rig.masters[1].restore_copy(&backup)?;
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
 fn masters_that_moved_to_new_addresses_recover_with_every_object() -> Result<()> {
     move_and_recover(false)
 }

@@ -26,7 +26,7 @@ use kvkeep_protocol::{
 use self::{
     lookups::Lookups,
     pace::{LastAnswer, Pace},
-    route::{DETOUR_FOR, QUEUED_PATIENCE, RELAY_PATIENCE, Relayed, Route},
+    route::{DETOUR_FOR, MAX_LATE_RESERVES, Relayed, Route},
     suspicion::Suspicion,
 };
 use crate::{
@@ -202,7 +202,8 @@ impl Masters {
     /// Leaves a standby that is slow to relay for the next, and the last for the primary itself.
     /// It goes back only when that makes it send nothing again.
     fn review_route(&mut self, now: Time) {
-        if self.relayed.first_due().is_some_and(|due| due <= now) {
+        let is_slow = self.relayed.late_reserves >= if self.detour.is_clear() { MAX_LATE_RESERVES } else { 1 };
+        if is_slow || self.relayed.first_due().is_some_and(|due| due <= now) {
             probe::reached("client: left a slow relay");
             self.slow_relays += 1;
             self.detour.failed(now, DETOUR_FOR);
@@ -276,15 +277,15 @@ impl Masters {
     }
 
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
-        let was_relayed = self.relayed.remove(sending);
-        if was_relayed && self.slow_relays == 0 {
+        let was_relayed = self.relayed.heard(now, sending);
+        if was_relayed && self.slow_relays == 0 && self.relayed.late_reserves == 0 {
             self.detour.answered();
         }
         if reply == Reply::Queued {
             let ask = self.asks.get(self.sendings.get(&sending)?)?;
             self.queues[ask.queue()].shut = REQUEST_WINDOW;
             if was_relayed {
-                self.relayed.expect(sending, now + QUEUED_PATIENCE);
+                self.relayed.queued(now, sending);
             }
             return None;
         }
@@ -340,10 +341,11 @@ impl Masters {
                 let sending = *ask.sending.insert(next_id(&mut self.last_id));
                 ask.sent = now;
                 self.sendings.insert(sending, id);
+                let request = ask.to_send(now);
                 if route.is_relayed() {
-                    self.relayed.expect(sending, now + RELAY_PATIENCE);
+                    self.relayed.sent(now, sending, &request);
                 }
-                out.push(route.send(sending, ask.to_send(now)));
+                out.push(route.send(sending, request));
             }
         }
     }

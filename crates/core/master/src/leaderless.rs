@@ -37,9 +37,11 @@ impl Leaderless {
         let has_nodes = live().any(|disk| disk.owner.is_none());
         let disks = Vec::from_iter(live().filter(|disk| disk.owner.is_none() == has_nodes));
         let heard = disks.iter().filter(|disk| self.0.contains_key(&disk.id)).count();
+        if disks.is_empty() {
+            return Err("this master's log has no disk in service, and can't tell which are out of reach".into());
+        }
         // One disk is all that the other masters would need to confirm puts.
-        let is_enough = if disks.is_empty() { !self.0.is_empty() } else { heard == disks.len() };
-        if !is_enough {
+        if heard < disks.len() {
             return Err(format!("only {heard} of the {} disks are within reach and know no primary", disks.len()));
         }
         Ok(())

@@ -49,6 +49,11 @@ impl Master {
         if self.consensus.reaches_every_member() {
             return Ok(());
         }
+        if self.consensus.cluster().is_none() {
+            return Err(
+                "the masters within reach are empty, and would make a new cluster that refuses every used disk".into(),
+            );
+        }
         let catalog = self.catalog();
         if let Role::Primary(primary) = &self.role {
             return primary.rule_out_rival(&catalog, self.time.unix_s);

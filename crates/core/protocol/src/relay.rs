@@ -1,7 +1,7 @@
 //! Requests that reach the primary through a standby, which passes on those of all its clients in a few packets.
 //!
 //! The primary treats such a request as if it had come on the client's own connection, which the client names by its
-//! ticket. A relayed request may be lost. It is never taken twice, nor after a later one: see [`Route`].
+//! ticket. A relayed request may be lost. No request but an abort is taken after a later one: see [`Route`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -49,25 +49,38 @@ impl Relay {
 }
 
 /// At the primary, the way that one client's last request came. Replies go back that way.
+///
+/// A client's ids rise, and when it changes its way it sends again all that awaits an answer. So a request that has been
+/// overtaken, on either way, is stale: a late reserve could block its key for seconds.
 #[derive(Clone, Debug, Default)]
 pub struct Route {
     last: RequestId,
+    last_relayed: Option<RequestId>,
     /// The standby, and the client's connection to it.
     pub via: Option<(Address, ConnectionId)>,
 }
 
 impl Route {
-    pub fn came_directly(&mut self, id: RequestId) {
-        *self = Self { last: id, via: None };
+    /// Returns whether to take the request, as does [`Self::came_via`].
+    pub fn came_directly(&mut self, id: RequestId, request: &Request) -> bool {
+        let is_new = Some(id) > self.last_relayed;
+        if is_new {
+            (self.last, self.via) = (id, None);
+        }
+        is_new || is_taken_late(request)
     }
 
-    /// Returns whether to take the request. A client's ids rise, and when it changes its way it sends everything again.
-    /// So one that has been overtaken is stale: a reserve that a frozen standby held could block its key for seconds.
     pub fn came_via(&mut self, standby: &Address, relayed: &RelayedRequest) -> bool {
-        let is_new = relayed.id > self.last;
+        let RelayedRequest { id, client, ref request, .. } = *relayed;
+        let is_new = id > self.last;
         if is_new {
-            *self = Self { last: relayed.id, via: Some((standby.clone(), relayed.client)) };
+            *self = Self { last: id, last_relayed: Some(id), via: Some((standby.clone(), client)) };
         }
-        is_new
+        is_new || is_taken_late(request)
     }
+}
+
+/// An abort is sent only once, and names tries that are over for good.
+fn is_taken_late(request: &Request) -> bool {
+    matches!(request, Request::Abort(_))
 }

@@ -127,8 +127,8 @@ impl Connections {
                     self.lookups.ask(&mut lookups);
                     let room = take_room(&connection.window, work(&message)).await;
                     let mut route = connection.route.lock();
-                    if let ToMaster::Request(id, _) = message {
-                        route.came_directly(id);
+                    if matches!(&message, ToMaster::Request(id, request) if !route.came_directly(*id, request)) {
+                        continue;
                     }
                     let reply = self.events.admit(connection.received(message, room));
                     drop(route);

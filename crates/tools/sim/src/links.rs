@@ -135,12 +135,8 @@ impl World {
                 let (primary, request) = relay.pass_on(id, self.tenant_of(from)).expect("clients relay no lookups");
                 self.post(host, host_at(&primary), Frame::Request(request));
             }
-            message => {
-                if let ToMaster::Request(request, _) = message {
-                    self.link(id).route.came_directly(request);
-                }
-                self.pass_to_core(host, id, message);
-            }
+            ToMaster::Request(request, ref body) if !self.link(id).route.came_directly(request, body) => {}
+            message => self.pass_to_core(host, id, message),
         }
     }
 

@@ -16,9 +16,14 @@ use crate::Effect;
 
 /// A standby may lose a request, or freeze. With no word of one for this long, a client takes another way.
 /// Any sooner, and a slow primary would be sent everything twice.
-pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(1);
+const RELAY_PATIENCE: Duration = Duration::from_secs(1);
 /// For a request that the primary has said is in its queue.
-pub(super) const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
+const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
+/// A reserve that takes half of its put's time leaves too little for the commit. Under this much, that is not the standby's
+/// fault: the primary may take 50 ms before it even says that a reserve is queued.
+const NEVER_LATE: Duration = Duration::from_millis(250);
+/// So many late reserves in a row end a client's use of a standby, or one if a standby has just failed it.
+pub(super) const MAX_LATE_RESERVES: u32 = 3;
 /// How long a client then keeps away from that standby, the first time.
 pub(super) const DETOUR_FOR: Duration = Duration::from_secs(5);
 
@@ -65,18 +70,35 @@ impl Route {
 #[derive(Default)]
 pub(super) struct Relayed {
     by_time: BTreeSet<(Time, RequestId)>,
-    by_id: BTreeMap<RequestId, Time>,
+    /// With when the first word of a reserve is late.
+    by_id: BTreeMap<RequestId, (Time, Option<Time>)>,
+    /// In a row.
+    pub late_reserves: u32,
 }
 
 impl Relayed {
-    pub fn expect(&mut self, sending: RequestId, due: Time) {
+    pub fn sent(&mut self, now: Time, sending: RequestId, request: &Request) {
+        let hold_ms = if let Request::Reserve(reserve) = request { Some(reserve.hold_ms) } else { None };
+        let late_at = hold_ms.map(|hold_ms| now + NEVER_LATE.max(Duration::from_millis(hold_ms.into()) / 2));
+        self.expect(sending, now + RELAY_PATIENCE, late_at);
+    }
+
+    pub fn queued(&mut self, now: Time, sending: RequestId) {
+        self.expect(sending, now + QUEUED_PATIENCE, None);
+    }
+
+    fn expect(&mut self, sending: RequestId, due: Time, late_at: Option<Time>) {
         self.by_time.insert((due, sending));
-        self.by_id.insert(sending, due);
+        self.by_id.insert(sending, (due, late_at));
     }
 
     /// Returns whether it was expected.
-    pub fn remove(&mut self, sending: RequestId) -> bool {
-        self.by_id.remove(&sending).is_some_and(|due| self.by_time.remove(&(due, sending)))
+    pub fn heard(&mut self, now: Time, sending: RequestId) -> bool {
+        let Some((due, late_at)) = self.by_id.remove(&sending) else { return false };
+        if let Some(late_at) = late_at {
+            self.late_reserves = if now > late_at { self.late_reserves + 1 } else { 0 };
+        }
+        self.by_time.remove(&(due, sending))
     }
 
     pub fn first_due(&self) -> Option<Time> {

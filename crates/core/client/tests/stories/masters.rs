@@ -372,6 +372,22 @@ fn a_standby_whose_answer_only_came_after_the_deadline_is_kept() {
 }
 
 #[test]
+fn puts_leave_a_standby_that_is_always_too_slow_for_them_and_try_it_ever_more_rarely() {
+    let mut stage = group(true);
+    let (mut slow, mut late) = (None, 0);
+    for _ in 0..120 {
+        let sent = brief_put(&mut stage);
+        if *slow.get_or_insert(sent.master) == sent.master {
+            late += 1;
+            stage.wait_ms(300);
+        }
+        stage.reply(&sent, Reply::Reserved(vec![Reserved::Exists]));
+        stage.wait_ms(1000);
+    }
+    assert!((4..=8).contains(&late), "{late}");
+}
+
+#[test]
 fn no_put_goes_through_a_standby_that_abstains() {
     let mut stage = group(true);
     for master in [1, 2] {

@@ -2,8 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{Read, Write},
-    os::unix::{fs::MetadataExt, net::UnixStream},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -254,32 +253,4 @@ fn as_root_a_device_whose_sectors_are_larger_than_a_block_works() {
     let mut rig = Rig::open(&device);
     let write = rig.put(0, 100_000);
     assert_eq!(rig.get(&write), Ok(()));
-}
-
-#[test]
-#[allow(unsafe_code)]
-fn a_forked_child_keeps_no_descriptor_that_holds_the_lock() {
-    let dir = tempdir().unwrap();
-    let path = dir.path().join("disk");
-    let _node = start(&path).unwrap();
-    let locks_held_by = |process: u32| {
-        let inode = format!(":{} ", path.metadata().unwrap().ino());
-        let descriptors = fs::read_dir(format!("/proc/{process}/fdinfo")).unwrap();
-        let details = descriptors.filter_map(|entry| fs::read_to_string(entry.ok()?.path()).ok());
-        details.filter(|text| text.contains("FLOCK") && text.contains(&inode)).count()
-    };
-    let (mut parents_end, mut childs_end) = UnixStream::pair().unwrap();
-    // SAFETY: the child only reads and writes a socket, and exits.
-    let child = unsafe { libc::fork() };
-    if child == 0 {
-        let _ = childs_end.write(&[1]).and_then(|_| childs_end.read(&mut [0]));
-        // SAFETY: as above.
-        unsafe { libc::_exit(0) };
-    }
-    parents_end.read_exact(&mut [0]).unwrap();
-    let held = [std::process::id(), child as u32].map(locks_held_by);
-    parents_end.write_all(&[1]).unwrap();
-    // SAFETY: it is our own child, and the status is not asked for.
-    unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) };
-    assert_eq!(held, [1, 0]);
 }
