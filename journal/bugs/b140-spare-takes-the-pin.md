@@ -15,3 +15,6 @@ extra copies when a disk opens or is hidden.
 **Cost.** A disk that turns dormant starts a pass over the objects with extra copies, during which the disks evict nothing ahead of need.
 
 **Left, or guessed wrongly.** Between a node's death and its disk turning dormant, the spares of its objects hold no pin.
+
+**Left as it is.** A spare gets the pin only when its original's disk turns dormant. Until then it may be dropped, as at any time before that node died.
+The object keeps every copy that was asked for, and is served again if the node returns.

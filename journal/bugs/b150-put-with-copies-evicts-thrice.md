@@ -9,7 +9,14 @@ evicts less than its size, and so does a put that fits in the headroom.
 copies, and the three disks hold mostly different objects. So it evicts up to its size for each copy. The room that this frees on other disks is scattered,
 and goes to later puts.
 
-**Proposal, not built.** Take only the copy that lies in the window, and let the put's commit pay for its repair, as for a lent disk's evicted copy.
-That gives up the rule that a victim goes whole, and leaves objects short of a copy if the put then fails.
+**Why it stays.** No choice of victims can fix it while a victim goes whole. Take nine full hosts in three groups, whose objects each have a copy on
+every host of one group, and let the put find only one host of each group open. It needs its size on three disks that share no object, so three times its size in objects
+lose a copy, and go. In a large cluster nearly any three disks are like that. The ways out were considered, and none was built:
+
+| Way | Why not |
+|---|---|
+| Take only the copy in the window | Objects on nodes would stay short of the copies that were asked for, or eviction would start repairs that evict |
+| Move the windows' objects to other disks first | The put waits while twice its size crosses the network in small objects, and has evicted already if it times out |
+| Decline the put | A full cache would never store such an object |
 
 **Test.** `tests/known_bugs/disks/put_with_copies_evicts_thrice.py`.

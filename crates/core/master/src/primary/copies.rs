@@ -1,7 +1,7 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
 //! were asked for. [`relief`](super::relief) asks for spare ones beyond those, and [`gate`] finds room for all three.
 //!
-//! Invariant: a copy is dropped only while enough others are readable, and the state machine checks that again.
+//! Invariant: a copy is dropped as surplus only while enough others are readable, and the state machine checks that again.
 
 mod found;
 mod gate;
@@ -254,7 +254,7 @@ impl Copies {
                     self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
                     self.failed(cx.now, NoRoom::TooFewHosts.to_string());
                 }
-                Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
+                Err(NotAdmitted::Stuck(why) | NotAdmitted::Full(why)) => self.failed(cx.now, why),
             }
         }
     }
@@ -312,21 +312,21 @@ impl Copies {
             self.gate.forget(name);
             return Ok(());
         }
-        if found.sources.is_empty() {
+        // An object that a victim leaves short is checked again once that has gone.
+        if found.sources.is_empty() || found.draining.iter().any(|&slot| parts.evictions.is_victim(slot)) {
             return Ok(());
         }
         if awaits_witnesses(catalog, name, &found) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
         let must_give_up = found.lacking.len() >= if self.is_room_short { 1 } else { MAX_COPIES };
-        let admitted =
-            if must_give_up { Err(NotAdmitted::Displaced) } else { self.gate.admit(cx, parts, name, &found) };
-        if let (Err(NotAdmitted::Stuck(_) | NotAdmitted::Displaced), Some(&slot)) = (&admitted, found.lacking.first()) {
+        let admitted = (!must_give_up).then(|| self.gate.admit(cx, parts, name, &found));
+        if let (None | Some(Err(NotAdmitted::Full(_))), Some(&slot)) = (&admitted, found.lacking.first()) {
             self.is_room_short |= !must_give_up;
             give_up(cx, slot);
             return Err(NotAdmitted::RoomIsComing);
         }
-        let room = admitted?;
+        let room = admitted.expect("only a lacking copy must be given up")?;
         self.awaits_disks_since = None;
         self.order(cx, parts, name, found.sources, room);
         Ok(())
@@ -427,6 +427,11 @@ impl Copies {
         cx.out.totals.copied += 1;
         let was_move = self.moved_keys.remove(&name);
         cx.catalog.holder(name).into_iter().for_each(|record| move_pin(cx, parts.namespaces, record));
+        if let Some(slot) = draining_copy(cx.catalog, name)
+            .filter(|&slot| room.replaces_draining && cx.catalog.namespace_of(slot) != room.home)
+        {
+            parts.evictions.evict_replaced(cx.catalog, slot);
+        }
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {

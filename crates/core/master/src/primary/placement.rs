@@ -193,16 +193,7 @@ impl Placement {
 
         let earlier = claim.filter(|claim| claim.bytes == need.bytes);
         match self.clearings.take_turn(cx, &search, first) {
-            Some(Turn::On(home, displaced)) => {
-                displaced.into_iter().for_each(|other| self.release_claim(other.name, other.copy));
-                let earlier = earlier.filter(|claim| claim.home == home);
-                if earlier.is_none() {
-                    self.pools.take_turn(home, need, &mut cx.out.rng);
-                }
-                self.add_claim(need, earlier.unwrap_or(Claim::new(home, need.bytes)).renewed(cx.now));
-                return Ok(Placed::Soon(home));
-            }
-            Some(Turn::Later(home)) => return Ok(Placed::Queued(home)),
+            Some(turn) => return Ok(self.wait_for_clearing(cx, need, turn, earlier)),
             None if awaits_room => return Err(Reserved::Later),
             None => {}
         }
@@ -226,6 +217,20 @@ impl Placement {
         }
     }
 
+    fn wait_for_clearing(&mut self, cx: &mut Context, need: &Need, turn: Turn, earlier: Option<Claim>) -> Placed {
+        let (home, displaced) = match turn {
+            Turn::On(home, displaced) => (home, displaced),
+            Turn::Later(home) => return Placed::Queued(home),
+        };
+        displaced.into_iter().for_each(|other| self.release_claim(other.name, other.copy));
+        let earlier = earlier.filter(|claim| claim.home == home);
+        if earlier.is_none() {
+            self.pools.take_turn(home, need, &mut cx.out.rng);
+        }
+        self.add_claim(need, earlier.unwrap_or(Claim::new(home, need.bytes)).renewed(cx.now));
+        Placed::Soon(home)
+    }
+
     /// A disk that can take the copy now and still be short of where eviction starts.
     pub fn place_in_free_room(
         &mut self,
@@ -241,6 +246,34 @@ impl Placement {
         let home = self.pools.in_turn(need.name.tenant).find(|&disk| suits(disk) && search.has_room_to_spare(disk))?;
         self.pools.take_turn(home, need, &mut cx.out.rng);
         Some(home)
+    }
+
+    /// For a copy that [`Self::place_in_free_room`] could not place, and that may evict nothing. If the free room is in small
+    /// holes, it is [`Reserved::Later`] while a disk joins some.
+    pub fn place_in_joined_holes(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        need: &Need,
+    ) -> Result<Option<NamespaceNumber>, Reserved> {
+        let claim = self.take_claim(need.name, need.beside.len());
+        let search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
+        let claim = claim.filter(|claim| claim.bytes == need.bytes && search.open(claim.home).is_some());
+        if let Some(claim) = claim.filter(|claim| search.has_room_beside(claim.home, 0)) {
+            return Ok(Some(claim.home));
+        }
+        let suits = |&disk: &_| search.has_bytes_to_spare(disk) && self.pools[disk].is_within_budget(cx.now, need);
+        let first = claim.map(|claim| claim.home).or_else(|| self.pools.in_turn(need.name.tenant).find(suits));
+        let Some(turn) = first.and_then(|first| self.clearings.take_turn(cx, &search, first)) else { return Ok(None) };
+        self.wait_for_clearing(cx, need, turn, claim);
+        Err(Reserved::Later)
+    }
+
+    /// Whether a disk has room to spare for the copy, and no write budget.
+    pub fn is_room_over_budget(&self, cx: &Context, namespaces: &Namespaces, need: &Need) -> bool {
+        let search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
+        let mut disks = self.pools.in_turn(need.name.tenant);
+        disks.any(|disk| !self.pools[disk].is_within_budget(cx.now, need) && search.has_bytes_to_spare(disk))
     }
 
     /// For a copy that [`Self::place_in_free_room`] could not place: whether a disk has room that it may get by waiting.

@@ -75,16 +75,25 @@ fn small_pinned_objects_do_not_stop_puts_at_the_record_limit() {
 
 #[test]
 fn a_large_put_within_a_quota_clears_no_other_tenants_objects_from_a_disk_with_room() {
-    let mut stage = one_disk(4200, 1 << 16, |_| {});
-    give_busy_a_quota(&mut stage, 2100);
-    for key in 0..1950 {
-        [CLIENT, BUSY].into_iter().for_each(|client| put_as(&mut stage, client, key, 1));
+    for refuses_moves in [false, true] {
+        let mut stage = one_disk(4200, 1 << 16, |_| {});
+        give_busy_a_quota(&mut stage, 2100);
+        for key in 0..1950 {
+            [CLIENT, BUSY].into_iter().for_each(|client| put_as(&mut stage, client, key, 1));
+        }
+        (0..1000).for_each(|key| remove_as(&mut stage, BUSY, key));
+        stage.node(0).refuses_copies = refuses_moves;
+        let large = stage.wanted(9000, 400 * SMALL);
+        let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(BUSY, &large)).1);
+        match answers.find(|answer| *answer != Reserved::Later) {
+            Some(Reserved::Granted(grants)) if !refuses_moves => {
+                assert_eq!(stage.commit(BUSY, &large, &grants), Some(Committed::Saved));
+            }
+            // It could only evict, and the other tenant has objects in every window.
+            answer => assert_eq!((answer, refuses_moves), (Some(Reserved::Declined), true)),
+        }
+        assert_eq!((stage.hits(0..1950), stage.master.status().totals.evicted), (1950, 0));
     }
-    (0..1000).for_each(|key| remove_as(&mut stage, BUSY, key));
-    stage.pass_ms(100);
-    let large = stage.wanted(9000, 400 * SMALL);
-    save_patiently(&mut stage, BUSY, &large);
-    assert_eq!((stage.hits(0..1950), stage.master.status().totals.evicted), (1950, 0));
 }
 
 fn save_patiently(stage: &mut Stage, client: ConnectionId, put: &Reserve) {
@@ -246,4 +255,50 @@ fn expired_objects_are_swept_as_soon_among_many_records_as_among_few() {
         (0..).step_by(10).find(|_| (stage.pass_ms(10), !stage.held.is_empty()).1)
     };
     assert_eq!(next_sweep_ms(300), next_sweep_ms(1));
+}
+
+#[test]
+fn a_drain_at_a_limit_moves_objects_whose_lent_copy_was_evicted() {
+    for has_quota in [false, true] {
+        let mut stage = if has_quota { Stage::with_nodes(0) } else { Stage::new(0, |config| config.max_records = 400) };
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
+        (0..3u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+        stage.lent.push(9.into());
+        stage.add_node(9.into());
+        stage.pass_ms(2000);
+        for key in 0..1000 {
+            let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+        stage.pass_ms(1000);
+        let before = stage.hits(0..1000);
+        assert!(before > 300, "most have one copy");
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(3000);
+        assert_eq!((stage.namespace(0).objects, stage.hits(0..1000)), (0, before));
+    }
+}
+
+#[test]
+fn a_repair_that_waits_for_a_write_budget_drops_no_record_of_the_original() {
+    let mut stage = one_disk(1000, 1000, |_| {});
+    stage.add_disk(1.into(), 1000 * 4096, 1000);
+    for key in 0..60 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    // A block in ten seconds, so twelve are in hand.
+    stage.node(0).mount.disk.write_budget = Some(4096 * 8640);
+    let original = std::mem::take(&mut stage.node(0).copies);
+    stage.restart_node(0.into());
+    stage.pass_ms(6000);
+    let repaired = stage.master.status().totals.copied;
+    assert!((1..30).contains(&repaired), "{repaired}");
+
+    stage.node(1).beating = false;
+    stage.pass_ms(30_000);
+    stage.node(0).copies = original;
+    stage.restart_node(0.into());
+    stage.pass_ms(1000);
+    assert_eq!(stage.hits(0..60), 60);
 }

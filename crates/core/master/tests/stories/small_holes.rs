@@ -225,3 +225,20 @@ fn no_object_is_moved_out_of_a_purges_way() {
     save_within_ms(&mut stage, &large, 1000);
     assert_eq!(stage.node(0).slow_copies, Some(Vec::new()));
 }
+
+#[test]
+fn the_repair_of_large_objects_joins_holes_and_evicts_nothing() {
+    for refuses_moves in [false, true] {
+        let mut stage = in_small_holes(1);
+        (1..3u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+        for key in 90_000..90_003 {
+            let twice = Reserve { copies: 2, avoid: vec![0.into()], ..stage.wanted(key, 400 * SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+        stage.node(0).refuses_copies = refuses_moves;
+        stage.node(2).beating = false;
+        stage.pass_ms(40_000);
+        assert_eq!(stage.namespace(0).objects, PAIRS as u64 + if refuses_moves { 0 } else { 3 });
+        assert_nothing_lost(&mut stage, 1);
+    }
+}

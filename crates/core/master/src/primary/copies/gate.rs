@@ -35,6 +35,8 @@ pub(super) struct Admitted {
     pub home: NamespaceNumber,
     pub charge: Charge,
     pub debt: Option<Debt>,
+    /// Its object has had a copy evicted, and stays that one short. So the draining copy never becomes surplus, and must be evicted.
+    pub replaces_draining: bool,
 }
 
 pub(super) enum NotAdmitted {
@@ -44,6 +46,8 @@ pub(super) enum NotAdmitted {
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
     Stuck(String),
+    /// The same, for lack of room and nothing else.
+    Full(String),
     /// The missing copy was evicted, and there is no room for another. That is how a full cache is, and no problem.
     Displaced,
 }
@@ -52,6 +56,7 @@ impl From<Reserved> for NotAdmitted {
     fn from(answer: Reserved) -> Self {
         match answer {
             Reserved::Later => Self::RoomIsComing,
+            Reserved::Refused(why @ NoRoom::Pinned) => Self::Full(why.to_string()),
             Reserved::Refused(why) => Self::Stuck(why.to_string()),
             _ => Self::Stuck("no disk can make room for the object within its write budget".into()),
         }
@@ -109,19 +114,28 @@ impl Gate {
         let (bytes, is_move) = (record.footprint(), !found.draining.is_empty());
         let need = Need { needs_reach: is_move, ..need(name, bytes, found) };
         // One that stands in for a hidden or draining copy counts once with that.
-        let is_counted = cx.catalog.copies(name).count() < record.copies_asked();
-        let is_bereft = is_counted && record.is_bereft();
-        let was_evicted = is_counted && !is_bereft && !is_move;
+        let is_short = cx.catalog.copies(name).count() < record.copies_asked();
+        let is_bereft = is_short && record.is_bereft();
+        let was_evicted = is_short && !is_bereft && !is_move;
+        let replaces_draining = is_short && !is_bereft && is_move;
+        let is_counted = is_bereft || was_evicted;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = match was_evicted {
             true => evictions.is_far_from_limits(cx, name, charge),
             false => !is_counted || evictions.has_free_room(cx, name, charge),
         };
+        let may_evict = is_move || is_bereft;
 
-        if is_within_limits && let Some(home) = placement.place_in_free_room(cx, namespaces, evictions, &need, |_| true)
-        {
+        let mut free_room = is_within_limits
+            .then(|| placement.place_in_free_room(cx, namespaces, evictions, &need, |_| true))
+            .flatten();
+        if free_room.is_none() && is_within_limits && !may_evict && !self.paid.contains(&name) {
+            free_room = placement.place_in_joined_holes(cx, namespaces, &need)?;
+        }
+        if let Some(home) = free_room {
+            placement.release_claim(name, found.lasting.len());
             self.forget_starved(name);
-            return Ok(Admitted { home, charge, debt: None });
+            return Ok(Admitted { home, charge, debt: None, replaces_draining });
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
@@ -132,22 +146,23 @@ impl Gate {
             }
             other => other?,
         };
-        if !is_within_limits && !is_bereft {
-            return Err(NotAdmitted::Stuck("its tenant's quota or the record limit leaves no room".into()));
-        }
+        let out_of_reach =
+            || NotAdmitted::Stuck("the disks that have room are away, unreachable or over their write budget".into());
         let why_wait = if self.paid.contains(&name) {
             None
-        } else if !is_move && !is_bereft {
-            Some("the disks are full, so it waits for puts, or for the missing disk to return or be forgotten")
+        } else if may_evict {
+            (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need)).then(out_of_reach)
+        } else if placement.is_room_over_budget(cx, namespaces, &need) {
+            Some(out_of_reach())
         } else {
-            (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need))
-                .then_some("the disks that have room are away, unreachable or over their write budget")
+            let why = "the disks are full, so it waits for puts, or for the missing disk to return or be forgotten";
+            Some(NotAdmitted::Full(why.into()))
         };
         if let Some(why) = why_wait {
             if !is_move && self.starved.len() < MAX_UNCHECKED {
                 self.starved.insert(name);
             }
-            return Err(NotAdmitted::Stuck(why.into()));
+            return Err(why);
         }
         if is_counted {
             evictions.make_room_within_limits(cx, name, charge, MAX_RESERVATION)?;
@@ -157,7 +172,7 @@ impl Gate {
         };
         placement.release_claim(name, found.lasting.len());
         self.paid.remove(&name);
-        Ok(Admitted { home, charge, debt: Some(debt) })
+        Ok(Admitted { home, charge, debt: Some(debt), replaces_draining })
     }
 }
 
@@ -179,7 +194,7 @@ pub(super) fn admit_spare(
         return None;
     }
     let home = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time)?;
-    Some(Admitted { home, charge, debt: None })
+    Some(Admitted { home, charge, debt: None, replaces_draining: false })
 }
 
 fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {

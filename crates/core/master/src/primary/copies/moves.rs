@@ -163,7 +163,7 @@ impl Copies {
         let sources = vec![serving.locate(record)];
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
-        let room = Admitted { home, charge: Charge::NONE, debt: None };
+        let room = Admitted { home, charge: Charge::NONE, debt: None, replaces_draining: false };
         self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
         self.moved_keys.insert(name);
         true

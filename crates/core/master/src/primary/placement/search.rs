@@ -262,13 +262,19 @@ impl<'a> Search<'a> {
         self.open(number).is_some_and(leaves_headroom) && self.has_room(number)
     }
 
+    /// The same, but in holes of any size, and with the room that puts have claimed.
+    pub fn has_bytes_to_spare(&self, number: NamespaceNumber) -> bool {
+        let index_room = |serving: &Serving| serving.index_room(self.catalog.namespace(number));
+        self.open(number).is_some_and(|serving| self.leaves_headroom(number, serving.free_bytes(), index_room(serving)))
+    }
+
     fn leaves_headroom(&self, number: NamespaceNumber, free_bytes: u64, index_room: u64) -> bool {
         let geometry = self.mounted(number).disk.geometry;
         !is_full(geometry.data.length, free_bytes.saturating_sub(self.need.bytes))
             && index_room > geometry.max_extents / INDEX_HEADROOM
     }
 
-    fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
+    pub fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
         self.open(number).is_some_and(|serving| {
             let (logged, Need { name, bytes, .. }) = (self.catalog.namespace(number), *self.need);
             serving.free_bytes() >= bytes + claimed
