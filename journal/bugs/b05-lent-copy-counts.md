@@ -20,5 +20,6 @@ lent disk evicts only its own copy.
 **Later.** A lent spare from 0.3.0 or earlier kept a node's hidden copy from being repaired. A lent copy now does not count once the nodes have records of as many as
 were asked for (`a_lent_spare_does_not_stand_in_for_a_nodes_hidden_copy`). So an object whose put used a lent disk may get two stand-ins for one hidden copy.
 
-**Left.** If the node's copy is forgotten before that repair, the lent spare counts. Nothing stored then tells the object from one whose put placed a copy on the lent disk:
-generations are counted by each disk, so they give no order. `a_lent_spare_does_not_stand_in_for_a_nodes_forgotten_copy` shows it.
+If the node's copy was forgotten before that repair, the lent spare still counted, and nothing stored tells it from a copy that a put placed on the lent disk. So now no lent
+copy counts once its object has lost one for good, if nodes hold a copy and have the hosts for all (`a_lent_spare_does_not_stand_in_for_a_nodes_forgotten_copy`).
+An object whose put did use a lent disk then moves wholly onto the nodes. This case was shown only as a story, since it needs spares that an earlier release made.

@@ -1,19 +1,16 @@
-# B162: the last lender to stop is the only witness
+# B162: the last lender to stop was the only witness
 
-Open. **Found by** an independent test of the second fixes of the witnesses (model-run).
+**Found by** an independent test of the second fixes of the witnesses (model-run).
 
-**How it shows.** With no node, five lenders stop over a lease apart, and all but the last return. Removes are `UNAVAILABLE`. After a restart of the
-masters the four's objects are hidden, and a plain `forget` drops them.
+**How it showed.** With no node, five lenders stopped over a lease apart, and all but the last returned. After a restart of the
+masters the four's objects were hidden, and a plain `forget` dropped them.
 
-**Cause.** Lenders' seats may shrink to one.
+**Cause.** Lenders' seats could shrink to one. A slow shutdown can't be told from a fleet that shrinks to one worker for good, so a plain floor of two or three seats
+would only have moved the loss to that fleet.
 
-**What was weighed.** No fix was built. A slow shutdown can't be told from a fleet that shrinks to one worker for good, and by [B84](b84-two-witnesses.md)'s
-argument, if that worker may witness alone then it must be heard. So each floor only moves the loss.
+**Fix.** A panel of three or more lenders shrinks no further than two, beside a blank seat. Both must then witness, so either ends a roll call, and neither fleet loses anything.
 
-| Least seats | Its fault |
-|---|---|
-| One | This bug |
-| Two | After a fleet has shrunk to one worker, any restart of the masters hides everything |
-| Three | The same, and that worker's removes stop at once |
+**Tests.** `after_a_slow_shutdown_any_one_lender_may_stay_away`, `a_fleet_that_has_shrunk_to_one_lender_keeps_its_objects_through_a_restart`, and the model, which fails with `BlankSeatAgrees`.
 
-**Script.** `lenders_stopped_slowly.py`
+**Cost.** While one of those two is away, removes and puts of keys that have had a value fail, and after a restart all puts do, until it returns or is forgotten.
+So the script's remove is still `UNAVAILABLE`. A tenant that never had three lenders is as in [B84](b84-two-witnesses.md).

@@ -12,4 +12,4 @@ lenders' objects were dropped.
 **Tests.** `a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold` and `nodes_that_had_no_seat_keep_their_objects_if_every_witness_is_forgotten`.
 `a_backup_from_while_every_witness_was_forgotten_brings_no_value_back` now requires that a newcomer alone can't remove the object.
 
-**Cost.** Removes of those objects wait until the absent disks return or are forgotten. Starting the new node before the `forget` avoids that.
+**Cost.** Removes of those objects wait until the absent disks return or are forgotten, and so do all puts if the masters restart before a node has come. Starting the new node before the `forget` avoids that.

@@ -15,9 +15,14 @@ its objects, and the advised `forget` dropped them.
 
 **Tests.** `a_lender_that_saved_nothing_before_the_first_node_leaves_no_trace` and `a_lender_that_left_before_the_first_node_costs_nothing_that_the_nodes_hold`.
 
-**Still open.** Lenders that leave with objects stop their tenant's removes until they are forgotten. For those objects' keys that can't be
-helped: a restored log would name only the lenders, and they would not know. Other keys need not wait, but the catalog would have to
-remember which values are from before the change of seats, also once they have been evicted. That was not built. Script: `early_lender_leaves_objects.py`.
+**Lenders that left with objects** still stopped all of their tenant's removes. A log that hears only them holds no later value, so the nodes alone now witness those.
+When such lenders can't hand over, the log notes the generation that divides early values from later ones. It lists the keys whose early values have gone, and copies
+none. Their roll call hides only early values. Tests: `a_lender_that_left_before_the_first_node_holds_up_only_its_own_keys`,
+`an_early_lenders_roll_call_spares_what_later_lenders_hold` and `a_purge_or_a_put_under_way_does_not_pass_an_early_lender`. The model fails with `NodesEndEarlyValues` and
+`NarrowingForgetsEnds`. It also held in two searches of 26 million states that are too large to keep. The simulator reaches this in only about one run of 1,500.
+
+**Cost.** The early keys themselves, and purges of the tenant, wait until those lenders return or are forgotten. That can't be helped: a restored log would name only the
+lenders, and they would not know. If the masters restart before the first node has come, all of the tenant's puts wait too, for [B163](b163-newer-folder-put-back.md)'s sake.
 
 Three smaller faults went with this. One tenant's unwitnessed evictions used up every tenant's limit (`a_tenant_with_no_witness_leaves_the_others_room`).
 One withheld key failed its whole commit, and its gets waited for dormant witnesses (`a_withheld_value_fails_alone_and_its_gets_do_not_wait_for_dormant_witnesses`).

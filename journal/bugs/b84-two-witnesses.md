@@ -14,8 +14,20 @@ At first a draining node then gave up its seat beside one that was away, which l
 **Cost.** Of three nodes, removes now need two, also when the others died one after the other, until an operator forgets one. No rule gives both:
 if C alone may witness a removal, then A and B together must not end a roll call. Lost objects were judged worse than that outage.
 
-**Still open: two witnesses.** By the same argument, if either of two may witness alone then both must be heard. Needing both for a removal
-would stop removes at each reboot. So the masters can't tell, but an operator may know that their folders are current, and
-`forget --masters-are-current` then keeps the objects (`an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides`). It is refused
-until every other disk has had its lease to speak. Lenders' seats may shrink to one, since departed lenders must not hold up a restart.
-Script: `one_failed_drive_costs_the_other.py`.
+**One node with two drives.** They now sit beside a blank seat, which never witnesses and so counts as heard. Both must witness, and either ends a roll call
+(`a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects`, `neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone`).
+The cost is that a failed drive stops removes and puts of keys that have had a value, and after a restart all puts, until it is mended or forgotten.
+
+## Still open: two nodes, or two lenders
+
+Removes must go on while one node of two reboots, and with that no fix is possible. Take a backup of the masters, and stop node A. In one run B then witnesses the removal of a
+value on A, and in the other nothing happens. Now B dies, the masters start from the backup, and A returns. Every process in reach is in the same state in
+both runs. The value must not be served in the first, so it can't be in the second, which is a plain restart. The model shows it as `HalfAreHeard`.
+
+The blank seat was tried for every pair. It ends the loss, but then no key can be removed or replaced while either is down, which breaks the promise that a
+dormant disk's keys can be (`a_dormant_disk_comes_back_warm_without_what_was_replaced`) and brings back [B88](b88-replaced-lenders.md). It was taken out.
+
+The masters can't tell, but an operator may know that their folders are current, and `forget --masters-are-current` then keeps the objects
+(`an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides`). It is refused until every other disk has had its lease to speak.
+
+**Script.** `one_dead_node_costs_the_other.py`

@@ -236,6 +236,7 @@ impl Catalog {
                 if *command == Command::Doubt { self.doubt() } else { self.doubt_records() }
             }
             Command::Told { owner } => _ = self.doubts.untold.remove(&owner),
+            Command::Narrow { tenant, below } => self.doubts.narrow(tenant, below, position),
             Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
             Command::Called { owner, through, outcome } => self.called(owner, through, outcome),
             Command::Seat { owner, ref panel } => self.doubts.seat(owner, panel, position),
@@ -409,7 +410,7 @@ impl Catalog {
             self.remove_object(name, replaced, changes);
         }
         self.objects += 1;
-        self.doubts.unwitnessed.saved(name);
+        self.doubts.saved(name);
         for place in &save.places {
             let home = self.namespace_number(place.namespace).expect("it was admitted");
             let slot = self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), place);
@@ -503,6 +504,7 @@ impl Catalog {
 
     fn remove(&mut self, slot: Slot, cause: Cause, heir: Option<Slot>, changes: &mut Vec<Change>) {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
+        let is_early = self.is_early(slot);
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
@@ -519,7 +521,8 @@ impl Catalog {
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
         if heir.is_none() {
-            self.doubts.emptied(Name { tenant: self.tenant(record.tenant).id, key: record.key }, self.position);
+            let name = Name { tenant: self.tenant(record.tenant).id, key: record.key };
+            self.doubts.emptied(name, is_early, self.position);
         }
         if self.has_extra_copies(&record) {
             self.count_extra(&record);

@@ -192,6 +192,12 @@ pub enum Command {
     Told {
         owner: Option<TenantId>,
     },
+    /// Leaves the tenant's lenders only its [early](crate::Early) values to witness: those granted below this generation,
+    /// which no earlier grant has reached. Void unless both they and the nodes sit.
+    Narrow {
+        tenant: TenantId,
+        below: ExtentGeneration,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.

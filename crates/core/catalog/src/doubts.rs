@@ -14,7 +14,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Mounted, Name, Panel, Seats, Slot, Unwitnessed};
+use crate::{Catalog, Early, Mounted, Name, Panel, Seats, Slot, Unwitnessed};
 
 /// Whether a record may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +38,7 @@ pub struct Doubts {
     /// The owners whose witnesses have yet to store a mark from after the last doubt. Any key may have a value in history
     /// that this log lacks, and if that history were put back, they would not know of a later one. So no put is granted.
     pub untold: BTreeSet<Option<TenantId>>,
+    pub early: Early,
 }
 
 /// A roll call that has yet to end.
@@ -49,6 +50,10 @@ pub struct Call {
     /// The witnesses of that time, whoever has taken their seats since. A log before version 4 names none.
     pub panels: Vec<Panel>,
     pub is_stalled: bool,
+    /// The bound of the early values, if these lenders witnessed no others.
+    early_below: Option<ExtentGeneration>,
+    /// The disks that had records then. A log before version 6 does not say.
+    holders: Option<BTreeSet<NamespaceId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -66,6 +71,26 @@ pub enum CallOutcome {
 }
 
 impl Call {
+    fn new(owner: Option<TenantId>, through: Epoch, panels: Vec<Panel>) -> Self {
+        Self { owner, through, panels, is_stalled: false, early_below: None, holders: None }
+    }
+
+    /// Whether a record with this generation is among those that it is about.
+    pub fn is_about(&self, generation: ExtentGeneration) -> bool {
+        generation <= self.last_generation()
+    }
+
+    pub fn last_generation(&self) -> ExtentGeneration {
+        let of_epoch =
+            u64::from(self.through.0) << ExtentGeneration::COUNTER_BITS | !(!0 << ExtentGeneration::COUNTER_BITS);
+        ExtentGeneration(self.early_below.map_or(of_epoch, |bound| bound.0.saturating_sub(1).min(of_epoch)))
+    }
+
+    /// Whether it may withhold records on this disk.
+    pub fn bears_on(&self, disk: &Mounted) -> bool {
+        self.covers(disk.owner) && self.holders.as_ref().is_none_or(|holders| holders.contains(&disk.id))
+    }
+
     pub fn names(&self, disk: NamespaceId) -> bool {
         self.panels.iter().any(|panel| panel.0.contains(&disk))
     }
@@ -87,13 +112,14 @@ fn to_be_heard(owner: Option<TenantId>, panel: &Panel) -> Vec<Panel> {
 impl Doubts {
     pub(crate) fn read_version_3(input: &mut impl Read) -> io::Result<Self> {
         let (through, awaited, lost): (_, BTreeSet<_>, _) = BorshDeserialize::deserialize_reader(input)?;
-        let calls = awaited.into_iter().map(|owner| Call { owner, through, panels: Vec::new(), is_stalled: false });
+        let calls = awaited.into_iter().map(|owner| Call::new(owner, through, Vec::new()));
         Ok(Self { calls: calls.collect(), lost, ..Self::default() })
     }
 
     pub(crate) fn read_version_5(input: &mut impl Read) -> io::Result<Self> {
-        let (calls, lost, seats, unwitnessed) = BorshDeserialize::deserialize_reader(input)?;
-        Ok(Self { calls, lost, seats, unwitnessed, ..Self::default() })
+        let (calls, lost, seats, unwitnessed): (Vec<_>, _, _, _) = BorshDeserialize::deserialize_reader(input)?;
+        let call = |(owner, through, panels, is_stalled)| Call { is_stalled, ..Call::new(owner, through, panels) };
+        Ok(Self { calls: calls.into_iter().map(call).collect(), lost, seats, unwitnessed, ..Self::default() })
     }
 
     pub fn is_lost_for(&self, tenant: TenantId) -> bool {
@@ -110,9 +136,15 @@ impl Doubts {
         self.calls.iter().any(|call| call.owner.is_none() && !call.is_stalled) || self.lost.contains_key(&None)
     }
 
-    /// Each of these must witness the tenant's removals. They come with their disks' owner.
+    /// Whether the key's value must not be served, since the end of the one before it has yet to be witnessed.
+    pub fn withholds(&self, name: Name) -> bool {
+        self.unwitnessed.withholds(name) || self.early.ended.withholds(name)
+    }
+
+    /// Each of these must witness the tenant's removals, early values apart. They come with their disks' owner.
     pub fn panels_for(&self, tenant: TenantId) -> impl Iterator<Item = (Option<TenantId>, &Panel)> {
-        let all = [None, Some(tenant)].into_iter().filter_map(|owner| self.seats.get_key_value(&owner));
+        let lenders = self.early.bound(tenant).is_none().then_some(Some(tenant));
+        let all = [None].into_iter().chain(lenders).filter_map(|owner| self.seats.get_key_value(&owner));
         all.flat_map(|(&owner, seats)| seats.panels().map(move |panel| (owner, panel)))
     }
 
@@ -170,10 +202,18 @@ impl Doubts {
     }
 
     /// The key has lost its last copy. A log that names no witness, as none before version 4 does, awaits none.
-    pub(crate) fn emptied(&mut self, name: Name, position: u64) {
+    pub(crate) fn emptied(&mut self, name: Name, was_early: bool, position: u64) {
         if !self.seats.is_empty() {
             self.unwitnessed.emptied(name, position);
         }
+        if was_early {
+            self.early.ended.emptied(name, position);
+        }
+    }
+
+    pub(crate) fn saved(&mut self, name: Name) {
+        self.unwitnessed.saved(name);
+        self.early.ended.saved(name);
     }
 }
 
@@ -182,7 +222,8 @@ impl Catalog {
     #[inline]
     pub fn trust(&self, slot: Slot) -> Trust {
         let doubts = &self.doubts;
-        if doubts.calls.is_empty() && doubts.lost.is_empty() && doubts.unwitnessed.withholds_none() {
+        let withholds_none = doubts.unwitnessed.withholds_none() && doubts.early.ended.withholds_none();
+        if doubts.calls.is_empty() && doubts.lost.is_empty() && withholds_none {
             return Trust::Trusted;
         }
         let (name, disk_owner) = (self.name_of(slot), self.namespace(self.namespace_of(slot)).mounted.owner);
@@ -192,6 +233,7 @@ impl Catalog {
         if doubts.is_lost_for(name.tenant) {
             Trust::Lost
         } else if calls().any(|call| call.is_stalled)
+            || doubts.early.ended.withholds(name)
             || is_withheld && !doubts.can_witness_for(name.tenant, is_in_service)
         {
             Trust::Hidden
@@ -202,16 +244,17 @@ impl Catalog {
         }
     }
 
-    /// Whether a further copy of this record would be refused, since it would pass for a record from after the doubt.
+    /// Whether a further copy of this record would be refused, since it would pass for a record from after the doubt,
+    /// or from after the nodes sat.
     pub fn is_in_doubt(&self, slot: Slot) -> bool {
-        self.trust(slot) != Trust::Trusted || self.calls_since(slot).next().is_some()
+        self.trust(slot) != Trust::Trusted || self.calls_since(slot).next().is_some() || self.is_early(slot)
     }
 
     /// The roll calls for the record's tenant that began after it was granted.
     fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
         let record = self.record(slot);
-        let (tenant, granted) = (self.tenant(record.tenant).id, record.generation.epoch());
-        self.doubts.calls.iter().filter(move |call| granted <= call.through && call.owner.is_none_or(|it| it == tenant))
+        let (tenant, granted) = (self.tenant(record.tenant).id, record.generation);
+        self.doubts.calls.iter().filter(move |call| call.is_about(granted) && call.owner.is_none_or(|it| it == tenant))
     }
 
     /// The disk, unless it has been forgotten.
@@ -234,7 +277,8 @@ impl Catalog {
 
     /// Whether these are lenders with nothing to witness: their tenant holds nothing, and they know of all that it has lost.
     pub fn is_idle(&self, owner: Option<TenantId>) -> bool {
-        let is_witnessed = |tenant| self.doubts.unwitnessed.tenants().all(|(other, _)| other != tenant);
+        let awaiting = || self.doubts.unwitnessed.tenants().chain(self.doubts.early.ended.tenants());
+        let is_witnessed = |tenant| awaiting().all(|(other, _)| other != tenant);
         owner.is_some_and(|tenant| !self.has_records(tenant) && is_witnessed(tenant))
     }
 
@@ -248,6 +292,7 @@ impl Catalog {
         if self.doubts.seats.contains_key(&owner) {
             return;
         }
+        self.doubts.review_early(self.position);
         let tenants = self.tenants.iter().filter(|_| owner.is_none()).map(|tenant| Some(tenant.id));
         for heir in Vec::from_iter([owner].into_iter().chain(tenants)) {
             if self.needs_panel(heir) && !self.doubts.seats.contains_key(&heir) {
@@ -261,6 +306,12 @@ impl Catalog {
     pub(crate) fn doubt(&mut self) {
         let has_no_witness = self.doubts.seats.is_empty() && self.records > 0;
         self.doubt_records();
+        let through = self.epoch();
+        for call in self.doubts.calls.iter_mut().filter(|call| call.through == through) {
+            let holders = self.namespaces.iter().flatten().filter(|it| it.usage.records > 0).map(|it| &it.mounted);
+            call.holders = Some(holders.filter(|it| call.covers(it.owner)).map(|it| it.id).collect());
+            call.early_below = call.owner.and_then(|tenant| self.doubts.early.bound(tenant));
+        }
         if has_no_witness {
             self.seat_heirs();
             for call in &mut self.doubts.calls {
@@ -286,7 +337,7 @@ impl Catalog {
             let seated = self.doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
             let panels = Vec::from_iter(seated.flat_map(|panel| to_be_heard(owner, panel)));
             self.doubts.calls.retain(|earlier| (earlier.owner, &earlier.panels) != (owner, &panels));
-            self.doubts.calls.push(Call { owner, through, panels, is_stalled: false });
+            self.doubts.calls.push(Call::new(owner, through, panels));
         }
     }
 

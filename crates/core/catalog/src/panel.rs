@@ -6,6 +6,9 @@
 //! Lenders come and go, so half of theirs may also agree to its replacement. Two halves can't both act unknown to each
 //! other, since history forks only at a roll call, and until that has ended both acts take a majority.
 //!
+//! Two disks may sit beside a blank seat, which never witnesses and so need not be waited for. Both must then witness, and
+//! either ends a roll call.
+//!
 //! A disk that is forgotten leaves its seat vacant. That counts toward the panel's size, and never witnesses anything,
 //! even if the disk returns.
 
@@ -24,8 +27,11 @@ pub const LEAST_HOSTS: usize = 3;
 const VACANT: [u8; 15] = *b"a vacant seat: ";
 
 impl Panel {
+    /// It is vacant, but never agrees to a new panel. So it counts as heard.
+    pub const BLANK: NamespaceId = NamespaceId(*b"the blank seat..");
+
     pub fn is_vacant(seat: NamespaceId) -> bool {
-        seat.0.starts_with(&VACANT)
+        seat.0.starts_with(&VACANT) || seat == Self::BLANK
     }
 
     pub fn is_deserted(&self) -> bool {

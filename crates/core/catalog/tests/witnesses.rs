@@ -14,6 +14,7 @@ type Set = u8;
 const DISKS: usize = 3;
 /// A seat for each disk to leave vacant.
 const VACANT: Set = 0b111 << DISKS;
+const BLANK: Set = 1 << (2 * DISKS);
 const RECOVERY_LEAP: u8 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -68,6 +69,12 @@ enum Shortcut {
     PutsWaitForNobody,
     /// Lenders whose tenant holds nothing leave unasked after a doubt too.
     IdleLendersLeaveUntold,
+    /// Once the lenders witness only the early values, the nodes' word is enough for the end of one.
+    NodesEndEarlyValues,
+    /// Lenders are left only the early values, and an end that they had yet to witness is not counted as one.
+    NarrowingForgetsEnds,
+    /// A blank seat agrees to a new panel, as a forgotten disk's does.
+    BlankSeatAgrees,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +92,8 @@ enum Entry {
     Forget(Set),
     Doubt,
     Told(Owner),
+    /// The lenders witness only the values so far.
+    Narrow,
     Heard(Owner),
     /// Drops what the call withholds, and ends it.
     Abandoned(Owner),
@@ -111,6 +120,10 @@ struct Applied {
     /// Where the key last lost a value, unless the log says that this is witnessed.
     unwitnessed: Option<u8>,
     is_holder_on_a_node: bool,
+    /// The lenders witness only early values. If so, whether the key holds one, and whether one has ended.
+    is_narrowed: bool,
+    is_holder_early: bool,
+    has_early_end: bool,
     /// By owner.
     seats: [Seats; 2],
     forgotten: Set,
@@ -152,6 +165,8 @@ struct Bounds {
     starts_empty: bool,
     /// It may be seated once.
     next_panel: Option<(Owner, Set)>,
+    /// Lenders that sit beside nodes may be left only the early values.
+    narrows: bool,
     /// An operator may forget these.
     forgets: Set,
     forgotten_return: bool,
@@ -196,7 +211,7 @@ fn contains(set: Set, disk: NamespaceId) -> bool {
 
 /// The product's own arithmetic says what is enough.
 fn panel(set: Set) -> Panel {
-    Panel((0..2 * DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
+    Panel((0..=2 * DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
 }
 
 fn is_half(set: Set, of: Set) -> bool {
@@ -273,6 +288,8 @@ impl Rules {
             if let Some(value) = it.holder.take_if(|_| ends_holder) {
                 it.ended |= 1 << value;
                 it.unwitnessed = Some(position);
+                it.has_early_end |=
+                    std::mem::take(&mut it.is_holder_early) && !self.takes(Shortcut::NodesEndEarlyValues);
             }
             match entry {
                 Entry::Promote { nonce } => it.epochs.push(Mark { epoch: it.mark().epoch + 1, nonce, position }),
@@ -281,6 +298,11 @@ impl Rules {
                     it.seats.iter_mut().for_each(|seats| seats.doubts_holder = false);
                 }
                 Entry::Drop => {}
+                Entry::Narrow => {
+                    it.is_narrowed = true;
+                    it.is_holder_early = it.holder.is_some() && !it.is_holder_on_a_node;
+                    it.has_early_end = it.unwitnessed.is_some() && !self.takes(Shortcut::NarrowingForgetsEnds);
+                }
                 Entry::Witnessed => it.unwitnessed = None,
                 Entry::CopyToNode => it.is_holder_on_a_node = true,
                 Entry::Seat(owner, new) => {
@@ -289,6 +311,9 @@ impl Rules {
                 }
                 Entry::Retire(owner) => {
                     it.seats[owner as usize].leaving = None;
+                    if it.of(Lenders).panels().next().is_none() {
+                        (it.is_narrowed, it.is_holder_early, it.has_early_end) = (false, false, false);
+                    }
                     if it.holder.is_some() && !it.has_panel() && !self.takes(Shortcut::RecordsOutliveSeats) {
                         it.seats[owner as usize].sitting = 1 << DISKS;
                     }
@@ -306,7 +331,8 @@ impl Rules {
                     seated.into_iter().for_each(|owner| it.seats[owner as usize].is_untold = true);
                     for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
                         seats.called.extend(seats.panels().flat_map(|panel| self.to_be_heard(owner, panel, vacant)));
-                        seats.doubts_holder = !seats.called.is_empty();
+                        let is_spared = owner == Lenders && it.is_narrowed && !it.is_holder_early;
+                        seats.doubts_holder = !seats.called.is_empty() && !is_spared;
                     }
                 }
                 Entry::Heard(owner) | Entry::Abandoned(owner) => {
@@ -350,7 +376,8 @@ impl Rules {
     }
 
     fn served(&self, state: &State, applied: &Applied) -> Option<u8> {
-        let awaits_witnesses = applied.unwitnessed.is_some() && !self.takes(Shortcut::NextValueAtOnce);
+        let awaits_witnesses =
+            (applied.unwitnessed.is_some() || applied.has_early_end) && !self.takes(Shortcut::NextValueAtOnce);
         let is_withheld =
             applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted() || awaits_witnesses;
         applied.holder.filter(|_| !is_withheld)
@@ -368,13 +395,13 @@ impl Rules {
 
     fn is_witnessed(&self, state: &State, applied: &Applied, position: u8) -> bool {
         let panels = [Nodes, Lenders].map(|owner| applied.of(owner).panels().map(move |panel| (owner, panel)));
-        let mut panels = panels.into_iter().flatten().peekable();
+        let mut panels = panels.into_iter().flatten().filter(|it| it.0 == Nodes || !applied.is_narrowed).peekable();
         panels.peek().is_some()
             && panels.all(|(owner, panel)| self.can_witness(applied, owner, state.stored(position), panel))
     }
 
     fn may_leave(&self, applied: &Applied, owner: Owner, knowing: Set, old: Set) -> bool {
-        let agreed = knowing | self.vacant(applied);
+        let agreed = knowing | self.vacant(applied) | if self.takes(Shortcut::BlankSeatAgrees) { BLANK } else { 0 };
         // Nothing covers a log from before its tenant held anything, once its lenders have left unasked in another history.
         let is_in_time = if applied.of(owner).is_untold {
             self.takes(Shortcut::IdleLendersLeaveUntold)
@@ -383,6 +410,7 @@ impl Rules {
         };
         let is_idle = applied.holder.is_none()
             && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave))
+            && !applied.has_early_end
             && is_in_time;
         self.takes(Shortcut::PanelLeavesAtOnce)
             || match owner {
@@ -399,7 +427,10 @@ impl Rules {
         entries.extend(applied.unwitnessed.is_some_and(is_witnessed).then_some(Entry::Witnessed));
         entries.extend((state.left.forgets != 0).then_some(Entry::Forget(state.left.forgets)));
         let nodes_sit = applied.of(Nodes).sitting != 0;
-        let lenders_let_go = applied.of(Lenders).panels().next().is_none() || self.takes(Shortcut::CopyLeavesLenders);
+        let lenders_sit = applied.of(Lenders).panels().next().is_some();
+        entries
+            .extend((self.bounds.narrows && nodes_sit && lenders_sit && !applied.is_narrowed).then_some(Entry::Narrow));
+        let lenders_let_go = !lenders_sit || self.takes(Shortcut::CopyLeavesLenders);
         let is_trusted = applied.holder.is_some() && !applied.is_holder_doubted();
         let may_copy = nodes_sit && lenders_let_go && is_trusted && !applied.is_holder_on_a_node;
         entries.extend(may_copy.then_some(Entry::CopyToNode));
@@ -424,7 +455,8 @@ impl Rules {
             let called =
                 if self.takes(Shortcut::CallFollowsSeats) { vec![seats.sitting] } else { seats.called.clone() };
             let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
-            let heard = state.heard | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
+            let heard =
+                state.heard | BLANK | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
             if called.iter().all(|&panel| is_enough(heard, panel)) {
                 entries.push(Entry::Heard(owner));
             } else if !called.iter().all(|&panel| is_majority(heard | !(applied.forgotten | VACANT), panel))
@@ -492,7 +524,7 @@ impl Model for Rules {
         let are_told = applied.seats.iter().all(|seats| !seats.is_untold) || self.takes(Shortcut::PutsWaitForNobody);
         actions.extend((state.puts < self.bounds.values && may_put && are_told).then_some(Action::Put));
         if !is_last_history {
-            let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position);
+            let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position) && !applied.has_early_end;
             actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
         }
     }
@@ -572,12 +604,13 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 22] = {
+const SEARCHES: [Bounds; 27] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
         starts_empty: false,
         next_panel: None,
+        narrows: false,
         forgets: 0,
         forgotten_return: false,
         recoveries: 0,
@@ -593,6 +626,10 @@ const SEARCHES: [Bounds; 22] = {
         Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), ..FORKED },
         Bounds { owner: Lenders, next_panel: Some((Lenders, 0b001)), ..FORKED },
         Bounds { owner: Lenders, panel: 0b001, next_panel: Some((Lenders, 0b010)), ..FORKED },
+        Bounds { panel: 0b011 | BLANK, ..FORKED },
+        Bounds { panel: 0b011 | BLANK, next_panel: Some((Nodes, 0b001)), values: 1, ..ONCE },
+        Bounds { panel: 0b011 | BLANK, forgets: 0b010, returns: 1, values: 1, ..ONCE },
+        Bounds { panel: 0b111, next_panel: Some((Lenders, 0b011 | BLANK)), values: 1, ..LENT },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },
@@ -618,6 +655,7 @@ const SEARCHES: [Bounds; 22] = {
         Bounds { next_panel: Some((Lenders, 0b001)), returns: 1, ..LENT },
         Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), returns: 1, ..LENT },
         Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), returns: 1, values: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), narrows: true, values: 1, ..LENT },
     ]
 };
 
@@ -656,6 +694,9 @@ fn every_shortcut_of_the_witnesses_fails() {
         CopyLeavesLenders,
         PutsWaitForNobody,
         IdleLendersLeaveUntold,
+        NodesEndEarlyValues,
+        NarrowingForgetsEnds,
+        BlankSeatAgrees,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
@@ -674,6 +715,8 @@ fn every_shortcut_of_the_witnesses_fails() {
         CopyLeavesLenders => bounds.owner == Lenders && matches!(bounds.next_panel, Some((Nodes, _))),
         PutsWaitForNobody => bounds.starts_empty,
         IdleLendersLeaveUntold => bounds.starts_empty && bounds.owner == Lenders && bounds.panel == 0b001,
+        NodesEndEarlyValues | NarrowingForgetsEnds => bounds.narrows,
+        BlankSeatAgrees => bounds.panel & BLANK != 0,
         _ => !bounds.starts_empty,
     };
     let is_caught = |shortcut| SEARCHES.into_iter().any(|it| could_use(shortcut, &it) && fails(shortcut, it));

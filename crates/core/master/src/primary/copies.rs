@@ -471,8 +471,8 @@ impl Ordered {
 /// The log takes no copy of an object in doubt. And the lenders' roll call does not cover the nodes, so nothing moves
 /// there while lenders still witness for it.
 fn awaits_witnesses(catalog: &Catalog, name: Name, found: &Found) -> bool {
-    let is_handing_over = [None, Some(name.tenant)].iter().all(|owner| catalog.doubts().seats.contains_key(owner));
-    is_handing_over && !found.is_on_a_node || catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
+    catalog.doubts().is_handing_over(name.tenant) && !found.is_on_a_node
+        || catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
 }
 
 fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {

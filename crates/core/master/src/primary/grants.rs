@@ -240,13 +240,9 @@ impl Granting<'_> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
-        // Its value could not be read, and the hidden one would be lost for nothing.
-        let needs_witnesses = block.replaces.is_some() || cx.catalog.doubts().unwitnessed.awaited_by(name).is_some();
         let seating = Seating { catalog: cx.catalog, namespaces: self.namespaces };
-        if needs_witnesses && !seating.can_witness(name.tenant) {
-            return Err(
-                if seating.may_soon_witness(name.tenant) { Reserved::Later } else { Reserved::Unwitnessed }.into()
-            );
+        if let Some(answer) = seating.holds_up_put(name, block.replaces.is_some()) {
+            return Err(answer.into());
         }
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);

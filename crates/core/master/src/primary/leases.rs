@@ -71,8 +71,10 @@ fn giving_up(cx: &Context, namespaces: &Namespaces, mounted: &Mounted, unheard: 
     // this primary. All of it must if no other master's clock vouched for how long the last outage was.
     let retention = cx.config.retention;
     let own_part = if cx.time.is_vouched_for { retention / 7 } else { retention };
-    let has_run_out = u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs() && unheard > own_part;
+    let is_past_retention = |since| u64::from(cx.unix_s.saturating_sub(since)) > retention.as_secs();
+    let has_run_out = is_past_retention(since) && unheard > own_part;
     // No length of silence shows that a witness is gone, so only an operator gives up on one that is needed.
-    let is_needed = || Seating { catalog: cx.catalog, namespaces }.is_needed(mounted);
+    let is_kept = |disk: &Mounted| !disk.dormant_since_unix_s.is_some_and(is_past_retention);
+    let is_needed = || Seating { catalog: cx.catalog, namespaces }.is_needed(mounted, is_kept);
     (!mounted.forgetting && has_run_out && !is_needed()).then_some(Command::Forget { namespace, mount })
 }

@@ -268,8 +268,7 @@ impl Commit {
         };
         let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
         let names = self.objects.iter().map(|written| Name { tenant: self.tenant, key: written.key });
-        let withheld =
-            Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().unwitnessed.withholds(name)));
+        let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
         if withheld.is_empty() {
             Answer::Committed(verdicts, withheld).give(cx, self.caller);
         } else {

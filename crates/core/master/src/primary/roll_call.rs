@@ -39,7 +39,7 @@ impl Calling {
     fn new(catalog: &Catalog, call: &Call) -> Self {
         let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
         let others = disks.filter(|disk| disk.owner == call.owner && (!disk.is_dormant() || call.panels.is_empty()));
-        let witnesses = call.panels.iter().flat_map(|panel| &panel.0).copied();
+        let witnesses = call.panels.iter().flat_map(|panel| &panel.0).copied().filter(|&it| it != Panel::BLANK);
         let unheard = witnesses.chain(others.map(|disk| disk.id)).map(|disk| (disk, Duration::ZERO));
         Self { call: call.clone(), unheard: unheard.collect() }
     }
@@ -90,7 +90,7 @@ impl Calling {
         tracing::warn!("dropping restored records, since the witnesses that could vouch for them have been forgotten");
         let disks = cx.catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
         let covered = disks.filter(|disk| self.call.covers(disk.owner)).map(|disk| disk.id);
-        sweeps.drop_restored(covered, self.call.through, self.command(CallOutcome::Emptied));
+        sweeps.drop_restored(covered, self.call.last_generation(), self.command(CallOutcome::Emptied));
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, Command, LEAST_HOSTS, Mounted, Panel, Seats};
+use kvkeep_catalog::{Catalog, Command, LEAST_HOSTS, Mounted, Name, Panel, Seats};
 use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
     NamespaceId, TenantId,
@@ -69,10 +69,6 @@ impl<'a> Seating<'a> {
         doubts.panels_for(tenant).next().is_some() && doubts.can_witness_for(tenant, |disk| self.is_up(disk))
     }
 
-    pub fn may_soon_witness(&self, tenant: TenantId) -> bool {
-        self.catalog.doubts().can_witness_for(tenant, |disk| !self.is_away(disk))
-    }
-
     /// The answer to a put, if the tenant's witnesses have yet to learn of the last doubt.
     pub fn holds_up_puts(&self, tenant: TenantId) -> Option<Reserved> {
         let doubts = self.catalog.doubts();
@@ -82,17 +78,38 @@ impl<'a> Seating<'a> {
         Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
     }
 
+    /// The answer to a put of this key, if its value could not be read. A hidden one would then be lost for nothing.
+    pub fn holds_up_put(&self, name: Name, replaces: bool) -> Option<Reserved> {
+        let doubts = self.catalog.doubts();
+        let is_soon = if self.catalog.awaits_lenders(name) {
+            doubts.can_tell(Some(name.tenant), |disk| !self.is_away(disk))
+        } else if (replaces || doubts.unwitnessed.awaited_by(name).is_some()) && !self.can_witness(name.tenant) {
+            doubts.can_witness_for(name.tenant, |disk| !self.is_away(disk))
+        } else {
+            return None;
+        };
+        Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
+    }
+
+    /// The tenants whose lenders sit beside the nodes, and are too few to leave.
+    pub fn stuck_handing_over(&self) -> Vec<TenantId> {
+        let doubts = self.catalog.doubts();
+        let is_stuck = |owner| !doubts.can_tell(owner, |disk| self.is_up(disk)) && !self.are_idle(owner);
+        doubts.seats.keys().flatten().copied().filter(|&it| doubts.is_handing_over(it) && is_stuck(Some(it))).collect()
+    }
+
     /// Whether these are lenders that may leave unasked. Not after a doubt: the tenant may hold anything in other history.
     fn are_idle(&self, owner: Option<TenantId>) -> bool {
         self.catalog.is_idle(owner) && !self.catalog.doubts().untold.contains(&owner)
     }
 
-    /// Whether a roll call names the disk, or its absence keeps its panel from witnessing. Forgetting it would give up
-    /// what those protect.
-    pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted) -> bool {
+    /// Whether a roll call names the disk and hides records on one that `is_kept`, or its absence keeps its panel from
+    /// witnessing. Forgetting it would give up what those protect.
+    pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted, is_kept: impl Fn(&Mounted) -> bool) -> bool {
         let doubts = self.catalog.doubts();
+        let holders = || self.catalog.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| &it.mounted);
         let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
-        doubts.calls.iter().any(|call| call.names(id))
+        doubts.calls.iter().any(|call| call.names(id) && holders().any(|disk| call.bears_on(disk) && is_kept(disk)))
             || panels.any(|panel| panel.0.contains(&id) && !doubts.can_witness(owner, panel, |disk| self.is_up(disk)))
     }
 
@@ -103,7 +120,7 @@ impl<'a> Seating<'a> {
     /// Whether an operator has forgotten the disk, or has put a new one in its very place. It could come back from
     /// there only by rolling that place back.
     fn is_gone(&self, disk: NamespaceId) -> bool {
-        let Some(number) = self.catalog.namespace_number(disk) else { return true };
+        let Some(number) = self.catalog.namespace_number(disk) else { return disk != Panel::BLANK };
         let old = &self.catalog.namespace(number).mounted;
         let replaces_it = |(new, namespace): (&Mounted, &Namespace)| {
             // Machines may share a host label and a path. A lender's address changes with each start.
@@ -228,6 +245,8 @@ impl<'a> Seating<'a> {
                 "A restart of the masters would hide every object"
             } else if doubts.untold.contains(&owner) {
                 "The masters have restarted, so all puts and removes are unavailable"
+            } else if owner.is_some_and(|tenant| doubts.early.bound(tenant).is_some()) {
+                "Keys that their tenant saved before the nodes came can't be removed or replaced"
             } else {
                 "Removes are unavailable, and so are puts of keys that have had a value"
             };
@@ -260,7 +279,10 @@ fn choose(
     if groups.concat().len() < seats {
         groups = among(Claim::MayReturn);
     }
-    if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
+    let is_shrinking_fleet = owner.is_some() && seats > 2;
+    let least_lenders = if is_shrinking_fleet { 2 } else { 1 };
+    let is_short = if owner.is_none() { groups.len() < LEAST_HOSTS } else { groups.concat().len() < least_lenders };
+    if is_short {
         groups = among(Claim::Away);
     }
 
@@ -284,7 +306,12 @@ fn choose(
     if width(&wider) > width(&groups) && (wider.len(), drained) == (LEAST_HOSTS, 1) {
         groups = wider;
     }
-    Panel(groups.into_iter().flatten().map(|disk| disk.id).collect())
+    let disks = groups.concat();
+    // If either of two may witness alone, the loss of either stalls a roll call. That is the price of rebooting one node
+    // of two, or replacing one lender of two. A node's drives reboot together, and a larger fleet may be shutting down.
+    let needs_both =
+        matches!(disks[..], [a, b] if is_shrinking_fleet || owner.is_none() && a.disk.address == b.disk.address);
+    Panel(disks.iter().map(|disk| disk.id).chain(needs_both.then_some(Panel::BLANK)).collect())
 }
 
 /// Disks that may fail together.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name};
-use kvkeep_protocol::{Epoch, NamespaceId, Time};
+use kvkeep_protocol::{ExtentGeneration, NamespaceId, Time};
 
 use super::barriers::Barriers;
 use crate::{
@@ -24,8 +24,8 @@ const EXPIRY_REST: Duration = Duration::from_millis(100);
 enum Purpose {
     Forget,
     RemoveDead,
-    /// Of the records that were granted in this epoch or before.
-    DropRestored(Epoch),
+    /// Of the records that were granted up to this generation.
+    DropRestored(ExtentGeneration),
     Audit,
 }
 
@@ -59,8 +59,13 @@ impl Sweeps {
         self.queue.push_back((namespace, Purpose::RemoveDead));
     }
 
-    /// Drops what these disks were granted through this epoch, and then logs a command.
-    pub fn drop_restored(&mut self, disks: impl Iterator<Item = NamespaceId>, through: Epoch, then: Command) {
+    /// Drops what these disks were granted up to this generation, and then logs a command.
+    pub fn drop_restored(
+        &mut self,
+        disks: impl Iterator<Item = NamespaceId>,
+        through: ExtentGeneration,
+        then: Command,
+    ) {
         self.queue.extend(disks.map(|disk| (disk, Purpose::DropRestored(through))));
         self.closing.push(then);
     }
@@ -162,7 +167,7 @@ impl Sweeps {
             Purpose::Forget if !mounted.forgetting => return,
             Purpose::Forget => Filter::All,
             Purpose::RemoveDead => Filter::Dead,
-            Purpose::DropRestored(epoch) => Filter::GrantedThrough(epoch),
+            Purpose::DropRestored(last) => Filter::GrantedThrough(last.epoch()),
             Purpose::Audit if mounted.draining => Filter::All,
             Purpose::Audit => Filter::Replicated,
         };
@@ -170,8 +175,11 @@ impl Sweeps {
     }
 
     /// Calls `check` with each key that an audit lists.
-    pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnMut(Name)) {
+    pub fn scanned(&mut self, job: JobId, mut found: Vec<CopyName>, check: impl FnMut(Name)) {
         let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
+        if let Purpose::DropRestored(last) = purpose {
+            found.retain(|named| named.copy.generation <= last);
+        }
         match purpose {
             Purpose::Forget | Purpose::DropRestored(_) => self.drop(namespace, Cause::Forgotten, &found),
             Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),

@@ -28,7 +28,7 @@ const MAX_HELD: usize = 1 << 16;
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) enum Answer {
-    Removed(Removed),
+    Removed(Name, Removed),
     /// With those of its keys whose new values are withheld, each by its place.
     Committed(Vec<Committed>, Vec<(usize, Name)>),
     Purged,
@@ -119,9 +119,12 @@ impl Witnesses {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+    pub fn flush(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
         if !mem::take(&mut self.changed) {
             return;
+        }
+        if self.may_reseat && self.in_log.len() == 0 {
+            self.narrow(cx, namespaces);
         }
         let seating = Seating { catalog: cx.catalog, namespaces };
         for (tenant, mut queue) in mem::take(&mut self.queues) {
@@ -144,6 +147,17 @@ impl Witnesses {
         self.queues.values().flatten().filter(|held| matches!(held.answer, Answer::Purged)).map(|held| held.caller)
     }
 
+    /// Lenders that can't hand over to the nodes are left only the values that they must witness.
+    fn narrow(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
+        let tenants = Seating { catalog: cx.catalog, namespaces }.stuck_handing_over();
+        if !tenants.is_empty() {
+            probe::reached("master: lenders were left only the early values");
+            let below = namespaces.divide_grants();
+            tenants.into_iter().for_each(|tenant| cx.out.propose(&Command::Narrow { tenant, below }));
+            self.in_log.push(cx, ());
+        }
+    }
+
     fn stored(&self, disk: NamespaceId) -> Option<u64> {
         self.disks.get(&disk)?.stored
     }
@@ -158,10 +172,14 @@ impl Witnesses {
         let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog, tenant));
         let is_due = |held: &mut Held| match &held.answer {
             Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().unwitnessed.withholds(name)),
-            Answer::Removed(_) | Answer::Purged => Some(held.position) <= witnessed,
+            Answer::Removed(..) | Answer::Purged => Some(held.position) <= witnessed,
         };
         while let Some(held) = queue.pop_front_if(is_due) {
-            held.answer.give(cx, held.caller);
+            if held.answer.awaits_lenders(catalog, tenant) {
+                held.answer.give_unwitnessed(cx, held.caller);
+            } else {
+                held.answer.give(cx, held.caller);
+            }
         }
         let Some(newest) = queue.back() else { return };
         if seating.can_witness(tenant) {
@@ -216,9 +234,18 @@ impl Witnesses {
 }
 
 impl Answer {
+    /// Whether it bears on an early value, which the nodes' word does not cover.
+    fn awaits_lenders(&self, catalog: &Catalog, tenant: TenantId) -> bool {
+        match self {
+            Self::Removed(name, _) => catalog.awaits_lenders(*name),
+            Self::Committed(_, names) => names.iter().any(|&(_, name)| catalog.doubts().withholds(name)),
+            Self::Purged => catalog.doubts().early.bound(tenant).is_some(),
+        }
+    }
+
     pub fn give(self, cx: &mut Context, caller: Caller) {
         match self {
-            Self::Removed(removed) => cx.out.reply(caller, Reply::Removed(removed)),
+            Self::Removed(_, removed) => cx.out.reply(caller, Reply::Removed(removed)),
             Self::Committed(verdicts, _) => cx.out.reply(caller, Reply::Committed(verdicts)),
             Self::Purged => cx.out.answer(caller, AdminReply::Done),
         }
@@ -226,10 +253,10 @@ impl Answer {
 
     fn give_unwitnessed(self, cx: &mut Context, caller: Caller) {
         match self {
-            Self::Removed(_) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
+            Self::Removed(..) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
             Self::Committed(mut verdicts, withheld) => {
                 for (at, name) in withheld {
-                    if verdicts[at] == Committed::Saved && cx.catalog.doubts().unwitnessed.withholds(name) {
+                    if verdicts[at] == Committed::Saved && cx.catalog.doubts().withholds(name) {
                         verdicts[at] = Committed::Unwitnessed;
                     }
                 }

@@ -589,9 +589,7 @@ fn a_lent_spare_does_not_stand_in_for_a_nodes_hidden_copy() {
     assert_eq!(stage.namespace(2).objects, 20);
 }
 
-/// A known issue: nothing then tells these from objects whose put placed a copy on the lent disk.
 #[test]
-#[should_panic = "the lent spare counts"]
 fn a_lent_spare_does_not_stand_in_for_a_nodes_forgotten_copy() {
     let mut stage = with_lent_third_copies();
     assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);

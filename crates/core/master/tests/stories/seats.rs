@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kvkeep_catalog::Name;
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
 
@@ -590,4 +591,208 @@ fn while_one_lender_of_three_is_drained_another_may_stay_dead() {
     stage.restart();
     stage.pass_ms(LEASE_MS);
     assert_eq!(stage.hits(0..1), 1);
+}
+
+/// Keys 0 and 1 are on lent disk 9, which left before node 0 came. Key 2 had a value there, which went unwitnessed.
+fn with_an_early_lender_away() -> (Stage, FakeNode) {
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    (0..3).for_each(|key| put_on(&mut stage, 9, key));
+    stage.node(9).witnesses = false;
+    remove(&mut stage, 2);
+    stage.node(9).witnesses = true;
+    let lender = stop(&mut stage, 9);
+    stage.add_node(0.into());
+    stage.pass_ms(LEASE_MS);
+    (stage, lender)
+}
+
+#[test]
+fn a_lender_that_left_before_the_first_node_holds_up_only_its_own_keys() {
+    let (mut stage, lender) = with_an_early_lender_away();
+    lend(&mut stage, 8);
+    for _ in 0..2 {
+        stage.put(3);
+        put_on(&mut stage, 8, 4);
+        assert_eq!([3, 4].map(|key| removed(&mut stage, key)), [DONE; 2]);
+        let object = stage.master.catalog().holder(Name { tenant: tenant(), key: 0.into() }).map(|it| it.object);
+        assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), UNWITNESSED);
+        assert_eq!(removed(&mut stage, 2), UNWITNESSED);
+        for key in 0..3 {
+            let again = stage.wanted(key, SMALL);
+            assert_eq!(stage.reserve(CLIENT, &again), Reserved::Unwitnessed, "key {key}");
+        }
+        assert!(problem(&stage, "witnesses_missing").contains("before the nodes came"));
+        stage.master.snapshot_now();
+        stage.restart();
+        stage.pass_ms(LEASE_MS);
+    }
+    start(&mut stage, 9, lender);
+    [0, 2].into_iter().for_each(|key| _ = stage.put(key));
+    assert_eq!((stage.hits(0..3), removed(&mut stage, 1), stage.master.status().problems), (3, DONE, vec![]));
+}
+
+#[test]
+fn an_early_lenders_roll_call_spares_what_later_lenders_hold() {
+    let (mut stage, _) = with_an_early_lender_away();
+    lend(&mut stage, 8);
+    put_on(&mut stage, 8, 3);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(3..4), 1);
+    assert_eq!(stage.admin(AdminRequest::Forget(9.into())), AdminReply::Done);
+    stage.pass_ms(1000);
+    (0..3).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..4), 4);
+}
+
+#[test]
+fn a_purge_or_a_put_under_way_does_not_pass_an_early_lender() {
+    let mut stage = Stage::with_nodes(0);
+    (7..10).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 9, 0);
+    (7..10).for_each(|disk| stage.node(disk).witnesses = false);
+    remove(&mut stage, 0);
+    let again = Reserve { own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
+    let Reserved::Granted(grants) = stage.reserve(CLIENT, &again) else { panic!() };
+    let away = [7, 8].map(|disk| stop(&mut stage, disk));
+    stage.add_node(0.into());
+    stage.pass_ms(100);
+    assert_eq!((stage.commit(CLIENT, &again, &grants), stage.find(0)), (Some(Committed::Unwitnessed), Found::Hidden));
+    for (disk, lender) in (7..).zip(away) {
+        assert_eq!(stage.find(0), Found::Hidden);
+        start(&mut stage, disk, FakeNode { witnesses: true, ..lender });
+    }
+    assert_eq!(stage.hits(0..1), 1);
+
+    let (mut stage, _) = with_an_early_lender_away();
+    assert!(matches!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Busy(_)));
+}
+
+#[test]
+fn an_early_lender_witnesses_everything_again_once_the_nodes_are_forgotten() {
+    let (mut stage, lender) = with_an_early_lender_away();
+    lend(&mut stage, 8);
+    put_on(&mut stage, 8, 3);
+    stop(&mut stage, 0);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    let again = stage.wanted(2, SMALL);
+    assert_eq!((stage.reserve(CLIENT, &again), removed(&mut stage, 3)), (Reserved::Unwitnessed, UNWITNESSED));
+    start(&mut stage, 9, lender);
+    put_on(&mut stage, 8, 2);
+    assert_eq!(stage.hits(0..4), 3);
+}
+
+#[test]
+fn a_sole_node_that_reboots_with_a_new_disk_leaves_no_roll_call_past_the_retention() {
+    let mut stage = Stage::new(1, |config| config.retention = Duration::from_secs(30));
+    for disk in 0..3 {
+        stage.put(disk);
+        let old = stop(&mut stage, disk);
+        stage.restart();
+        stage.add_node((disk + 1).into());
+        stage.node(disk + 1).mount.disk = old.mount.disk;
+        stage.restart_node((disk + 1).into());
+        stage.pass_ms(LEASE_MS);
+    }
+    stage.put(3);
+    assert_eq!(stage.master.catalog().doubts().calls.len(), 3);
+    stage.pass_ms(40_000);
+    assert_eq!((stage.master.catalog().namespaces().len(), stage.master.status().problems), (1, vec![]));
+    assert_eq!((stage.hits(3..4), stage.master.catalog().doubts().calls.len()), (1, 0));
+}
+
+/// One node has disks 0 and 1. Key 0 is on the first.
+fn with_two_drives() -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.add_node(1.into());
+    (stage.node(1).mount.disk, stage.node(1).mount.path) = (stage.node(0).mount.disk.clone(), "second".into());
+    stage.restart_node(1.into());
+    stage.pass_ms(200);
+    stage
+}
+
+#[test]
+fn a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects() {
+    let mut stage = with_two_drives();
+    stage.nodes.remove(&1.into());
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(0..1), 1);
+    assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(1).to_string()));
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.pass_ms(200);
+    stage.put(1);
+    assert_eq!((stage.hits(0..2), removed(&mut stage, 0), seated(&stage)), (2, DONE, vec![0]));
+}
+
+#[test]
+fn neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone() {
+    let mut stage = with_two_drives();
+    let away = stop(&mut stage, 1);
+    stage.add_node(2.into());
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(removed(&mut stage, 0), UNWITNESSED);
+    start(&mut stage, 1, away);
+    assert_eq!(removed(&mut stage, 0), Some(Reply::Removed(Removed::Miss)));
+}
+
+#[test]
+fn after_a_slow_shutdown_any_one_lender_may_stay_away() {
+    for (lenders, away) in [3, 5].into_iter().flat_map(|lenders| (0..lenders).map(move |away| (lenders, away))) {
+        let mut stage = Stage::with_nodes(0);
+        (0..lenders).for_each(|disk| lend(&mut stage, disk));
+        (0..lenders).for_each(|disk| put_on(&mut stage, disk, disk));
+        let mut stopped = Vec::new();
+        for disk in 0..lenders {
+            stopped.push((disk, stop(&mut stage, disk)));
+            stage.pass_ms(LEASE_MS);
+        }
+        stage.restart();
+        stopped.into_iter().filter(|(disk, _)| *disk != away).for_each(|(disk, node)| start(&mut stage, disk, node));
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.admin(AdminRequest::Forget(away.into())), AdminReply::Done);
+        stage.pass_ms(1000);
+        assert_eq!(stage.hits(0..lenders) as u128, lenders - 1, "{away} of {lenders}");
+        assert_eq!(removed(&mut stage, (away + 1) % lenders), DONE);
+    }
+}
+
+#[test]
+fn a_fleet_that_has_shrunk_to_one_lender_keeps_its_objects_through_a_restart() {
+    let mut stage = Stage::with_nodes(0);
+    (0..3).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 2, 0);
+    for disk in 0..2 {
+        stop(&mut stage, disk);
+        stage.pass_ms(LEASE_MS);
+    }
+    assert_eq!(removed(&mut stage, 1), UNWITNESSED);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(0..1), 1);
+    assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(1).to_string()));
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    stage.pass_ms(200);
+    put_on(&mut stage, 2, 1);
+    assert_eq!(removed(&mut stage, 0), DONE);
+}
+
+#[test]
+fn a_drain_moves_only_later_values_while_the_early_lenders_are_too_few() {
+    let mut stage = Stage::with_nodes(0);
+    (7..10).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 9, 0);
+    let away = [7, 8].map(|disk| stage.nodes.remove(&disk.into()).unwrap());
+    stage.pass_ms(LEASE_MS);
+    stage.add_node(0.into());
+    stage.pass_ms(200);
+    put_on(&mut stage, 9, 1);
+    stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
+    stage.pass_ms(2000);
+    assert_eq!(([9, 0].map(|disk| stage.namespace(disk).objects), stage.hits(0..2)), ([1, 1], 2));
+    (7..).zip(away).for_each(|(disk, lender)| start(&mut stage, disk, lender));
+    stage.pass_ms(LEASE_MS);
+    assert_eq!((stage.namespace(9).objects, stage.hits(0..2)), (0, 2));
 }

@@ -100,22 +100,24 @@ impl Oracle {
     pub(super) fn check_forgetting(&mut self, disk: NamespaceId, copies: &[CopyName]) {
         let Some(disk_owner) = self.catalog.kept_disk(disk).map(|it| it.owner) else { return };
         let is_abandoned = |call: &&Call| {
-            let is_kept = |disk| !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
+            let is_kept =
+                |disk| disk == Panel::BLANK || !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
             call.owner.is_none_or(|tenant| disk_owner == Some(tenant))
                 && !call.panels.iter().all(|panel| panel.has_majority(is_kept))
         };
-        let through = self.catalog.doubts().calls.iter().filter(is_abandoned).map(|call| call.through).max();
+        let through = self.catalog.doubts().calls.iter().filter(is_abandoned).map(Call::last_generation).max();
         let home = self.catalog.namespace_number(disk).expect("it is kept");
         let mut held = copies.iter().filter(|&&named| self.catalog.find_copy(home, named).is_some());
-        let lost = held.find(|named| Some(named.copy.generation.epoch()) > through);
+        let lost = held.find(|named| Some(named.copy.generation) > through);
         self.require(lost.is_none(), Promise::NoLoss, || format!("{lost:?} was forgotten, and its disk was not"));
     }
 
     pub(super) fn check_emptied(&mut self, owner: Option<TenantId>, through: Epoch) {
+        let mut calls = self.catalog.doubts().calls.iter();
+        let Some(call) = calls.find(|call| (call.owner, call.through) == (owner, through)) else { return };
         let is_covered = |disk| self.catalog.kept_disk(disk).is_some_and(|it| owner.is_none() || it.owner == owner);
         let mut copies = self.copies.values().flatten();
-        let left =
-            copies.find(|&(&(disk, copy), &kept)| kept && is_covered(disk) && copy.generation.epoch() <= through);
+        let left = copies.find(|&(&(disk, copy), &kept)| kept && is_covered(disk) && call.is_about(copy.generation));
         let left = left.map(|(&place, _)| place);
         self.require(left.is_none(), Promise::RightBytes, || format!("{left:?} outlived an abandoned roll call"));
     }
@@ -148,7 +150,9 @@ impl Oracle {
         if self.has_lost_history() || is_enough(&knows) || owner.is_some_and(|tenant| self.is_idle(tenant)) {
             return;
         }
-        let is_gone = |disk| self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk);
+        let is_gone = |disk| {
+            disk != Panel::BLANK && self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk)
+        };
         let has_vacated = |disk| !panel.0.contains(&disk) && self.witnesses.forgotten.contains(&disk);
         let gone = once_seated.into_iter().filter(|&disk| !knows(disk) && (is_gone(disk) || has_vacated(disk)));
         let gone = BTreeSet::from_iter(gone);

@@ -89,6 +89,7 @@ impl Oracle {
             Command::Called { outcome: CallOutcome::Abandoned { .. } | CallOutcome::Waived, .. } => {
                 self.violate(Promise::NoLoss, format!("nobody asked for {command:?}"));
             }
+            Command::Called { owner, through, outcome: CallOutcome::Emptied } => self.check_emptied(owner, through),
             Command::Save(_) => self.putting_for(Duration::ZERO),
             Command::Drain { .. } => self.upkeep.had_drain = true,
             _ => {}
@@ -128,7 +129,6 @@ impl Oracle {
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
-            Command::Called { owner, through, outcome: CallOutcome::Emptied } => self.check_emptied(owner, through),
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
             Command::Recover | Command::Forced { .. } => {
                 let catalog = &self.catalog;

@@ -1,5 +1,7 @@
 //! Which of an object's copies count, and which it can do without.
 
+use std::collections::BTreeSet;
+
 use kvkeep_catalog::{Absence, Catalog, Mounted, Name, NamespaceNumber, Record, Slot};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{mount::Health, objects::CopyAt};
@@ -14,7 +16,7 @@ use crate::{
 pub(super) struct Found {
     /// The disks of those that count toward what was asked for: one for each host, and none that is absent, dormant,
     /// draining or unable to open. If a node has any copy, lent disks can't make up the whole number, and
-    /// if the nodes have that number in any state, none of it.
+    /// if the nodes have that number in any state, or could take the rest after a loss, none of it.
     pub lasting: Vec<NamespaceNumber>,
     /// Where those can be read that can.
     pub sources: Vec<CopyAt>,
@@ -34,6 +36,13 @@ pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
 /// A disk that can't write can't persist a fence either. Its node's heartbeats keep it from turning dormant.
 pub(super) fn cannot_open(namespace: &Namespace) -> bool {
     namespace.serving().is_none() && namespace.health == Health::ReadOnly
+}
+
+/// Whether nodes are in service on this many hosts.
+fn has_node_hosts(catalog: &Catalog, count: usize) -> bool {
+    let disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && it.is_in_service());
+    let mut hosts = BTreeSet::new();
+    disks.filter(|it| hosts.insert(&it.disk.host)).take(count).count() == count
 }
 
 /// The log does not say which disks can't open, so the primary alone can pass their pins to the stand-ins.
@@ -65,7 +74,9 @@ impl Found {
             let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
             let takes_a_nodes_place =
                 !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
-            let is_lent_spare = !is_node && on_nodes >= record.copies_asked();
+            // Once a copy is lost for good, nothing tells a lent spare from a copy that the put placed there.
+            let may_be_spare = || record.is_bereft() && on_nodes > 0 && has_node_hosts(catalog, record.copies_asked());
+            let is_lent_spare = !is_node && (on_nodes >= record.copies_asked() || may_be_spare());
             if !is_out && !takes_a_nodes_place && !is_lent_spare && !found.lasting.iter().any(has_same_host) {
                 found.lasting.push(home);
                 lasts_on_a_node |= is_node;

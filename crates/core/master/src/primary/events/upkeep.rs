@@ -60,7 +60,7 @@ impl Primary {
         }
         self.mounts.review_contenders(cx, &self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
-        self.witnesses.flush(cx, &self.namespaces);
+        self.witnesses.flush(cx, &mut self.namespaces);
         let may_copy = !self.admin.is_purge_in_log() && !cx.catalog.doubts().concern_all();
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);
