@@ -158,3 +158,15 @@ fn a_prefix_that_was_located_before_a_purge_leaves_no_local_copy() -> Result<()>
     assert!(!has_bytes_of(&data, "secret")?);
     rig.finish()
 }
+
+#[test]
+fn a_purge_that_lacks_its_witnesses_is_unavailable_and_not_refused() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(3) })?;
+    let objects = rig.put("gone", 10, &[KB])?;
+    rig.nodes[..2].iter_mut().for_each(|node| node.kill());
+    rig.wait_for("the alarm", |status| status.problems.iter().any(|problem| problem.kind == "witnesses_missing"))?;
+    kvkeep(["purge", TENANT, "--masters", &rig.masters_flag(), "--timeout", "4s"]).fails(4, "taken effect");
+    rig.revive()?;
+    rig.all_miss(&objects)?;
+    rig.finish()
+}

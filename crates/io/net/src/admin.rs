@@ -37,6 +37,8 @@ pub enum AdminError {
     NoPrimary,
     #[error("the master stopped answering; the request may or may not have taken effect")]
     Interrupted,
+    #[error("{0}; it may have taken effect all the same")]
+    Unconfirmed(String),
     #[error("refused: {0}")]
     Refused(String),
 }
@@ -160,6 +162,10 @@ impl Admin {
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
                 Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
                 Ok(AdminReply::Busy(_)) if Instant::now() + RETRY_AFTER < deadline => self.pause(deadline),
+                // A purge waits for its witnesses only after it has been applied.
+                Ok(AdminReply::Busy(why)) if matches!(request, AdminRequest::Purge(_)) => {
+                    return Err(AdminError::Unconfirmed(why));
+                }
                 Ok(AdminReply::Busy(why)) => return Err(AdminError::Refused(why)),
                 result => return result,
             }

@@ -122,7 +122,8 @@ impl Consensus {
         }
     }
 
-    fn begin_force(&mut self, survivors: BTreeSet<Address>, is_witnessed: bool, ordered_here: bool) {
+    fn begin_force(&mut self, mut survivors: BTreeSet<Address>, is_witnessed: bool, ordered_here: bool) {
+        survivors.retain(|who| !self.cannot_follow(who));
         tracing::warn!(?survivors, "an operator forced recovery: history that only other masters hold will be lost");
         let until = self.clock + FORCE_LASTS * self.config.timings.election;
         self.election.forced = Some(Forced { survivors, is_witnessed, until, ordered_here });
@@ -166,6 +167,7 @@ impl Consensus {
 
     pub(super) fn leader_spoke(&mut self, leader: &Address) {
         (self.election.leader, self.election.ballots_seen) = (Some((leader.clone(), self.clock)), 0);
+        self.peers.values_mut().for_each(|peer| peer.has_diverged = false);
         self.postpone_election();
         self.end_force();
     }

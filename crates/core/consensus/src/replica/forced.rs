@@ -57,6 +57,12 @@ impl Consensus {
         standing.is_some_and(|standing| standing.forced < self.prevailing())
     }
 
+    /// Such a master would never store this one's entries. A leader that needed it would keep every other from leading,
+    /// and an operator from going on.
+    pub(super) fn cannot_follow(&self, who: &Address) -> bool {
+        self.peers.get(who).is_some_and(|peer| peer.has_diverged) && !self.gives_way(who)
+    }
+
     /// Whether this master's history has been given up. It stands in no election and answers no lookup, even after a
     /// restart, until it has the history that prevails or an operator forces an election.
     pub(super) fn is_superseded(&self) -> bool {

@@ -255,6 +255,7 @@ impl Consensus {
         let Some(lead) = &self.lead else { return false };
         self.members.has_quorum(|who| {
             Some(who) != absent
+                && !self.cannot_follow(who)
                 && lead.followers.get(who).is_none_or(|follower| {
                     let will_count =
                         follower.counts || follower.boot.is_none_or(|boot| lead.voted.get(who) == Some(&boot));
@@ -352,17 +353,21 @@ impl Consensus {
     }
 
     fn contradicts_log(&self, position: Position) -> bool {
-        position.index >= self.log().base().index && !self.log().contains(position)
+        let base = self.log().base();
+        if position.index >= base.index { !self.log().contains(position) } else { position.term > base.term }
     }
 
     /// The follower has applied entries that this log lacks. Only an operator's order lets us overwrite them.
     fn on_diverged(&mut self, who: &Address) {
         probe::reached("consensus: follower diverged");
+        self.peers.get_mut(who).expect("it was admitted").has_diverged = true;
         if self.follower_mut(who).is_some_and(|follower| !std::mem::replace(&mut follower.diverged, true)) {
             tracing::error!(peer = %who, "that master holds committed history which this one lacks");
         }
         if self.gives_way(who) {
             self.start_transfer(who);
+        } else if self.follower(who).is_some_and(|follower| follower.transfer.is_some()) {
+            self.abandon_transfer(who);
         }
     }
 }

@@ -102,6 +102,8 @@ struct Peer {
     closed: bool,
     /// It was still answering when its link closed, as when a process ends. A link also closes after long silence.
     hung_up: bool,
+    /// It has applied entries that this log lacks, as this master found when it last led.
+    has_diverged: bool,
     /// From its last `Hello`. Until the first, it may have been a voter in any term.
     unheard: BTreeSet<Address>,
     voter_since: Position,
@@ -119,6 +121,7 @@ impl Peer {
             wall_clock: Heard::default(),
             closed: false,
             hung_up: false,
+            has_diverged: false,
             unheard,
             voter_since,
             version: None,
@@ -223,6 +226,7 @@ impl Consensus {
             | Body::SnapshotChunk { .. } => self.on_leader_message(from, term, for_this_boot, body),
             // The rest answer something, and an earlier boot's questions died with it.
             _ if !for_this_boot => {}
+            Body::PollGranted { .. } if self.cannot_follow(from) => {}
             Body::PollGranted { round } => self.on_poll_granted(from, term, sender, round),
             Body::VoteGranted => self.on_vote_granted(from, term, sender),
             _ => self.on_follower_message(from, term, sender, body),
@@ -299,6 +303,7 @@ impl Consensus {
         }
         let peer = self.peers.entry(from.clone()).or_insert_with(|| Peer::new(from));
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
+        peer.has_diverged &= !restarted && peer.standing.forced == message.sender.forced;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
         peer.hung_up = false;
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };

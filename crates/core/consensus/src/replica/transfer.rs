@@ -59,6 +59,9 @@ impl Consensus {
         if self.follower(to).is_none() || (sending && self.outgoing(to).is_some()) {
             return;
         }
+        if self.cannot_follow(to) {
+            return self.abandon_transfer(to);
+        }
         // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
         let forced = self.log().lineage_at(self.applied);
         // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms. But there is none of this
@@ -82,7 +85,7 @@ impl Consensus {
     }
 
     /// The follower's next reply starts things again.
-    fn abandon_transfer(&mut self, to: &Address) {
+    pub(super) fn abandon_transfer(&mut self, to: &Address) {
         self.follower_mut(to).expect("it is a follower").transfer = None;
         let progress = self.progress_mut(to).expect("it is a follower");
         progress.snapshot_failure();
@@ -153,12 +156,17 @@ impl Consensus {
 
     fn needs(&self, meta: &SnapshotMeta) -> bool {
         let forced = self.log().lineage_at(self.committed());
-        !self.log().contains(meta.last) && (meta.index() > self.committed() || meta.membership.forced > forced)
+        // Terms never fall within one history.
+        let is_further =
+            self.log().position(self.committed()).is_some_and(|own| own.index < meta.index() && own < meta.last);
+        !self.log().contains(meta.last) && (is_further || meta.membership.forced > forced)
     }
 
     pub(super) fn on_chunk(&mut self, from: &Address, meta: SnapshotMeta, size: u64, offset: u64, bytes: Bytes) {
         if !self.needs(&meta) {
-            self.raft.raft_log.commit_to(meta.index());
+            if self.log().contains(meta.last) {
+                self.raft.raft_log.commit_to(meta.index());
+            }
             let last = self.log().position(self.committed()).expect("only applied entries are compacted");
             return self.send(from, Body::Appended { last });
         }

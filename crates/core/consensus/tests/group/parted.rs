@@ -246,3 +246,38 @@ fn however_masters_were_recovered_they_agree_on_one_history_once_all_meet() {
         assert_eq!(states.len(), 1, "seed {seed}");
     }
 }
+
+#[test]
+fn a_master_that_the_others_cannot_follow_does_not_keep_an_operator_out() {
+    for (seed, all_restart) in (0..16).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, [one, two, third]) = serving(seed);
+        world.kill(third);
+        world.run(3000);
+        let old_disks = [one, two].map(|master| (master, world.masters[master].folder.files()));
+        [one, two].into_iter().for_each(|master| world.kill(master));
+        (0..3).for_each(|master| world.start(master));
+        world.wait_until_healthy();
+        world.run(3000);
+        world.kill(third);
+        old_disks.into_iter().for_each(|(master, files)| world.restart_with(master, files));
+        world.run(8000);
+        world.load = 0.0;
+        if all_restart {
+            [one, two].into_iter().for_each(|master| world.kill(master));
+            [one, two].into_iter().for_each(|master| world.start(master));
+        }
+        world.start(third);
+        // Its term is the higher in about half of the runs.
+        world.run(5000);
+        match world.primary() {
+            Some(primary) => world.consensus(primary).accept_loss().unwrap(),
+            None => world.consensus(one).force_recovery().unwrap_or_else(|error| panic!("seed {seed}: {error}")),
+        }
+        world.load = 0.2;
+        world.run(5000);
+        world.load = 0.0;
+        world.run(1000);
+        let states = BTreeSet::from_iter((0..3).map(|master| world.process(master).state));
+        assert!(world.primary().is_some() && states.len() == 1, "seed {seed}");
+    }
+}

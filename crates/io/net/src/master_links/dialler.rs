@@ -37,6 +37,8 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 const TUNNEL_AFTER: Duration = Duration::from_millis(1500);
 /// How often the direct way is tried while a tunnel is in use.
 const RETRY_DIRECT_EVERY: Duration = Duration::from_secs(5);
+/// How long a tunnel then outlasts the direct link's start. A disk is silent if its link closes before it has mounted on another.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
 /// A master that is asked nothing says little, so a link that holds back more than this is dialled again.
 const MAX_HELD: usize = 64;
 
@@ -224,7 +226,7 @@ impl Dialler {
         refusal.into_iter().for_each(|event| self.emit(event));
     }
 
-    /// Serves a link through a standby, for as long as its master leads and can't be reached directly.
+    /// Serves a link through a standby, for as long as its master leads and can't be reached directly. Then serves the direct one.
     async fn tunnel_if_need_be(self: &Rc<Self>, address: &Address) {
         let is_unreached = self.state.borrow().binding.word(address) == Word::Nothing;
         let Some((via, master)) = self.state.borrow_mut().way_around(address).filter(|_| is_unreached) else { return };
@@ -234,15 +236,17 @@ impl Dialler {
         let direct_way = async {
             loop {
                 sleep(RETRY_DIRECT_EVERY).await;
-                if endpoint.connect_master(address).await.is_ok() {
-                    break;
+                if let Ok(direct) = endpoint.connect_master(address).await {
+                    break direct;
                 }
             }
         };
-        tokio::select! {
-            _ = self.serve(address, link, |announce| announce.leads.is_some()) => {}
-            () = direct_way => {}
-        }
+        let mut tunnel = Box::pin(self.serve(address, link, |announce| announce.leads.is_some()));
+        let direct = tokio::select! {
+            _ = &mut tunnel => return,
+            direct = direct_way => direct,
+        };
+        let _ = tokio::join!(timeout(HAND_OVER_WITHIN, tunnel), self.serve(address, direct, |_| true));
     }
 
     fn heard(self: &Rc<Self>, address: &Address, word: Word) {

@@ -267,3 +267,48 @@ async fn one_masters_refusal_is_not_reported_while_another_may_yet_accept() {
     let _link = sound.accept().await.unwrap();
     assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
 }
+
+#[tokio::test]
+async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
+    let [standby, primary] = [(); 2].map(|()| Master::new(&Security::default()));
+    let (_links, mut events) = start(plain(Role::Node), &standby.address);
+    let to_standby = standby.accept().await.unwrap();
+    let masters = vec![standby.address.clone(), primary.address.clone()];
+    let announce = Announce {
+        cluster: Some(1.into()),
+        leads: None,
+        sender: standby.address.clone(),
+        voters: masters.clone(),
+        masters,
+        left_behind: Vec::new(),
+        ticket: None,
+        abstains: false,
+    };
+    assert!(to_standby.sender.send(&FromMaster::Announce(announce)));
+    // A link that is not read answers no ping.
+    let keep = |mut link: Link| tokio::spawn(async move { (link.reader.next::<ToMaster>().await, link.sender) });
+    keep(to_standby);
+    // The primary hangs up on every dial until the node turns to the standby.
+    let socket = loop {
+        tokio::select! {
+            _ = primary.listener.accept() => {}
+            accepted = standby.listener.accept() => break accepted.unwrap().0,
+        }
+    };
+    let accepted = standby.endpoint.accept_link_if(socket, |_| true).await.unwrap();
+    let meet = async {
+        let next_link = async || loop {
+            if let Ok(link) = primary.accept().await {
+                break link;
+            }
+        };
+        let tunnelled = next_link().await;
+        primary.announce(&tunnelled, 1, &[&standby, &primary]);
+        keep(tunnelled);
+        keep(next_link().await);
+        for expected in [("up", 1), ("up", 2), ("up", 3), ("down", 2)] {
+            assert_eq!(change(&mut events).await, expected);
+        }
+    };
+    let _ = tokio::join!(accepted.tunnel(|_| true), meet);
+}
