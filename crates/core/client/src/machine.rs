@@ -205,6 +205,10 @@ impl Machine {
                 }
             }
             FromMaster::Purged(purge) => self.cx.effects.push(Effect::PurgeLocalCache(purge)),
+            FromMaster::TryToReach(disk, node) => {
+                self.cx.transfers.nodes.try_to_reach(disk, &node);
+                self.cx.effects.push(Effect::Ping(node));
+            }
             FromMaster::Node(..) | FromMaster::Admin(..) => {}
         }
     }
@@ -236,6 +240,9 @@ impl Machine {
         self.cx.transfers.nodes.heard(node, sign);
         if sign == Sign::Pong {
             self.cx.peers.ponged(node);
+            for disk in self.cx.transfers.nodes.reached(node) {
+                self.cx.masters.tell(Request::Reached(disk, node.clone()), &mut self.cx.effects);
+            }
         }
     }
 

@@ -70,6 +70,8 @@ pub(crate) struct Nodes {
     nodes: BTreeMap<Address, Node>,
     /// The disks of nodes that can't be reached, and when each was last wanted.
     unreachable: BTreeMap<Address, (BTreeSet<NamespaceId>, Time)>,
+    /// The disks that the primary has asked this client to try.
+    tried: BTreeMap<NamespaceId, Address>,
     probe_at: Time,
     /// The soonest that a change may bring the next probe.
     next_report: Time,
@@ -280,6 +282,15 @@ impl Nodes {
         if disks.insert(disk) {
             self.probe_at = self.next_report;
         }
+    }
+
+    pub fn try_to_reach(&mut self, disk: NamespaceId, address: &Address) {
+        self.tried.insert(disk, address.clone());
+    }
+
+    /// The disks that were being tried at this node, which has answered a ping.
+    pub fn reached(&mut self, address: &Address) -> Vec<NamespaceId> {
+        self.tried.extract_if(.., |_, at| at == address).map(|(disk, _)| disk).collect()
     }
 
     /// The primary knows that these disks are not there. If one returns, a transfer will try it afresh.

@@ -242,7 +242,12 @@ impl Master {
         }
         self.news = true;
         self.consensus.tick(now);
-        self.as_primary(now, |primary, cx| primary.tick(cx));
+        let connections = mem::take(&mut self.connections);
+        self.as_primary(now, |primary, cx| {
+            primary.tick(cx);
+            primary.ask_clients(cx, &connections);
+        });
+        self.connections = connections;
         self.watch_for_a_rival();
         self.purge_after_leap(now);
         self.brief_standbys(now, true);

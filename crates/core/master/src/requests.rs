@@ -135,8 +135,14 @@ impl Master {
         self.as_primary(now, |primary, cx| primary.serve_requests(cx, &mut requests));
         // Any that are left came to a standby.
         for Asked { caller, request, .. } in requests.drain(..) {
-            if !matches!(request, Request::Abort(_) | Request::Slow(_) | Request::Unreachable(_) | Request::Unsaved(_))
-            {
+            if !matches!(
+                request,
+                Request::Abort(_)
+                    | Request::Slow(_)
+                    | Request::Unreachable(_)
+                    | Request::Unsaved(_)
+                    | Request::Reached(..)
+            ) {
                 self.out.reply(caller, Reply::NotPrimary);
             }
         }

@@ -33,6 +33,8 @@ pub enum FromMaster {
     /// Names the latest purge of the receiver's tenant, whose local copies are to go. The primary sends it to each of that
     /// tenant's connections, new ones too.
     Purged(ExtentGeneration),
+    /// Asks a client to ping this disk's node, and to say [`Request::Reached`] if that is answered.
+    TryToReach(NamespaceId, Address),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -31,6 +31,8 @@ pub enum Request {
     Unsaved(Vec<Wanted>),
     /// What this client's calls have got since its last report. Answered only with [`Reply::Calm`].
     Report(Box<Outcomes>),
+    /// The node at this address has answered the ping that the primary asked for. Not answered.
+    Reached(NamespaceId, Address),
 }
 
 impl Request {
@@ -44,7 +46,7 @@ impl Request {
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(blocks) => blocks.len(),
-            Self::Remove { .. } | Self::Report(_) => 1,
+            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) => 1,
         }
     }
 }

@@ -412,3 +412,16 @@ fn dead_disks_that_the_primary_knows_of_keep_no_live_node_waiting_for_its_ping()
     stage.wait_ms(1000);
     assert_eq!((&stage.pinged[..], unreachable_lists(&stage).last()), (&[node(99)][..], Some(&1)));
 }
+
+#[test]
+fn a_client_that_is_asked_to_try_a_disk_says_so_once_its_node_has_answered() {
+    let mut stage = Stage::new();
+    let asked = kvkeep_protocol::control::FromMaster::TryToReach(1.into(), node(1));
+    stage.machine.received(stage.now, kvkeep_protocol::ConnectionId(1), asked);
+    stage.machine.heard(&node(2), Sign::Pong);
+    stage.collect();
+    assert!(stage.sent.is_empty());
+    (0..2).for_each(|_| stage.machine.heard(&node(1), Sign::Pong));
+    stage.collect();
+    assert_eq!(Vec::from_iter(stage.sent.iter().map(|sent| &sent.request)), [&Request::Reached(1.into(), node(1))]);
+}

@@ -429,3 +429,18 @@ fn a_long_save_waits_for_its_lenders_first_mount_and_is_not_declined() {
     stage.add_disk(1.into(), 10 * BLOCKS * 4096, 1000);
     assert_eq!(stage.save(CLIENT, &block)[0].namespace, 1.into());
 }
+
+#[test]
+fn a_drain_onto_a_disk_that_one_worker_cannot_reach_goes_on_once_an_idle_one_has() {
+    let mut stage = Stage::with_nodes(2);
+    (0..20).for_each(|key| _ = stage.put(key));
+    let address = stage.node(1).mount.disk.address.clone();
+    stage.try_ask(CLIENT, Request::Unreachable(vec![(1.into(), address)]));
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    (1000..1020).for_each(|client| stage.master.connected(ConnectionId(client), Principal::Tenant(tenant())));
+    stage.pass_ms(8000);
+    assert_eq!(stage.namespace(0).objects, 10);
+    stage.reaching.push(ConnectionId(1019));
+    stage.pass_ms(15_000);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..20)), (0, 20));
+}

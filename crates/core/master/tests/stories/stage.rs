@@ -55,6 +55,8 @@ pub struct Stage {
     pub held: Vec<Job>,
     /// Orders for disks that are not among `nodes`.
     pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
+    /// The clients that reach every disk that they are asked to try.
+    pub reaching: Vec<ConnectionId>,
     /// While set, nothing reaches the log's disk, so nothing commits.
     pub hold_log: bool,
     /// While `Some`, a snapshot waits here, as it would for a slow disk.
@@ -105,6 +107,7 @@ impl Stage {
             hold_jobs: false,
             held,
             unobeyed: Vec::new(),
+            reaching: Vec::new(),
             hold_log: false,
             slow_snapshots: None,
             slow_policy: None,
@@ -303,6 +306,9 @@ impl Stage {
                 }
                 Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
                 Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
+                Effect::Send(client, FromMaster::TryToReach(disk, at)) if self.reaching.contains(&client) => {
+                    self.post(client, Request::Reached(disk, at));
+                }
                 Effect::Send(_, reply @ (FromMaster::Reply(id, _) | FromMaster::Admin(id, _))) => {
                     _ = self.replies.insert(id, reply)
                 }

@@ -208,7 +208,9 @@ fn files_that_are_not_whole_or_not_ours_are_refused_by_name() {
     };
     assert!(matches!(open(b"a user's notes".to_vec()), Err(OpenError::NotOurs)));
     assert!(matches!(open(vec![0; 64 << 10]), Err(OpenError::NotOurs)));
-    assert!(matches!(changed(&[12, 4096 + 12]), Err(OpenError::UnknownVersion(12))));
+    let (mut newer, next) = (image.clone(), kvkeep_node::FORMAT_VERSION + 1);
+    [12, 4096 + 12].into_iter().for_each(|at| newer[at..at + 4].copy_from_slice(&next.to_le_bytes()));
+    assert!(matches!(open(newer), Err(OpenError::UnknownVersion(version)) if version == next));
     assert!(matches!(changed(&[30, 4096 + 30]), Err(OpenError::Damaged)));
     for length in [600, 4096, 40_000] {
         assert!(matches!(open(image[..length].to_vec()), Err(OpenError::Truncated { expected: 65_536, .. })));

@@ -1,10 +1,10 @@
 //! A client's requests. A put is reserved, and then committed, aborted or left to lapse.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{
-    Address, KeyDigest, NamespaceId, ObjectId, TenantId,
+    Address, ConnectionId, KeyDigest, NamespaceId, ObjectId, Principal, TenantId,
     mount::Health,
     objects::{NoRoom, Reply, Request, Reserve, Reserved},
     probe,
@@ -46,6 +46,7 @@ impl Primary {
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
             Request::Slow(_) => {}
+            Request::Reached(disk, at) => self.placement.reachability.reached(cx.catalog, tenant, disk, &at),
             Request::Unsaved(blocks) => {
                 self.admission.fell_short(tenant);
                 grants::unsaved(cx, tenant, &blocks);
@@ -73,6 +74,10 @@ impl Primary {
                 self.removals.propose(cx, caller, Name { tenant, key }, object);
             }
         }
+    }
+
+    pub fn ask_clients(&mut self, cx: &mut Context, connections: &BTreeMap<ConnectionId, Principal>) {
+        self.placement.reachability.ask_others(cx, connections);
     }
 
     /// It is `confirmed` if this master is known to have led since the request came.

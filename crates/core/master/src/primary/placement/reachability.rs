@@ -4,31 +4,41 @@
 //! a time tries it, and a put that commits there opens it to all. So a client that is cut off, or lies, can't close a
 //! good disk to others. Reads are never affected.
 //!
+//! A drain moves nothing to such a disk until some client has reached it, so the primary asks others to try.
+//!
 //! One tenant's word costs no other its objects: until a second tenant agrees, the disk's free space still counts, and a
 //! put that can't use it evicts only its own tenant's objects.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use kvkeep_catalog::{Catalog, NamespaceNumber};
-use kvkeep_protocol::{Address, ConnectionId, NamespaceId, TenantId, Time, admin::Problem};
+use kvkeep_protocol::{
+    Address, ConnectionId, NamespaceId, Principal, TenantId, Time, admin::Problem, control::FromMaster,
+};
+
+use crate::context::Context;
 
 /// A client repeats its report while it holds.
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
 /// How long one client's try lasts, and how long a commit proves the disk reachable.
 const TRIAL: Duration = Duration::from_secs(2);
+/// So many clients are asked to try a disk at a time, and then the next.
+const CLIENTS_ASKED: usize = 8;
 
 #[derive(Default)]
 pub(in crate::primary) struct Reachability {
     /// Each client's disks, sorted, and when its report lapses.
     reports: BTreeMap<ConnectionId, (Vec<NamespaceNumber>, Time)>,
     reported: BTreeMap<NamespaceNumber, Reported>,
+    last_asked: Option<ConnectionId>,
+    next_asking: Time,
 }
 
 #[derive(Default)]
 struct Reported {
     tenants: BTreeMap<TenantId, Doubt>,
     proven_until: Time,
-    /// Whether a put has committed there since a client last began to report it.
+    /// Whether a put has committed there, or a ping has been answered, since a client last began to report it.
     is_reached_by_some: bool,
 }
 
@@ -49,11 +59,7 @@ impl Reachability {
         tenant: TenantId,
         tried: &[(NamespaceId, Address)],
     ) {
-        let may_use = |&number: &_| catalog.namespace(number).mounted.owner.is_none_or(|owner| owner == tenant);
-        let still_there = |(id, address): &(NamespaceId, Address)| {
-            catalog.namespace_number(*id).filter(|&number| catalog.namespace(number).mounted.disk.address == *address)
-        };
-        let mut disks: Vec<_> = tried.iter().filter_map(still_there).filter(may_use).collect();
+        let mut disks: Vec<_> = tried.iter().filter_map(|(id, at)| usable_at(catalog, tenant, *id, at)).collect();
         disks.sort_unstable();
         let earlier = self.reports.remove(&client).unwrap_or_default().0;
         for &disk in &disks {
@@ -110,6 +116,38 @@ impl Reachability {
         }
     }
 
+    /// While a disk drains, has some clients try the disks that it can't move objects to for want of a second opinion.
+    pub fn ask_others(&mut self, cx: &mut Context, connections: &BTreeMap<ConnectionId, Principal>) {
+        if self.reported.is_empty() || cx.now < self.next_asking {
+            return;
+        }
+        self.next_asking = cx.now + TRIAL;
+        let catalog = cx.catalog;
+        if !catalog.namespaces().any(|(_, it)| it.mounted.draining && it.usage.records > 0) {
+            return;
+        }
+        let after = self.last_asked.map_or(Bound::Unbounded, Bound::Excluded);
+        let clients = connections.range((after, Bound::Unbounded)).filter_map(|(&client, peer)| match *peer {
+            Principal::Tenant(tenant) => Some((client, tenant)),
+            _ => None,
+        });
+        let clients = Vec::from_iter(clients.take(CLIENTS_ASKED));
+        self.last_asked = clients.get(CLIENTS_ASKED - 1).map(|&(client, _)| client);
+        for &disk in self.reported.keys().filter(|&&disk| self.may_be_cut_off(disk)) {
+            let mounted = &catalog.namespace(disk).mounted;
+            for &(client, _) in clients.iter().filter(|(_, tenant)| mounted.owner.is_none_or(|owner| owner == *tenant))
+            {
+                cx.out.send(client, FromMaster::TryToReach(mounted.id, mounted.disk.address.clone()));
+            }
+        }
+    }
+
+    pub fn reached(&mut self, catalog: &Catalog, tenant: TenantId, id: NamespaceId, address: &Address) {
+        if let Some(reported) = usable_at(catalog, tenant, id, address).and_then(|disk| self.reported.get_mut(&disk)) {
+            reported.is_reached_by_some = true;
+        }
+    }
+
     /// The disk has been mounted again, perhaps at another address, or forgotten.
     pub fn forget(&mut self, disk: NamespaceNumber) {
         if self.reported.remove(&disk).is_some() {
@@ -136,4 +174,12 @@ impl Reachability {
             Problem::new("disk_unreachable", mounted.id, message)
         })
     }
+}
+
+/// The disk, if it is still at this address and the tenant may use it.
+fn usable_at(catalog: &Catalog, tenant: TenantId, id: NamespaceId, address: &Address) -> Option<NamespaceNumber> {
+    catalog.namespace_number(id).filter(|&number| {
+        let mounted = &catalog.namespace(number).mounted;
+        mounted.disk.address == *address && mounted.owner.is_none_or(|owner| owner == tenant)
+    })
 }
