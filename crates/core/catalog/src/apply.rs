@@ -80,6 +80,11 @@ impl Removal {
         let is_for_good = matches!(self.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten);
         is_for_good && self.heir.is_some() && self.record.copies_asked() > 1
     }
+
+    /// Whether the object's other copies may have become bereft, or ceased to be.
+    pub(crate) fn may_flag_others(&self) -> bool {
+        self.bereaves() || self.cause == Cause::Evicted && self.record.is_bereft()
+    }
 }
 
 impl Usage {
@@ -529,9 +534,14 @@ impl Catalog {
         }
         self.evicted = self.evicted.saturating_add((cause == Cause::Evicted).into());
         let removal = Removal { slot, namespace: home, record, extents, cause, heir };
-        if removal.bereaves() {
+        if removal.may_flag_others() {
             let others = Vec::from_iter(self.copies_in(record.tenant, record.key));
-            others.into_iter().for_each(|other| self.pages.flag(other, Record::bereft));
+            if removal.bereaves() {
+                others.into_iter().for_each(|other| self.pages.flag(other, Record::bereft));
+            } else if others.len() + 1 == record.copies_asked() {
+                // The loss had been made good, and only this eviction leaves it short.
+                others.into_iter().for_each(|other| self.pages.flag(other, Record::not_bereft));
+            }
         }
         changes.push(Change::Removed(removal));
         self.finish_forgetting(home, changes);

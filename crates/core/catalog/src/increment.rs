@@ -6,7 +6,7 @@
 //! Its contents are all that a [snapshot](crate::image) has before its first namespace, a list of every [`Mounted`], how
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
 //! that left it, since version 4 those of the records that were pinned, since version 5 those that became
-//! [bereft](Record::is_bereft), and [sections](crate::section) of the records that came, ended by a count of zero.
+//! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left.
 
@@ -33,7 +33,8 @@ pub struct Recorder {
     added: Paged<Added>,
     removed: Paged<(NamespaceId, ExtentGeneration)>,
     pinned: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
-    bereft: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
+    /// Whether each is bereft now, of those for which that may have changed.
+    bereft: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
 }
 
 struct Added {
@@ -76,12 +77,12 @@ impl Recorder {
             }),
             Change::Removed(ref removal) => {
                 self.removed.push((id(removal.namespace), removal.record.generation));
-                if removal.bereaves() {
+                if removal.may_flag_others() {
                     for slot in catalog.copies_in(removal.record.tenant, removal.record.key) {
                         self.bereft
                             .entry(id(catalog.namespace_of(slot)))
                             .or_default()
-                            .insert(catalog.record(slot).generation);
+                            .insert(catalog.record(slot).generation, catalog.record(slot).is_bereft());
                     }
                 }
             }
@@ -123,8 +124,10 @@ impl Increment {
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {
             let pinned = Vec::from_iter(self.changes.pinned.get(&id).into_iter().flatten());
-            let bereft = Vec::from_iter(self.changes.bereft.get(&id).into_iter().flatten());
-            (id, Vec::from_iter(removed), pinned, bereft).serialize(out)?;
+            let flags = || self.changes.bereft.get(&id).into_iter().flatten();
+            let [bereft, not_bereft] =
+                [true, false].map(|flag| Vec::from_iter(flags().filter(|it| *it.1 == flag).map(|it| it.0)));
+            (id, Vec::from_iter(removed), pinned, bereft, not_bereft).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(rows.len(), records))?;
@@ -148,6 +151,7 @@ pub(crate) struct DiskChanges {
     pub removed: Vec<ExtentGeneration>,
     pub pinned: Vec<ExtentGeneration>,
     pub bereft: Vec<ExtentGeneration>,
+    pub not_bereft: Vec<ExtentGeneration>,
     pub added: Vec<Section>,
 }
 
@@ -160,11 +164,12 @@ impl StoredIncrement {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
             let pinned = if preamble.version >= 4 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let bereft = if preamble.version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
+            let not_bereft = if preamble.version >= 6 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let mut added = Vec::new();
             while let Some(section) = Section::read(input, preamble.version)? {
                 added.push(section);
             }
-            disks.push(DiskChanges { id, removed, pinned, bereft, added });
+            disks.push(DiskChanges { id, removed, pinned, bereft, not_bereft, added });
         }
         Ok(Self { preamble, mounts, ticks, disks })
     }

@@ -89,9 +89,10 @@ struct Decoder {
     tenants: usize,
     /// By namespace number, the generations of the records that the increments removed.
     removed: Vec<FxHashSet<ExtentGeneration>>,
-    /// The same for those that they pinned, and that became bereft.
+    /// The same for those that they pinned.
     pinned: Vec<FxHashSet<ExtentGeneration>>,
-    bereft: Vec<FxHashSet<ExtentGeneration>>,
+    /// Whether each is bereft after the last increment that names it.
+    bereft: Vec<FxHashMap<ExtentGeneration, bool>>,
     age_rank: AgeRank,
 }
 
@@ -103,7 +104,8 @@ type Aged = (Section, u32);
 struct ByDisk {
     removed: Vec<Vec<Vec<ExtentGeneration>>>,
     pinned: Vec<FxHashSet<ExtentGeneration>>,
-    bereft: Vec<FxHashSet<ExtentGeneration>>,
+    /// Whether each is bereft after the last increment that names it.
+    bereft: Vec<FxHashMap<ExtentGeneration, bool>>,
     added: Vec<Vec<Aged>>,
     ticks: u32,
 }
@@ -236,14 +238,18 @@ impl Catalog {
         let mut sorted = ByDisk::default();
         sorted.removed.resize_with(self.namespaces.len(), Vec::new);
         sorted.pinned.resize_with(self.namespaces.len(), FxHashSet::default);
-        sorted.bereft.resize_with(self.namespaces.len(), FxHashSet::default);
+        sorted.bereft.resize_with(self.namespaces.len(), FxHashMap::default);
         sorted.added.resize_with(self.namespaces.len(), Vec::new);
         for (ticks, disks) in changes.into_iter().rev() {
-            for DiskChanges { id, removed, pinned, bereft, added } in disks {
+            for DiskChanges { id, removed, pinned, bereft, not_bereft, added } in disks {
                 let Some(number) = self.namespace_number(id) else { continue };
                 sorted.removed[number.0 as usize].push(removed);
                 sorted.pinned[number.0 as usize].extend(pinned);
-                sorted.bereft[number.0 as usize].extend(bereft);
+                for (generations, flag) in [(bereft, true), (not_bereft, false)] {
+                    generations
+                        .into_iter()
+                        .for_each(|it| _ = sorted.bereft[number.0 as usize].entry(it).or_insert(flag));
+                }
                 sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, sorted.ticks)));
             }
             sorted.ticks = sorted.ticks.saturating_add(ticks);
@@ -357,8 +363,9 @@ impl Decoder {
                 terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
                 if !removed.is_some_and(|removed| removed.contains(&generation)) {
                     let record = Record::new(TenantNumber(tenant), identity, generation, terms);
-                    let is_bereft = terms.copies & BEREFT != 0 || bereft.is_some_and(|it| it.contains(&generation));
-                    let record = filler.push(if is_bereft { record.bereft() } else { record }, &extents);
+                    let is_bereft =
+                        bereft.and_then(|it| it.get(&generation)).copied().unwrap_or(terms.copies & BEREFT != 0);
+                    let record = filler.push(if is_bereft { record.bereft() } else { record.not_bereft() }, &extents);
                     usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
                     ranks.push((self.age_rank)(rank, ticks));
                 }

@@ -97,13 +97,18 @@ impl Record {
         Self { copies_and_flags: self.copies_and_flags | PINNED, ..self }
     }
 
-    /// Whether its object has ever lost a copy for good. One that is short of copies and has not, had them evicted.
+    /// Whether its object has lost a copy for good, since it last had all of them and one was evicted. One that is short of copies
+    /// and has not, had them evicted.
     pub fn is_bereft(&self) -> bool {
         self.copies_and_flags & BEREFT != 0
     }
 
     pub(crate) fn bereft(self) -> Self {
         Self { copies_and_flags: self.copies_and_flags | BEREFT, ..self }
+    }
+
+    pub(crate) fn not_bereft(self) -> Self {
+        Self { copies_and_flags: self.copies_and_flags & !BEREFT, ..self }
     }
 
     pub(crate) fn has_flags_of(&self, other: &Self) -> bool {

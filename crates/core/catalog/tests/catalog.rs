@@ -133,6 +133,53 @@ fn a_copy_beyond_those_asked_for_counts_toward_no_limit_in_a_snapshot_either() {
 }
 
 #[test]
+fn an_eviction_from_an_object_that_was_repaired_is_no_loss_in_snapshots_or_increments() {
+    let mut twice = save(2, &[9]);
+    twice.terms.copies = 2;
+    let (object, first) = (twice.identity.object, twice.places[0].clone());
+    let place = |number| Allocation {
+        namespace: 2.into(),
+        mount: MountGeneration(2),
+        generation: ExtentGeneration(first.generation.0 + number),
+        ..first.clone()
+    };
+    twice.places.push(place(0));
+    let drop = |number, cause| {
+        let copy = kvkeep_protocol::mount::CopyId { generation: place(number).generation, object };
+        Command::Drop { namespace: 2.into(), cause, copies: vec![CopyName { name: name(2), copy }] }
+    };
+    let repair = |number| Command::AddCopy { name: name(2), object, place: place(number) };
+    let steps = [
+        (drop(0, Cause::Corrupt), true),
+        (repair(1), true),
+        (drop(1, Cause::Evicted), false),
+        (repair(2), false),
+        (drop(2, Cause::Corrupt), true),
+    ];
+    let mut catalog = with_second_copy([Command::Save(twice)]);
+    // Each snapshot so far, with the increments since.
+    let mut stored = Vec::<(_, Vec<Vec<u8>>)>::new();
+    for (position, (command, is_bereft)) in (99..).zip(steps) {
+        stored.push((snapshot(&catalog), Vec::new()));
+        let (mut recorder, mut changes, mut increment) = (Recorder::new(&catalog), Vec::new(), Vec::new());
+        catalog.apply(position, &command, &mut changes);
+        changes.iter().for_each(|change| recorder.observe(&catalog, change));
+        recorder.finish(&catalog).write(&mut increment, 0, |_| 0).unwrap();
+        for (base, increments) in &mut stored {
+            increments.push(increment.clone());
+            let increments = increments.iter().map(|it| StoredIncrement::read(&mut &it[..]).unwrap()).collect();
+            let merged = Catalog::read_with(&mut &base[..], increments, 2, |rank, _| rank, run_in_turn).unwrap().0;
+            for catalog in [&catalog, &merged] {
+                assert!(
+                    catalog.copies(name(2)).all(|slot| catalog.record(slot).is_bereft() == is_bereft),
+                    "{position}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments() {
     for (cause, expected) in [(Cause::Corrupt, (true, 0)), (Cause::Evicted, (false, 4096))] {
         let mut twice = save(2, &[9]);

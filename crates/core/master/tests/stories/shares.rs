@@ -302,3 +302,60 @@ fn a_repair_that_waits_for_a_write_budget_drops_no_record_of_the_original() {
     stage.pass_ms(1000);
     assert_eq!(stage.hits(0..60), 60);
 }
+
+#[test]
+fn a_repair_prefers_a_disk_that_clients_can_reach() {
+    let mut stage = Stage::with_nodes(2);
+    for key in 0..20 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    (2..4u128).for_each(|node| stage.add_node(node.into()));
+    let address = stage.node(3).mount.disk.address.clone();
+    stage.node(0).beating = false;
+    let report_for_a_while = |stage: &mut Stage| {
+        for _ in 0..20 {
+            stage.try_ask(CLIENT, Request::Unreachable(vec![(3.into(), address.clone())]));
+            stage.pass_ms(1000);
+        }
+    };
+    report_for_a_while(&mut stage);
+    assert_eq!([2, 3].map(|node| stage.namespace(node).objects), [20, 0]);
+    stage.node(2).beating = false;
+    report_for_a_while(&mut stage);
+    assert_eq!(stage.namespace(3).objects, 20, "there is nowhere else");
+}
+
+#[test]
+fn objects_that_were_once_repaired_do_not_evict_each_others_lent_copies_for_ever() {
+    let mut stage = Stage::with_nodes(0);
+    for disk in 6..10u128 {
+        stage.lent.push(disk.into());
+        stage.add_node(disk.into());
+    }
+    stage.pass_ms(2000);
+    for key in 0..120 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    stage.nodes.remove(&9.into());
+    stage.pass_ms(15_000);
+    // A round of copies at a time, or the story itself might never end.
+    (6..9).for_each(|disk| stage.end_slow_copies(disk));
+    stage.admin(AdminRequest::Forget(9.into()));
+    let copy_for_a_while = |stage: &mut Stage| {
+        for _ in 0..100 {
+            (6..9).for_each(|disk| stage.end_slow_copies(disk));
+            stage.pass_ms(100);
+        }
+        stage.master.status().totals.copied
+    };
+    let repaired = copy_for_a_while(&mut stage);
+    assert!(repaired >= 20, "{repaired}");
+    for key in 1000..1020 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+        assert_eq!(copy_for_a_while(&mut stage), repaired, "the disks are full, and have lost nothing since");
+    }
+    assert!(stage.hits(0..1020) >= 90, "{}", stage.hits(0..1020));
+}

@@ -126,9 +126,10 @@ impl Gate {
         };
         let may_evict = is_move || is_bereft;
 
-        let mut free_room = is_within_limits
-            .then(|| placement.place_in_free_room(cx, namespaces, evictions, &need, |_| true))
-            .flatten();
+        // A copy that clients can't reach is better than none, and than an eviction.
+        let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, |_| true);
+        let in_reach = Need { needs_reach: true, ..need };
+        let mut free_room = is_within_limits.then(|| place(&in_reach).or_else(|| place(&need))).flatten();
         if free_room.is_none() && is_within_limits && !may_evict && !self.paid.contains(&name) {
             free_room = placement.place_in_joined_holes(cx, namespaces, &need)?;
         }
