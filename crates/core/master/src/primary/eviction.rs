@@ -32,6 +32,7 @@ pub(super) use self::{
     contiguous::{Cleared, REST_PER_RECORD},
     crowds::Crowd,
     limits::{CLAIM_LIFETIME, Charge},
+    shares::Shares,
     windows::{Grid, TooFew},
 };
 use self::{growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
@@ -70,8 +71,29 @@ pub(super) struct Evictions {
     nodes_pin_bytes: Option<u64>,
 }
 
+/// One that is only restarting is not.
+fn is_out_of_service(disk: &Mounted) -> bool {
+    disk.is_dormant() || disk.draining
+}
+
 fn pin_share(disk: &Mounted) -> u64 {
     disk.disk.geometry.data.length / PINNED_PART
+}
+
+/// How much the pins on the nodes' disks may hold together.
+pub(super) struct NodesPins {
+    /// Dormant and draining disks count, so that a reboot lifts no pin.
+    pub of_all: u64,
+    /// However many those are, a part of the others stays for puts.
+    pub in_service: u64,
+}
+
+impl NodesPins {
+    pub fn bounds(catalog: &Catalog) -> Self {
+        let disks = || catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let in_service: u64 = disks().filter(|it| !is_out_of_service(it)).map(pin_share).sum();
+        Self { of_all: disks().map(pin_share).sum(), in_service: in_service * (PINNED_PART - 1) }
+    }
 }
 
 impl Evictions {
@@ -134,7 +156,7 @@ impl Evictions {
     /// since [`Self::freeing`] does not count what has been ordered.
     fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
         if wanted != Amount::NONE {
-            let pins = self.pin_limit(cx.catalog, scope);
+            let pins = self.pin_limit(cx, scope);
             cx.ranking.order(Order {
                 scopes: Few::from_elem(scope, 1),
                 goal: Goal::Room(wanted),
@@ -194,7 +216,7 @@ impl Evictions {
         if wanted == Amount::NONE {
             return true;
         }
-        let pins = self.pin_limit(cx.catalog, scope);
+        let pins = self.pin_limit(cx, scope);
         let ranker = cx.ranking.at_hand(cx.now);
         ranker.limit_pins(cx.now, scope, pins);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
@@ -214,7 +236,8 @@ impl Evictions {
         missing == Amount::NONE
     }
 
-    fn pin_limit(&mut self, catalog: &Catalog, scope: Scope) -> PinLimit {
+    fn pin_limit(&mut self, cx: &Context, scope: Scope) -> PinLimit {
+        let catalog = cx.catalog;
         let disk = match scope {
             Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
             Scope::Tenant(number) => {
@@ -224,13 +247,20 @@ impl Evictions {
         };
         match disk.owner {
             Some(_) => PinLimit::LentDisk(pin_share(disk)),
-            None => PinLimit::NodesDisk { share: pin_share(disk), together: self.nodes_pin_bytes(catalog) },
+            None => PinLimit::NodesDisk { share: pin_share(disk), together: self.nodes_pin_bytes(cx) },
         }
     }
 
-    fn nodes_pin_bytes(&mut self, catalog: &Catalog) -> u64 {
-        let nodes_disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
-        *self.nodes_pin_bytes.get_or_insert_with(|| nodes_disks.map(pin_share).sum())
+    /// The policy counts the pins on disks that are out of service too.
+    fn nodes_pin_bytes(&mut self, cx: &Context) -> u64 {
+        *self.nodes_pin_bytes.get_or_insert_with(|| {
+            let NodesPins { of_all, in_service } = NodesPins::bounds(cx.catalog);
+            let away =
+                cx.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_none() && is_out_of_service(&it.mounted));
+            let pinned_away: u64 =
+                away.map(|(number, _)| cx.ranking.pinned.within(Scope::Namespace(number)).bytes).sum();
+            of_all.min(in_service + pinned_away)
+        })
     }
 
     /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which

@@ -430,3 +430,21 @@ fn a_long_chain_lifts_no_pins_that_lie_on_few_of_the_nodes() {
         assert_eq!(stage.hits(0..pins), pins as usize, "seed {seed}, {first_nodes} nodes at first");
     }
 }
+
+#[test]
+fn pins_past_their_tenants_share_of_the_records_decline_no_others_chain() {
+    let (mut stage, other) = (Stage::new(0, |config| config.max_records = 200), ConnectionId(5));
+    stage.add_disk(0.into(), 10_000 * 4096, 1 << 16);
+    stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+    stage.admin(AdminRequest::SetQuota { tenant: TenantId::of("other"), bytes: Some(1000 * 4096) });
+    for key in 0..180 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(other, &pinned);
+    }
+    stage.pass_ms(100);
+    let mut rng = SmallRng::seed_from_u64(0);
+    let keys = Vec::from_iter((0..100).map(|_| rng.random()));
+    let save = Saving::of(&mut stage, &keys);
+    finish(&mut stage, vec![save], 0, &mut rng);
+    assert_eq!(leading(&stage, &keys), 100);
+}

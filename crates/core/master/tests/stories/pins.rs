@@ -256,3 +256,23 @@ fn pins_that_lie_on_one_node_are_lifted_only_down_to_the_bound() {
     // From 21% to 30% of the four disks.
     assert!((54..=76).contains(&stage.hits(0..60)), "{}", stage.hits(0..60));
 }
+
+#[test]
+fn pins_leave_a_part_of_the_nodes_that_are_left_and_a_reboot_lifts_none() {
+    let mut stage = Stage::with_nodes(1);
+    let pin = |stage: &mut Stage, keys: std::ops::Range<u128>| {
+        for key in keys {
+            let request = pinned(stage, key);
+            stage.save(CLIENT, &request);
+        }
+    };
+    pin(&mut stage, 0..40);
+    (1..8u128).for_each(|node| stage.add_node(node.into()));
+    (1..8).for_each(|node| stage.node(node).beating = false);
+    stage.pass_ms(30_000);
+    flood(&mut stage, 200);
+    assert_eq!(stage.hits(0..40), 40);
+    pin(&mut stage, 100..300);
+    (1000..1200).for_each(|key| _ = stage.put(key));
+    assert!(stage.hits(1000..1200) >= 12 && stage.hits(0..300) >= 40);
+}

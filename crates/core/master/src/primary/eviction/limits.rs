@@ -332,7 +332,7 @@ impl Evictions {
         let is_short = search != RecordSearch::Drawn;
         let whole = self.over_share.of_records.map(Scope::Tenant).or(is_short.then_some(Scope::Cluster));
         if let Some(scope) = whole {
-            let pins = if is_short { pins_at_record_limit(catalog, scope) } else { self.pin_limit(catalog, scope) };
+            let pins = if is_short { pins_at_record_limit(catalog, scope) } else { self.pin_limit(cx, scope) };
             return cx.ranking.order(order(Few::from_elem(scope, 1), wanted, pins));
         }
         for _ in 0..wanted.div_ceil(batch) {

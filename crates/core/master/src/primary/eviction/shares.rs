@@ -14,8 +14,14 @@ pub(in crate::primary) struct OverShare {
     pub of_records: Option<TenantNumber>,
 }
 
-impl OverShare {
-    pub(super) fn find(cx: &Context) -> Self {
+/// What a byte of quota stands for.
+pub(in crate::primary) struct Shares {
+    slots: f64,
+    records: f64,
+}
+
+impl Shares {
+    pub fn of(cx: &Context) -> Self {
         let disks =
             cx.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && !it.is_dormant());
         let (mut bytes, mut slots) = (0.0, 0.0);
@@ -23,13 +29,23 @@ impl OverShare {
             bytes += geometry.data.length as f64;
             slots += geometry.max_extents as f64;
         }
-        let furthest_over = |all: f64| {
-            let excess = |(number, tenant): (_, &Tenant)| {
-                Some((number, tenant.records as f64 - all * tenant.quota? as f64 / bytes))
-            };
+        Self { slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
+    }
+
+    pub fn records(&self, tenant: &Tenant) -> u64 {
+        tenant.quota.map_or(u64::MAX, |quota| (self.records * quota as f64) as u64)
+    }
+}
+
+impl OverShare {
+    pub(super) fn find(cx: &Context) -> Self {
+        let shares = Shares::of(cx);
+        let furthest_over = |share: f64| {
+            let excess =
+                |(number, tenant): (_, &Tenant)| Some((number, tenant.records as f64 - share * tenant.quota? as f64));
             let excesses = (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()).filter_map(excess);
             excesses.filter(|&(_, excess)| excess > 0.0).max_by(|a, b| a.1.total_cmp(&b.1)).map(|(number, _)| number)
         };
-        Self { of_slots: furthest_over(slots), of_records: furthest_over(cx.config.max_records as f64) }
+        Self { of_slots: furthest_over(shares.slots), of_records: furthest_over(shares.records) }
     }
 }

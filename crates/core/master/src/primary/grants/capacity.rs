@@ -2,13 +2,17 @@
 //!
 //! Pinned room does not count, since no chain can have it. Disks count whether or not they are open, so that a failover declines nothing.
 
-use kvkeep_catalog::{Mounted, NamespaceNumber};
+use kvkeep_catalog::{Mounted, NamespaceNumber, TenantNumber};
 use kvkeep_eviction::Pins;
 use kvkeep_protocol::{Few, TenantId, objects::Reserve};
 use kvkeep_space::{longest_chain, room_for_copies};
 use rustc_hash::FxHashMap;
 
-use crate::{context::Context, primary::eviction::PINNED_PART, ranking::Scope};
+use crate::{
+    context::Context,
+    primary::eviction::{NodesPins, PINNED_PART, Shares},
+    ranking::Scope,
+};
 
 pub(super) struct Capacity<'a> {
     pub cx: &'a Context<'a>,
@@ -33,9 +37,25 @@ impl Capacity<'_> {
             let quota = self.cx.catalog.tenant(number).quota?;
             Some(quota - self.pins(Scope::Tenant(number)).bytes.min(quota / PINNED_PART))
         });
-        let records = self.beside_pins(self.cx.config.max_records, self.pins(Scope::Cluster));
-        let within_limits = longest_chain(quota.unwrap_or(u64::MAX).min(records) / copies);
-        within_limits.min(self.on_disks(enough))
+        let in_quota = quota.map_or(u64::MAX, |quota| longest_chain(quota / copies));
+        in_quota.min(self.in_records(enough)).min(self.on_disks(enough))
+    }
+
+    fn in_records(&self, enough: u64) -> u64 {
+        let beside = |pinned| {
+            longest_chain(self.beside_pins(self.cx.config.max_records, pinned) / u64::from(self.request.copies))
+        };
+        let beside_all = beside(self.pins(Scope::Cluster).records);
+        if beside_all >= enough {
+            return beside_all;
+        }
+        // Another tenant keeps no more than its share, pinned or not.
+        let shares = Shares::of(self.cx);
+        let staying = (0..=u16::MAX).map(TenantNumber).zip(self.cx.catalog.tenants()).map(|(number, tenant)| {
+            let pinned = self.pins(Scope::Tenant(number)).records;
+            if tenant.id == self.tenant { pinned } else { pinned.min(shares.records(tenant)) }
+        });
+        beside(staying.sum())
     }
 
     /// On the disk that the writer lends, if it does.
@@ -61,10 +81,9 @@ impl Capacity<'_> {
         let is_usable = |disk: &Mounted| !are_nodes_enough || Some(disk.id) == self.request.own_disk;
         let lent = disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk));
 
-        let all_nodes = self.cx.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
-        let bound = all_nodes.map(bytes_of).sum::<u64>() / PINNED_PART;
+        let NodesPins { of_all, in_service } = NodesPins::bounds(self.cx.catalog);
         let pinned: u64 = nodes().map(|(number, _)| self.pins(Scope::Namespace(number)).bytes).sum();
-        let staying = (bound as f64 / pinned as f64).min(1.0);
+        let staying = (of_all.min(in_service) as f64 / pinned as f64).min(1.0);
         let mut hosts = FxHashMap::<_, u64>::default();
         for disk in nodes().chain(lent) {
             *hosts.entry(&disk.1.disk.host).or_default() += self.room(disk, staying);
@@ -93,11 +112,11 @@ impl Capacity<'_> {
         let records = (pins.records as f64 * pinned as f64 / pins.bytes.max(1) as f64) as u64;
         // Pins are counted up to an eighth too small.
         let bytes = bytes_of(disk).saturating_sub(pinned + pinned / 8);
-        bytes.min(self.beside_pins(disk.disk.geometry.max_extents, Pins { records, ..pins }))
+        bytes.min(self.beside_pins(disk.disk.geometry.max_extents, records))
     }
 
-    fn beside_pins(&self, records: u64, pins: Pins) -> u64 {
-        records.saturating_sub(pins.records).saturating_mul(self.footprint)
+    fn beside_pins(&self, records: u64, pinned: u64) -> u64 {
+        records.saturating_sub(pinned).saturating_mul(self.footprint)
     }
 
     /// A save that pins would count its own blocks twice, and it lifts older pins once all are past their bound.
