@@ -198,7 +198,9 @@ impl<'a> Seating<'a> {
             let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
             // Any newcomer could take a vacant seat unknown to the disks that are away, so a restart would cost their records.
             let is_deserted = panel.0.is_empty() && sitting.is_deserted();
-            if is_deserted && self.catalog.needs_panel(owner) && !self.catalog.doubts().is_in_doubt(owner) {
+            // They need not witness the end of what the forgotten disks held, so that goes first.
+            let is_ready = || !self.catalog.doubts().is_in_doubt(owner) && self.disks().all(|(it, _)| !it.forgetting);
+            if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
                 panel = self.catalog.heirs(owner);
             }
             let is_due = panel != *sitting
@@ -206,7 +208,18 @@ impl<'a> Seating<'a> {
                 && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
             is_due.then_some(Command::Seat { owner, panel })
         };
-        claims.into_iter().filter_map(change).collect()
+        let mut commands = Vec::from_iter(claims.into_iter().filter_map(change));
+        commands.extend(self.clean_slate(&commands));
+        commands
+    }
+
+    /// Lenders that take over from nobody need witness no earlier end: a log that has the value hears none of them.
+    fn clean_slate(&self, changes: &[Command]) -> Option<Command> {
+        let seats = &self.catalog.doubts().seats;
+        let seated = changes.iter().filter_map(|it| if let Command::Seat { owner, .. } = it { *owner } else { None });
+        let had_nobody = |&tenant: &_| seats.get(&Some(tenant)).is_some_and(|it| it.sitting.is_deserted());
+        let tenants = Vec::from_iter(seated.filter(had_nobody).map(|tenant| (tenant, self.catalog.mark().position)));
+        (!tenants.is_empty() && !seats.contains_key(&None)).then_some(Command::Witnessed(tenants))
     }
 
     /// Whether a panel that is wholly vacant is about to be replaced.

@@ -486,6 +486,7 @@ fn a_witness_that_was_forgotten_and_returns_has_no_seat_until_the_other_agrees()
     put_copies(&mut stage, 0, 2);
     let (kept, forgotten) = (stop(&mut stage, 0), stop(&mut stage, 1));
     assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    let backup = stage.folder.files();
     start(&mut stage, 1, forgotten);
     stage.pass_ms(LEASE_MS);
     stage.put(1);
@@ -493,6 +494,36 @@ fn a_witness_that_was_forgotten_and_returns_has_no_seat_until_the_other_agrees()
     assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(0).to_string()));
     start(&mut stage, 0, kept);
     assert_eq!((removed(&mut stage, 0), seated(&stage)), (DONE, vec![0, 1]));
+
+    stop(&mut stage, 1);
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!((stage.find(0), stage.node(0).refusal), (Found::Miss, Some(MountRefusal::HistoryLost)));
+}
+
+#[test]
+fn a_backup_from_after_a_forget_serves_nothing_that_the_forgotten_witness_alone_saw_removed() {
+    let mut stage = Stage::with_nodes(2);
+    put_copies(&mut stage, 0, 2);
+    let object = Some(holder(&stage, 0));
+    let (kept, forgotten) = (stop(&mut stage, 0), stop(&mut stage, 1));
+    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    let backup = stage.folder.files();
+    start(&mut stage, 1, forgotten);
+    stage.pass_ms(LEASE_MS);
+    let answer = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object });
+
+    stop(&mut stage, 1);
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    start(&mut stage, 0, kept);
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(
+        (answer, stage.hits(0..1)),
+        (UNWITNESSED, 1),
+        "the backup serves it, so no client may be told that it is gone"
+    );
 }
 
 #[test]
@@ -795,4 +826,23 @@ fn a_drain_moves_only_later_values_while_the_early_lenders_are_too_few() {
     (7..).zip(away).for_each(|(disk, lender)| start(&mut stage, disk, lender));
     stage.pass_ms(LEASE_MS);
     assert_eq!((stage.namespace(9).objects, stage.hits(0..2)), (0, 2));
+}
+
+#[test]
+fn the_keys_of_a_forgotten_last_node_do_not_wait_for_a_lender_that_has_left() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    lend(&mut stage, 9);
+    put_on(&mut stage, 9, 1);
+    [9, 0].into_iter().for_each(|disk| _ = stop(&mut stage, disk));
+    stage.hold_jobs = true;
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Forget(0.into())));
+    stage.pass_ms(1000);
+    stage.release_jobs();
+    stage.pass_ms(LEASE_MS);
+    stage.add_node(1.into());
+    stage.pass_ms(200);
+    stage.put(0);
+    let again = stage.wanted(1, SMALL);
+    assert_eq!((stage.hits(0..1), stage.reserve(CLIENT, &again)), (1, Reserved::Unwitnessed));
 }

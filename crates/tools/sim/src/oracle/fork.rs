@@ -96,9 +96,38 @@ impl Oracle {
         self.witnesses.forgotten.insert(disk);
     }
 
+    /// A doubt seats the disks of a log that names no witnesses.
+    pub(super) fn note_heirs(&mut self) {
+        for (owner, seats) in self.catalog.doubts().seats.clone() {
+            for panel in seats.panels().filter(|panel| !panel.0.iter().copied().any(Panel::is_vacant)) {
+                if !self.witnesses.terms.iter().any(|term| (term.owner, &term.panel) == (owner, panel)) {
+                    self.note_seats(owner, panel);
+                }
+            }
+        }
+    }
+
+    /// Vacant seats excuse much, so each must be a forgotten disk's, or the lone one that the last panel leaves behind.
+    fn check_vacancies(&mut self, owner: Option<TenantId>, panel: &Panel) {
+        let Witnesses { terms, forgotten, .. } = &self.witnesses;
+        let is_vacated = |seat| Panel::is_vacant(seat) && seat != Panel::BLANK;
+        let explains = |term: &Term| {
+            let is_its_own = term.owner == owner
+                && term.panel.0.len() == panel.0.len()
+                && panel.0.difference(&term.panel.0).copied().all(is_vacated)
+                && term.panel.0.difference(&panel.0).all(|disk| forgotten.contains(disk));
+            is_its_own || panel.0.len() == 1 && term.panel.0.is_empty() && term.owner.is_none_or(|it| Some(it) == owner)
+        };
+        let has_cause = !panel.0.iter().copied().any(is_vacated) || terms.iter().any(explains);
+        self.require(has_cause, Promise::NoLoss, || format!("{panel:?} has a vacant seat, and no disk was forgotten"));
+    }
+
     /// Only a forgotten disk's copies may go, and those that a roll call hides whose witnesses have been forgotten.
     pub(super) fn check_forgetting(&mut self, disk: NamespaceId, copies: &[CopyName]) {
         let Some(disk_owner) = self.catalog.kept_disk(disk).map(|it| it.owner) else { return };
+        for call in self.catalog.doubts().calls.clone() {
+            call.panels.iter().for_each(|panel| self.check_vacancies(call.owner, panel));
+        }
         let is_abandoned = |call: &&Call| {
             let is_kept =
                 |disk| disk == Panel::BLANK || !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
@@ -140,6 +169,7 @@ impl Oracle {
         let Some((panel, since)) = self.catalog.doubts().seats.get(&owner).and_then(|it| it.leaving.clone()) else {
             return;
         };
+        self.check_vacancies(owner, &panel);
         let point = (self.catalog.epoch(), since);
         let has_stored = |disk, point| self.witnesses.marks.get(&disk).is_some_and(|&stored| stored >= point);
         let is_called = self.catalog.doubts().calls.iter().any(|call| call.owner == owner);

@@ -129,6 +129,7 @@ impl Oracle {
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
+            Command::Doubt => self.note_heirs(),
             Command::SetQuota { .. } => self.upkeep.had_quota = true,
             Command::Recover | Command::Forced { .. } => {
                 let catalog = &self.catalog;
