@@ -1,16 +1,23 @@
-# B162: the last lender to stop was the only witness
+# B162: the last lender to stop is the only witness
 
-**Found by** an independent test of the second fixes of the witnesses (model-run).
+Open. **Found by** an independent test of the second fixes of the witnesses (model-run).
 
-**How it showed.** With no node, five lenders stopped over a lease apart, and all but the last returned. After a restart of the
-masters the four's objects were hidden, and a plain `forget` dropped them.
+**How it shows.** With no node, five lenders stop over a lease apart, and all but the last return. Removes are `UNAVAILABLE`. After a restart of the
+masters the four's objects are hidden, and a plain `forget` drops them.
 
-**Cause.** Lenders' seats could shrink to one. A slow shutdown can't be told from a fleet that shrinks to one worker for good, so a plain floor of two or three seats
-would only have moved the loss to that fleet.
+**Cause.** Lenders' seats may shrink to one.
 
-**Fix.** A panel of three or more lenders shrinks no further than two, beside a blank seat. Both must then witness, so either ends a roll call, and neither fleet loses anything.
+**What was tried.** A panel of three or more shrank no further than two, beside a [blank seat](b84-two-witnesses.md), so that either ended a roll call. That kept the objects
+here. It caused [B246](b246-fleet-scales-down-and-up.md), which was worse, and was undone.
 
-**Tests.** `after_a_slow_shutdown_any_one_lender_may_stay_away`, `a_fleet_that_has_shrunk_to_one_lender_keeps_its_objects_through_a_restart`, and the model, which fails with `BlankSeatAgrees`.
+**Why no floor helps.** While one lender runs, a slow shutdown can't be told from a fleet that has shrunk to one worker.
 
-**Cost.** While one of those two is away, removes and puts of keys that have had a value fail, and after a restart all puts do, until it returns or is forgotten.
-So the script's remove is still `UNAVAILABLE`. A tenant that never had three lenders is as in [B84](b84-two-witnesses.md).
+| That lender alone | Then |
+|---|---|
+| May witness a removal, or pass on its seat | A log from that time must hear it, by [B84](b84-two-witnesses.md)'s argument. That is this bug |
+| May do neither | A fleet that shrinks to one can't remove, and its later lenders' objects hang on disks that have left. That is B246 |
+
+Only witnessing each value by the disks of its own time, as [B83](b83-early-lender.md)'s fix does once, would escape that. It would leave departed lenders' keys
+impossible to replace, and was not built.
+
+**Script.** `lenders_stopped_slowly.py`

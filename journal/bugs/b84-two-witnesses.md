@@ -15,7 +15,7 @@ At first a draining node then gave up its seat beside one that was away, which l
 if C alone may witness a removal, then A and B together must not end a roll call. Lost objects were judged worse than that outage.
 
 **One node with two drives.** They now sit beside a blank seat, which never witnesses and so counts as heard. Both must witness, and either ends a roll call
-(`a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects`, `neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone`).
+(`a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects`, `neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone`, and `BlankSeatAgrees` in the model).
 The cost is that a failed drive stops removes and puts of keys that have had a value, and after a restart all puts, until it is mended or forgotten.
 
 ## Still open: two nodes, or two lenders

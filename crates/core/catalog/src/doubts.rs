@@ -304,7 +304,7 @@ impl Catalog {
     }
 
     pub(crate) fn doubt(&mut self) {
-        let has_no_witness = self.doubts.seats.is_empty() && self.records > 0;
+        let has_no_witness = self.doubts.seats.is_empty();
         self.doubt_records();
         let through = self.epoch();
         for call in self.doubts.calls.iter_mut().filter(|call| call.through == through) {
@@ -320,7 +320,13 @@ impl Catalog {
         }
         // Any log that follows from one which names nodes hears nodes.
         let nodes_sit = self.doubts.seats.contains_key(&None);
-        self.doubts.untold.extend(self.doubts.seats.keys().filter(|owner| owner.is_none() || !nodes_sit));
+        // Idle lenders that are all dormant were due to leave their seats.
+        let is_dormant = |disk| self.kept_disk(disk).is_none_or(Mounted::is_dormant);
+        let have_left = |owner, seats: &Seats| self.is_idle(owner) && seats.disks().all(is_dormant);
+        let awaited =
+            self.doubts.seats.iter().filter(|&(&owner, it)| owner.is_none() || !nodes_sit && !have_left(owner, it));
+        let awaited = Vec::from_iter(awaited.map(|(&owner, _)| owner));
+        self.doubts.untold.extend(awaited);
     }
 
     pub(crate) fn doubt_records(&mut self) {

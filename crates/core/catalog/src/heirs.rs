@@ -1,5 +1,5 @@
-//! Who sits for records that have no witnesses: those of a log from before version 4, and those whose last witness has
-//! been forgotten.
+//! Who sits for records that have no witnesses: those of a log from before version 4, and those on lent disks whose
+//! last witness has been forgotten.
 //!
 //! Invariant: the choice depends on the log alone. So an upgrade and a restore of the same folder name the same disks.
 
@@ -36,9 +36,9 @@ impl Catalog {
         disks
     }
 
-    /// The panel for records that would otherwise have none. It is empty if the owner has no disk left.
-    pub fn heirs(&self, owner: Option<TenantId>) -> Panel {
-        panel(self.expected(owner))
+    /// The panel for a tenant's records that would otherwise have none. It is empty if the tenant has no lender left.
+    pub fn heirs(&self, tenant: TenantId) -> Panel {
+        panel(self.expected(Some(tenant)))
     }
 
     /// Gives a log that names no witnesses its own disks as such.

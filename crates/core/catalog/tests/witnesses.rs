@@ -604,7 +604,7 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 27] = {
+const SEARCHES: [Bounds; 26] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
@@ -629,7 +629,6 @@ const SEARCHES: [Bounds; 27] = {
         Bounds { panel: 0b011 | BLANK, ..FORKED },
         Bounds { panel: 0b011 | BLANK, next_panel: Some((Nodes, 0b001)), values: 1, ..ONCE },
         Bounds { panel: 0b011 | BLANK, forgets: 0b010, returns: 1, values: 1, ..ONCE },
-        Bounds { panel: 0b111, next_panel: Some((Lenders, 0b011 | BLANK)), values: 1, ..LENT },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },

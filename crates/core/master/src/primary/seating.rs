@@ -196,12 +196,13 @@ impl<'a> Seating<'a> {
                     .then_some(Command::Retire { owner });
             }
             let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
-            // Any newcomer could take a vacant seat unknown to the disks that are away, so a restart would cost their records.
+            // Any newcomer could take a vacant seat unknown to lenders that are away, so a restart would cost their records.
+            // Nodes that are away are not seated, since all that later nodes hold would depend on them.
             let is_deserted = panel.0.is_empty() && sitting.is_deserted();
             // They need not witness the end of what the forgotten disks held, so that goes first.
             let is_ready = || !self.catalog.doubts().is_in_doubt(owner) && self.disks().all(|(it, _)| !it.forgetting);
-            if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
-                panel = self.catalog.heirs(owner);
+            if let Some(tenant) = owner.filter(|_| is_deserted && self.catalog.needs_panel(owner) && is_ready()) {
+                panel = self.catalog.heirs(tenant);
             }
             let is_due = panel != *sitting
                 && !(panel.0.is_empty() && self.catalog.needs_panel(owner))
@@ -292,10 +293,7 @@ fn choose(
     if groups.concat().len() < seats {
         groups = among(Claim::MayReturn);
     }
-    let is_shrinking_fleet = owner.is_some() && seats > 2;
-    let least_lenders = if is_shrinking_fleet { 2 } else { 1 };
-    let is_short = if owner.is_none() { groups.len() < LEAST_HOSTS } else { groups.concat().len() < least_lenders };
-    if is_short {
+    if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
         groups = among(Claim::Away);
     }
 
@@ -321,9 +319,8 @@ fn choose(
     }
     let disks = groups.concat();
     // If either of two may witness alone, the loss of either stalls a roll call. That is the price of rebooting one node
-    // of two, or replacing one lender of two. A node's drives reboot together, and a larger fleet may be shutting down.
-    let needs_both =
-        matches!(disks[..], [a, b] if is_shrinking_fleet || owner.is_none() && a.disk.address == b.disk.address);
+    // of two, or replacing one lender of two, but a node's drives reboot together.
+    let needs_both = matches!(disks[..], [a, b] if owner.is_none() && a.disk.address == b.disk.address);
     Panel(disks.iter().map(|disk| disk.id).chain(needs_both.then_some(Panel::BLANK)).collect())
 }
 

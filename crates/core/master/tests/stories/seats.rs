@@ -377,20 +377,6 @@ fn a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold() {
 }
 
 #[test]
-fn nodes_that_had_no_seat_keep_their_objects_if_every_witness_is_forgotten() {
-    let mut stage = Stage::with_nodes(4);
-    put_copies(&mut stage, 0, 4);
-    let spare = stop(&mut stage, 3);
-    stage.pass_ms(LEASE_MS);
-    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
-    (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
-    stage.restart();
-    stage.pass_ms(2 * LEASE_MS);
-    start(&mut stage, 3, spare);
-    assert_eq!(stage.hits(0..1), 1);
-}
-
-#[test]
 fn an_older_folder_takes_no_put_until_its_witnesses_know() {
     for (is_lent, has_records) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut stage = Stage::with_nodes(0);
@@ -770,47 +756,6 @@ fn neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone() {
 }
 
 #[test]
-fn after_a_slow_shutdown_any_one_lender_may_stay_away() {
-    for (lenders, away) in [3, 5].into_iter().flat_map(|lenders| (0..lenders).map(move |away| (lenders, away))) {
-        let mut stage = Stage::with_nodes(0);
-        (0..lenders).for_each(|disk| lend(&mut stage, disk));
-        (0..lenders).for_each(|disk| put_on(&mut stage, disk, disk));
-        let mut stopped = Vec::new();
-        for disk in 0..lenders {
-            stopped.push((disk, stop(&mut stage, disk)));
-            stage.pass_ms(LEASE_MS);
-        }
-        stage.restart();
-        stopped.into_iter().filter(|(disk, _)| *disk != away).for_each(|(disk, node)| start(&mut stage, disk, node));
-        stage.pass_ms(LEASE_MS);
-        assert_eq!(stage.admin(AdminRequest::Forget(away.into())), AdminReply::Done);
-        stage.pass_ms(1000);
-        assert_eq!(stage.hits(0..lenders) as u128, lenders - 1, "{away} of {lenders}");
-        assert_eq!(removed(&mut stage, (away + 1) % lenders), DONE);
-    }
-}
-
-#[test]
-fn a_fleet_that_has_shrunk_to_one_lender_keeps_its_objects_through_a_restart() {
-    let mut stage = Stage::with_nodes(0);
-    (0..3).for_each(|disk| lend(&mut stage, disk));
-    put_on(&mut stage, 2, 0);
-    for disk in 0..2 {
-        stop(&mut stage, disk);
-        stage.pass_ms(LEASE_MS);
-    }
-    assert_eq!(removed(&mut stage, 1), UNWITNESSED);
-    stage.restart();
-    stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.hits(0..1), 1);
-    assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(1).to_string()));
-    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
-    stage.pass_ms(200);
-    put_on(&mut stage, 2, 1);
-    assert_eq!(removed(&mut stage, 0), DONE);
-}
-
-#[test]
 fn a_drain_moves_only_later_values_while_the_early_lenders_are_too_few() {
     let mut stage = Stage::with_nodes(0);
     (7..10).for_each(|disk| lend(&mut stage, disk));
@@ -845,4 +790,60 @@ fn the_keys_of_a_forgotten_last_node_do_not_wait_for_a_lender_that_has_left() {
     stage.put(0);
     let again = stage.wanted(1, SMALL);
     assert_eq!((stage.hits(0..1), stage.reserve(CLIENT, &again)), (1, Reserved::Unwitnessed));
+}
+
+#[test]
+fn a_fleet_of_lenders_may_shrink_to_one_and_grow_again() {
+    let mut stage = Stage::with_nodes(0);
+    (0..3).for_each(|disk| lend(&mut stage, disk));
+    put_on(&mut stage, 2, 0);
+    for disk in 0..3 {
+        (3..6).filter(|_| disk == 2).for_each(|disk| lend(&mut stage, disk));
+        stop(&mut stage, disk);
+        stage.pass_ms(LEASE_MS);
+    }
+    (1..3).for_each(|key| put_on(&mut stage, 3, key));
+    assert_eq!(removed(&mut stage, 1), DONE);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(1..3), 1);
+}
+
+#[test]
+fn new_nodes_do_not_depend_on_a_dead_one_that_had_no_seat() {
+    let mut stage = Stage::with_nodes(4);
+    put_copies(&mut stage, 0, 4);
+    stop(&mut stage, 3);
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
+    (4..7).for_each(|disk| stage.add_node(disk.into()));
+    stage.pass_ms(200);
+    (1..3).for_each(|key| _ = stage.put(key));
+    assert_eq!(removed(&mut stage, 1), DONE);
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.hits(1..3), 1);
+}
+
+#[test]
+fn a_backup_with_a_vacant_seat_brings_no_value_back() {
+    let mut stage = Stage::with_nodes(4);
+    put_copies(&mut stage, 0, 4);
+    let (object, spare) = (Some(holder(&stage, 0)), stop(&mut stage, 3));
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
+    let backup = stage.folder.files();
+    stage.add_node(4.into());
+    stage.pass_ms(200);
+    assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), DONE);
+
+    stop(&mut stage, 4);
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    start(&mut stage, 3, spare);
+    stage.pass_ms(2 * LEASE_MS);
+    assert_eq!(stage.find(0), Found::Miss);
+    stage.put(0);
 }
