@@ -47,8 +47,21 @@ helpers, and the engine's own Python files. A torch function or dispatch mode co
 
 **Cost.** A tenth of a second at each inspection of a server, for 3,839 operators. transformers asks only about those with kernels in Python.
 
+## The model runner (vLLM and SGLang)
+
+The user's code could also replace a method of one object within the runner, such as a buffer of its inputs. The keys now cover the user's code and classes in the objects that
+the runner leads to, but for sampling and connectors. The test is `test_a_patch_within_the_model_runner_changes_the_keys` in `test_vllm_weights.py`.
+
 ## What is left
 
-The user's code can still patch an object that none of these walks reaches, such as a buffer of vLLM's model runner. A script in tests/known_bugs shows it. No list can be
-complete, and a fixed prompt would miss a patch that spares that prompt. It would still be a net, and it was not built. vLLM's dummy step does not run a real prompt,
-so it would take a hand-made request through every kind of runner, rank and sibling connector.
+A change that leaves none of the user's code behind, in a place that the engine itself fills as it runs: another of torch's functions as a layer's kernel, say, or a value in a table.
+A script in tests/known_bugs shows it. No list can be complete, and a fixed prompt would miss a patch that spares that prompt.
+
+Such a prompt would still be a net, so a prototype ran one on vLLM, through a second scheduler with no connector. On 0.32 its result repeated, and showed a patch. It was not kept:
+
+- It is safe only before the first request. Run later, it wrote over blocks in vLLM's own cache, and the next answer was wrong. So it can't see a patch that a call makes, as the script's is.
+  A request through the real scheduler could, but would take the user's blocks, count in the metrics, and make a reset of the prefix cache fail while it runs.
+- Each step needs metadata for every connector in the workers, which only those connectors can make, and they are still being built at that time.
+- A step that fails ends the engine. The prototype already broke on 0.36, whose outputs differ, and GPUs, pipeline stages and data parallelism could not be tried.
+
+A probe at the start alone remains possible, and none was tried on SGLang.

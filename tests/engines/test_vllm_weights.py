@@ -4,6 +4,7 @@ import itertools
 import shutil
 import signal
 import sys
+import types
 
 import pytest
 import torch
@@ -17,6 +18,10 @@ CACHED = 512
 
 def copy_input(out, hidden, *_):
     out.copy_(hidden)
+
+
+def passing_on(builder, *arguments, **options):
+    return type(builder).build(builder, *arguments, **options)
 
 
 class WorkerExtension:
@@ -56,6 +61,12 @@ class WorkerExtension:
         """A second call restores it."""
         impl = self.get_model().model.layers[0].self_attn.attn.impl
         impl.sliding_window, self.spare_window = vars(self).get("spare_window", 16), impl.sliding_window
+
+    def patch_runner(self):
+        """A method of one object, which only the runner leads to. A second call takes it back."""
+        builder = self.model_runner.attn_groups[0][0].metadata_builders[0]
+        if vars(builder).pop("build", None) is None:
+            builder.build = types.MethodType(passing_on, builder)
 
     def replace_rope(self):
         """With a negated table in float32, which vLLM's own Llama casts as it steps. A second call swaps it back."""
@@ -241,6 +252,17 @@ def test_a_buffer_written_in_place_changes_the_keys(servers, prompt, change):
         assert (hit(first, prompt), hit(first, prompt), hit(second, prompt)) == (0, CACHED, 0)
     finally:
         call(first, change)
+    other = tokens(next(SEEDS), 600)
+    assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
+def test_a_patch_within_the_model_runner_changes_the_keys(servers, prompt):
+    first, second = servers
+    call(first, "patch_runner")
+    try:
+        assert (hit(first, prompt), hit(first, prompt), hit(second, prompt)) == (0, CACHED, 0)
+    finally:
+        call(first, "patch_runner")
     other = tokens(next(SEEDS), 600)
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
 

@@ -8,6 +8,7 @@ import hashlib
 import re
 import sys
 import types
+import weakref
 from collections import OrderedDict, defaultdict
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -16,6 +17,10 @@ from typing import Any, NamedTuple
 import torch
 
 _INSTALL_FOLDERS = {"site-packages", "dist-packages"}
+#: The parts of a model runner that choose tokens from logits or move state, and its settings, which count apart.
+_COMPUTES_NO_STATE = re.compile("sampl|logits|connector|config|args")
+#: Enough for each attention group's builders. A linked list must not be followed to its end.
+_DEEPEST = 6
 _PLAIN = (int, float, str)
 _TABLES = (dict, defaultdict, OrderedDict, list, tuple)
 _FUNCTIONS = (types.FunctionType, functools.partial, functools.partialmethod, staticmethod, classmethod, property)
@@ -145,6 +150,37 @@ def _code_in_table(place: str, table: Any) -> Iterator[tuple[str, Any]]:
     for index, (key, value) in enumerate(table.copy().items() if isinstance(table, dict) else enumerate(table[:])):
         if callable(value) and not isinstance(value, torch.nn.Module):
             yield f"{place}[{key if isinstance(key, str) else index}]", value
+
+
+def code_held(place: str, root: object, packages: Collection[str]) -> Iterator[tuple[str, Any]]:
+    """The classes of `root` and of the objects from `packages` that it leads to, and the code that they hold."""
+    queue, seen = [(place, root)], {id(root)}
+    for path, owner in queue:
+        yield f"{path} class", type(owner)
+        for name, value in _fields_of(owner):
+            is_left_out = id(value) in seen or issubclass(type(value), (torch.nn.Module, *weakref.ProxyTypes))
+            if is_left_out or _COMPUTES_NO_STATE.search(name):
+                continue
+            if is_code(value):
+                yield f"{path}.{name}", value
+            elif path.count(".") < _DEEPEST and _leads_on(value, packages):
+                seen.add(id(value))
+                queue.append((f"{path}.{name}", value))
+
+
+def _fields_of(owner: object) -> list[tuple[str, object]]:
+    if isinstance(owner, (list, tuple)):
+        return [(str(index), item) for index, item in enumerate(owner)]
+    members = (member for kind in type(owner).__mro__ for member in vars(kind).values())
+    slots = [member.__name__ for member in members if isinstance(member, types.MemberDescriptorType)]
+    return sorted((getattr(owner, "__dict__", {}) | {name: getattr(owner, name, None) for name in slots}).items())
+
+
+def _leads_on(value: object, packages: Collection[str]) -> bool:
+    """A list's first item stands for all, as those of tokens are long."""
+    if isinstance(value, (list, tuple)) and value and not isinstance(value[0], _PLAIN):
+        return True
+    return any(package_of(kind) in packages for kind in type(value).__mro__)
 
 
 def operators() -> Iterator[tuple[str, Any]]:

@@ -494,6 +494,14 @@ class BuiltModelFacts(Facts):
             elif not self._harmless.covers_field(owner, name):
                 self._add_helper(f"{path}.{name}", value)
 
+    def add_runner(self, path: str, runner: object, packages: Collection[str]) -> None:
+        """It prepares the model's inputs, with objects from `packages`."""
+        libraries = sources.libraries(packages)
+        for place, code in codes.code_held(path, runner, packages):
+            parts = (part for part in self._parts(code) if package_of(definition_of(part)) not in libraries)
+            if any(self._is_added(part, ()) for part in parts):
+                self._add_code(f"patch {place}", code)
+
     def _add_helper(self, path: str, helper: object) -> None:
         """A layer leaves its work to objects that are no modules, such as an attention backend or a quantiser."""
         if not _is_written_in_python(kind := type(helper)) or isinstance(helper, torch.nn.Module):

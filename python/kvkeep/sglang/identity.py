@@ -53,6 +53,7 @@ def describe_rank(runners: list[Any], *, named: bool) -> str:
         settings.add(f"{name} config", config.hf_config)
         settings.add(f"{name} longest sequence", config.context_len if scales_with_length(config.hf_config) else None)
         modules.add_model(name, runner.model)
+        modules.add_runner(f"{name} runner", runner, _ENGINE)
     modules.add_patches(_ENGINE)
     return settings.digest_or_secret("settings") + modules.digest_or_secret("modules")
 
