@@ -19,9 +19,9 @@
   The tests are `test_another_thread_edits_the_model_by_hand_within_a_pass` and `test_only_a_pass_beside_a_running_thread_is_computed_again`.
   In a program whose threads run meanwhile, each saved block is computed once more, uncompiled. If a pass in `save` fails, its blocks are left out.
 - **Settings and functions.** One that another thread changed and restored within both passes, to the same effect, was still saved. Now the walk before the second pass notes every dict, list,
-  class and closure that it reads, and the pass compares them before each of its calls to torch. At its end it also compares CPython's version of each dict, which shows a write that was undone
-  between two calls. The tests are the first one above and `test_an_edit_that_is_undone_before_the_next_call_to_torch`. Each call of that pass takes time in proportion to the model's modules.
-- **What is left.** A change that is made and undone between two consecutive calls to torch, in both passes and to the same effect, and that no dict's version shows: an item of a list, a closure's variable,
+  class and closure that it reads, and the pass compares them between its calls to torch. At its end it also compares CPython's version of each dict, which shows a write that was undone
+  between two calls. The tests are the first one above and `test_an_edit_that_is_undone_before_the_next_call_to_torch`. The first try compared at every call, which an independent test (model-run) found to be quadratic in the modules (B262): a `save` of 32 narrow layers with LoRA took over 20 s of CPU. Looks now get about half of the pass's time, and it takes 1.2 s, against 0.5 to 0.7 s with none.
+- **What is left.** A change that is made and undone between two looks, in both passes and to the same effect, and that no dict's version shows: an item of a list, a closure's variable,
   an object's class, a dict that harmless writes keep busy, or anything on Python 3.14, which keeps no versions. Only 3.12 was tried. A script in tests/known_bugs shows it, with a profiler's hook to place the change.
   Such a run leaves every object as an undisturbed one does at each moment when kvkeep can look, so no look can tell them apart, and saving nothing beside a running thread would make a threaded server always miss.
   A private copy of the model would still share its classes, functions and closures. A fork has no other threads, but no CUDA either. Python 3.12's watchers cover no lists or cells.

@@ -23,13 +23,13 @@ def adapter(options):
 
 
 @contextlib.contextmanager
-def serving(folder, options, store_policy="skip_l1"):
+def serving(folder, options, store_policy="skip_l1", flags=()):
     """The server's port, and the address of its metrics. By default it keeps nothing in its own memory."""
     port, http = free_port(), free_port()
     command = [LMCACHE, "server", "--host", "127.0.0.1", "--port", str(port), "--l1-size-gb", "1"]
     command += ["--http-host", "127.0.0.1", "--http-port", str(http)]
     command += ["--eviction-policy", "LRU", "--supported-transfer-mode", "auto"]
-    command += ["--l2-store-policy", store_policy, *adapter(options)]
+    command += ["--l2-store-policy", store_policy, *adapter(options), *flags]
 
     def listening():
         with socket.socket() as probe:

@@ -107,6 +107,7 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
         ({"masters": "127.0.0.1:1", "tennant": "acme"}, "tennant"),
         ({"masters": "127.0.0.1:1", "timeout": "5"}, "timeout"),
         ({"masters": "127.0.0.1:1", "copies": 0}, "copies"),
+        ({"masters": "127.0.0.1:1", "copies": 9}, "copies"),
         ({"masters": "127.0.0.1:1", "ttl": -1}, "ttl"),
         ({"masters": "127.0.0.1:1", "local_cache_size": 1 << 30}, "local_cache"),
     ],

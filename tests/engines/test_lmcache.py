@@ -220,6 +220,44 @@ def test_our_connector_keeps_stages_and_shards_apart(cluster, lmcache_server, tm
             )
 
 
+def test_servers_that_cut_a_hybrids_chunks_differently_share_nothing(options, tmp_path):
+    model, prompt = models.gemma3(tmp_path / "model", window=256), tokens(0, 1030)
+    apart = ["--separate-object-groups"]
+    setups = [("engine_driven", apart), ("lmcache_driven", apart), ("lmcache_driven", []), ("lmcache_driven", apart)]
+    with contextlib.ExitStack() as stack:
+        engines, pages = [], []
+        for number, (mode, flags) in enumerate(setups):
+            (folder := tmp_path / str(number)).mkdir()
+            port, page = stack.enter_context(serving(folder, options, flags=flags))
+            engines.append(in_mode(mode, folder, port, model))
+            stack.callback(engines[-1].stop)
+            pages.append(page)
+        *firsts, twin = stack.enter_context(together(*engines))
+        for engine, page in zip(firsts, pages, strict=False):
+            expected, loaded = engine.ask(prompt)
+            assert loaded == 0
+            wait_for(lambda page=page: count(page, "saved_objects"), "the saves")
+            assert count(page, "hit_objects") == 0
+        wait_for(lambda: count(pages[1], "saved_objects") >= 4 * 2, "both objects of each chunk")
+        answer, loaded = twin.ask(prompt)
+        assert (answer["token_ids"], loaded) == (expected["token_ids"], 1024)
+
+
+def in_mode(mode, folder, port, model):
+    (transfer := connector_to(port))["kv_connector_extra_config"]["lmcache.mp.mp_transfer_mode"] = mode
+    flags = "--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32"
+    return Vllm(folder / "vllm.log", {}, *flags, "--kv-transfer-config", json.dumps(transfer), model=model, threads=1)
+
+
+def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path):
+    model, prompt = models.lfm2(tmp_path / "model"), tokens(0, 1027)
+    with serving(tmp_path, options) as (port, page), in_mode("lmcache_driven", tmp_path, port, model) as server:
+        server.complete(prompt)
+        server.post("/reset_prefix_cache")
+        assert (server.ask(prompt[:771])[1], count(page, "saved_objects")) == (0, 0)
+        assert "RUNNING WITHOUT THE CACHE, as the model has recurrent layers" in server.log()
+
+
 def test_lmcaches_prefetch_finds_what_our_connector_saved(cluster, options, tmp_path):
     """The second server is new, and has seen no lookup to learn the engine's key space from."""
     prompt, model = tokens(3, 600), models.llama(tmp_path / "model")
@@ -455,8 +493,6 @@ def test_an_engine_that_spans_several_servers_is_refused():
         ("SlidingWindowManager", 512, [0, 0, 0, 4, 5, 6], 512),
         ("SlidingWindowManager", 512, [0, 0, 0, 0, 0, 6], None),
         ("SlidingWindowManager", 128, [0, 2, 3, 4, 5, 6], 0),
-        ("MambaManager", 1, [0, 0, 0, 4, 0, 0], 0),
-        ("MambaManager", 1, [0, 0, 3, 0, 0, 6], 512),
     ],
 )
 def test_a_store_leaves_out_chunks_whose_needed_blocks_were_dropped(kind, window, blocks, start):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -14,6 +15,7 @@ from peft import LoraConfig, get_peft_model
 from test_transformers import GREEDY, IDS, PROMPT, assert_same_output, changed, run, run_once
 from transformers.models.llama import modeling_llama
 
+from kvkeep.adapter.readings import Readings
 from kvkeep.transformers import PrefixCache, PrefixMismatch
 
 LORA = {"target_modules": ["q_proj", "v_proj"], "lora_alpha": 64, "init_lora_weights": False}
@@ -341,6 +343,20 @@ def test_an_edit_that_is_undone_before_the_next_call_to_torch(options, name, sav
             model.generate(ids, past_key_values=past, **GREEDY)
         with flipping(lambda: (edit(), edit())):
             assert cache.save(ids, past) == saved
+
+
+def test_slow_looks_at_the_settings_are_not_made_at_every_call(options, monkeypatch):
+    """Under a clock by which a look takes as long as 100 calls to torch."""
+    clock, looks = itertools.count(), []
+    monkeypatch.setattr("kvkeep.transformers.second_pass.time", mock.Mock(thread_time=lambda: next(clock)))
+    monkeypatch.setattr(Readings, "have_changed", lambda _: looks.append([next(clock) for _ in range(100)]))
+    model, ids = tiny_model(), IDS[:, :400]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        assert cache.save(ids, past) == 384
+    assert 2 < len(looks) < 10
 
 
 def experts_model():

@@ -49,6 +49,14 @@ def qwen3_next(folder):
     return _write(folder, transformers.Qwen3NextConfig(**shape, **linear, **experts))
 
 
+def lfm2(folder):
+    """Convolution states that fill their pages, as LMCache needs on the CPU."""
+    shape = SHAPE | {"hidden_size": 1024, "num_attention_heads": 32, "num_key_value_heads": 1, "num_hidden_layers": 2}
+    shape |= {"layer_types": ["conv", "full_attention"], "block_auto_adjust_ff_dim": False, "conv_dim": 1024}
+    shape |= {"block_dim": 1024, "block_ff_dim": 128, "block_multiple_of": 64, "block_ffn_dim_multiplier": 1.0}
+    return _write(folder, transformers.Lfm2Config(**shape))
+
+
 def deepseek(folder):
     """Multi-head latent attention."""
     latent = {"kv_lora_rank": 512, "q_lora_rank": 128, "qk_rope_head_dim": 64, "qk_nope_head_dim": 128}

@@ -10,6 +10,8 @@ from .. import Client
 from .identity import Unsupported
 
 _LONGEST_TIMEOUT_S = 3600
+#: The masters refuse a put of more.
+_MOST_COPIES = 8
 
 
 @dataclass(frozen=True)
@@ -54,8 +56,8 @@ class Settings:
                 raise Unsupported(f'"{name}" must be 0 to {_LONGEST_TIMEOUT_S} seconds, not {seconds!r}')
         if settings.ttl is not None and not _is_positive(settings.ttl):
             raise Unsupported(f'"ttl" must be a positive number of seconds, not {settings.ttl!r}')
-        if type(settings.copies) is not int or settings.copies < 1:
-            raise Unsupported(f'"copies" must be a whole number from 1, not {settings.copies!r}')
+        if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
+            raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
         if not isinstance(settings.serve_peers, bool):
             raise Unsupported(f'"serve_peers" must be true or false, not {settings.serve_peers!r}')
         for name in ("listen", "advertise"):

@@ -34,6 +34,8 @@ __all__ = ["Connector"]
 
 #: More keys than are looked up and not yet loaded at any moment.
 _MOST_REMEMBERED_KEYS = 1 << 16
+#: The server's settings that decide what an object holds, with their defaults.
+_CUTS = {"_separate_object_groups": False, "_full_sw_kv": False, "_null_block_id": 0}
 
 _Origins = list[Origin | None]
 #: Counts what happened, and tells whether the call succeeded and which keys LMCache should count as done.
@@ -220,9 +222,11 @@ def installed_release() -> Release:
 
 
 def _encoding() -> object:
-    """The `serde` that LMCache puts around the adapter that it is making. Its keys leave that out."""
+    """What LMCache's keys leave out: how its server cuts chunks into objects, and the `serde` around this adapter."""
+    server = find_caller("MPCacheServerContext")
+    cuts = [getattr(server, name, default) for name, default in _CUTS.items()]
     serde = getattr(find_caller("L2AdapterConfigBase", "config"), "serde_config", None)
-    return serde and (serde.type, {name: value for name, value in serde.kwargs.items() if name != "max_workers"})
+    return cuts, serde and (serde.type, {name: it for name, it in serde.kwargs.items() if name != "max_workers"})
 
 
 def _answered(results: list[Result]) -> bool:

@@ -22,9 +22,7 @@ def trim_store(store: Any, groups: Sequence[Any], chunk_tokens: int) -> bool:
         for chunk in range(first, chunks if _NULL_BLOCK in table else 0):
             start, blocks = store.start + chunk * chunk_tokens, _part(table, chunks, chunk, chunk + 1)
             unneeded = max(0, group.get_num_skipped_tokens(start + chunk_tokens) - start) // group.block_size
-            # A recurrent layer has states at only a few chunks, and LMCache expects that.
-            has_no_state = type(group).__name__ == "MambaManager" and set(blocks) == {_NULL_BLOCK}
-            if _NULL_BLOCK in blocks[unneeded:] and not has_no_state:
+            if _NULL_BLOCK in blocks[unneeded:]:
                 first = chunk + 1
     store.block_ids = [_part(table, chunks, first, chunks) for table in store.block_ids]
     store.start += first * chunk_tokens

@@ -6,6 +6,7 @@ loaded and saved is decided as in kvkeep's own connector, by `Tracker` and `Insp
 
 from __future__ import annotations
 
+import os
 import secrets
 import time
 from collections.abc import Callable
@@ -78,7 +79,9 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)
             return
         self.scheduler_adapter.model_name = find_caller("EngineCore").model_executor.collective_rpc(_NAME_METHOD)[0]
-        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, on_forget=lambda tracked: None)
+        # LMCache stores whatever a recurrent layer's block holds, which need not be the state at its chunk's end.
+        obstacle = "recurrent layers, which LMCache stores wrongly" if kv_cache_config.has_mamba_layers else None
+        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, lambda tracked: None, obstacle)
         self._has_siblings = find_caller("MultiConnector") is not None
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
@@ -220,7 +223,10 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         config, cache = self._vllm_config, self._kv_cache_config
+        chosen = config.kv_transfer_config.kv_connector_extra_config.get("lmcache.mp.mp_transfer_mode")
         layout = Keyspace().narrow(
+            # Each mode numbers a chunk's objects in its own way.
+            transfer=(chosen, os.environ.get("LMCACHE_MP_TRANSFER_MODE")),
             groups=[layer_specs(group) for group in cache.kv_cache_groups],
             layout=(cache.kv_cache_layout, str(config.attention_config.backend)),
             parts=(config.parallel_config.tensor_parallel_size, config.parallel_config.pipeline_parallel_size),

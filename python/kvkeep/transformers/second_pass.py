@@ -1,14 +1,14 @@
 """A pass beside which another thread ran may have met a change that was undone before the check after it.
 
 So its tokens are computed again before they are saved. That pass reads each of the model's tensors from a copy of its
-own, which must have the right checksum. Settings and code can't be copied, so they are looked at again before each
-of its calls to torch, and must not have been written to by its end. Unless it ran alone, it must also agree with the
-first.
+own, which must have the right checksum. Settings and code can't be copied, so they are looked at again between its
+calls to torch, and must not have been written to by its end. Unless it ran alone, it must also agree with the first.
 """
 
 from __future__ import annotations
 
 import contextlib
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -32,6 +32,7 @@ class _Copies(TorchFunctionMode):  # type: ignore[misc]
         super().__init__()
         self._past = past
         self._checksums, self._readings = snapshot
+        self._next_look = self._look_s = 0.0
         self._copies: dict[int, torch.Tensor] = {}
 
     def __torch_function__(self, function: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -39,10 +40,18 @@ class _Copies(TorchFunctionMode):  # type: ignore[misc]
         # An attribute such as a shape reads no values, and an address would outlive its copy.
         is_about = name == "data_ptr" or (name == "__get__" and not isinstance(function(*args), torch.Tensor))
         if self._past.in_forward and not is_about:
-            if self._readings.have_changed():
-                raise PrefixMismatch("a setting or a function that was changed")
+            self._look()
             args, kwargs = tree_map_only(torch.Tensor, self._copy, (args, kwargs))
         return function(*args, **kwargs or {})
+
+    def _look(self) -> None:
+        """A look takes longer the more modules there are, as does the pass. So looks get about half of its time."""
+        if (began := time.thread_time()) >= self._next_look:
+            if self._readings.have_changed():
+                raise PrefixMismatch("a setting or a function that was changed")
+            # One look may have been slow only as it collected garbage.
+            earlier, self._look_s = self._look_s, time.thread_time() - began
+            self._next_look = began + self._look_s + min(earlier, self._look_s)
 
     def _copy(self, tensor: torch.Tensor) -> torch.Tensor:
         if id(tensor) not in self._checksums:
