@@ -16,6 +16,6 @@ the log does not know is still believed, since a restored log may predate the di
 
 - Asking for a second disk's word. One witness may be the only one that has seen a removal, so a removed value could return.
 - Believing a mark only after an election that may have lost history. The liar names an earlier epoch, and a node from a second cluster would no longer raise the alarm.
-- Signing each mark with a secret of the masters. That would work. It needs room in the superblock and in every grant, and a rule for the unsigned marks that today's disks hold. The same credential can
+- Signing each mark with a secret of the masters. That would work. It needs room in the superblock and in every grant, and a rule for the unsigned marks that today's disks hold. A restored log from before the secret must believe any mark, so an upgraded cluster could rely on it only after a roll call. The same credential can
   also take any tenant's puts and answer with other bytes, so it would still have to be guarded.
 - Tying a worker's address to the one that it connects from. That ends `advertise` behind address translation, and still allows any port of that machine: only a dial can show whose port it is.

@@ -16,5 +16,5 @@ writer. The deadline runs from the call's start, and equal results share one obj
 **Cost.** With a local cache, each call takes the client's lock once or twice more. A cancelled prefetch counts 0.
 
 **What is left.** Results are still handed over after the deadline, and converting the arguments is not cut short by it. Those 300,000 keys took 0.34 to 0.56 s in a debug build on a loaded machine, and two million took 2.5 s
-in a release build, with a timeout of 0.05 s (`huge_call_outlasts_its_timeout.py`). A call owes a result for each key, so no timeout can be kept for every number of keys. Only a limit on a call's keys would bound it,
+in a release build, with a timeout of 0.05 s (`huge_call_outlasts_its_timeout.py`). With a timeout of 3 s they still ended 0.7 s late, half of that in Rust and half in Python, so cutting the conversion short would not do. A call owes a result for each key, so no timeout can be kept for every number of keys. Only a limit on a call's keys would bound it,
 and programs that follow today's manual may pass any number.

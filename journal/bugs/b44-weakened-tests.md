@@ -31,3 +31,5 @@ showed none. Those two tests now print the masters' logs. By reading, the heartb
 `Peers::send_now` holds across a write, and the core thread's inbox. Nothing showed that to be the cause, and it is unchanged.
 
 **Cost.** The wider models take 33 minutes of CPU.
+
+A primary that shared one core with 150 busy loops for 40 s was not replaced.

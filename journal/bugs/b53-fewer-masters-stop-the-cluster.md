@@ -13,8 +13,9 @@ is ready, which means that it votes. The tag must be a string.
 
 **Tests.** `test_going_from_five_masters_to_three_never_stops_the_cluster`, and the tag's case in `test_a_mistake_in_the_values_is_named`.
 
-**Left.** `helm rollback` and `helm template` look nothing up. A rollback from three masters to one still stops the cluster, until the count is raised
-again (`test_raising_the_count_again_undoes_a_rollback_to_one_master`). By reading, so can one from five to three that also changes the masters' image.
-A hook could check the members first, but it would need a working cluster, and so would block the rollback of a broken one.
+**The second fix.** `helm rollback` renders nothing anew, so a rollback from three masters to one still stopped the cluster. Each revision now has a hook that runs before a rollback to it, and removes the masters that it lacks
+(the hidden `kvkeep masters trim`). With no primary it does nothing, so a broken release can still be rolled back. `test_a_rollback_to_one_master_removes_the_others_first` and
+`test_a_release_with_no_primary_can_be_rolled_back` show both.
 
-**Cost.** `--set image.tag=123` now needs `--set-string`. Whoever runs Helm must be allowed to get pods.
+**Cost.** `--set image.tag=123` now needs `--set-string`. Whoever runs Helm must be allowed to get pods and to make jobs. A rollback with no primary takes 20 s longer. The hook needs the operator's secret, so it goes with the console.
+Revisions of earlier charts have none.

@@ -146,6 +146,10 @@ class Pod:
             seen_at = self.secret_seen_at.setdefault(json.dumps(data), time.monotonic())
             if self.process is None or time.monotonic() >= seen_at + SECRET_DELAYS[self.spec["nodeName"]]:
                 write_files(data, secret, folder, self.user["fsGroup"])
+        if self.process and self.process.poll() is not None and self.spec["restartPolicy"] == "Never":
+            phase = "Failed" if self.process.returncode else "Succeeded"
+            self.api.call(self.path + "/status", "PATCH", {"status": {"phase": phase}})
+            return
         if self.process is None or self.process.poll() is not None:
             self.exits += self.process is not None
             with open(f"{self.name}.log", "a") as log:

@@ -80,7 +80,7 @@ def test_going_from_five_masters_to_three_never_stops_the_cluster(stack, checkou
     bash("helm rollback kvkeep")
     wait_for_pods(kubelet, 3)
     assert client.put("later", b"x") is Status.SAVED
-    change_masters("remove", [3, 4])
+    assert len(status()["masters"]) == 3
     assert_all_hit(client)
 
     follow("Change the number of masters")
@@ -97,10 +97,32 @@ def test_an_upgrade_to_another_wire_protocol_keeps_a_grown_group(stack, checkout
     assert_all_hit(client)
 
 
+def test_a_rollback_to_one_master_removes_the_others_first(stack, checkout):
+    kubelet, client = install(stack, checkout, 1)
+    grow(kubelet, 1, 3)
+    run("sh", "exec-console", "kvkeep", "handover", "--to", master(2), "--timeout=120s")
+    bash("helm rollback kvkeep")
+    wait_for_pods(kubelet, 1)
+    assert client.put("later", b"x") is Status.SAVED
+    assert_all_hit(client)
+    assert len(status()["masters"]) == 1
+
+
+def test_a_release_with_no_primary_can_be_rolled_back(stack, checkout):
+    kubelet, client = install(stack, checkout, 1)
+    grow(kubelet, 1, 3)
+    # This one deletes two voters. The next goes back to three masters, and has only the one that is left to ask.
+    bash("helm rollback kvkeep --no-hooks")
+    wait_for_pods(kubelet, 1)
+    bash("helm rollback kvkeep")
+    wait_for_pods(kubelet, 3)
+    assert_all_hit(client)
+
+
 def test_raising_the_count_again_undoes_a_rollback_to_one_master(stack, checkout):
     kubelet, client = install(stack, checkout, 1)
     grow(kubelet, 1, 3)
-    bash("helm rollback kvkeep")
+    bash("helm rollback kvkeep --no-hooks")
     wait_for_pods(kubelet, 1)
     bash("helm upgrade kvkeep deploy/chart --reuse-values --set master.replicas=3")
     wait_for_pods(kubelet, 3)

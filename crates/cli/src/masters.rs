@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, thread, time::Instant};
 use anyhow::{Context, bail};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus, Role},
+    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
     limits::HEARTBEAT,
 };
 
@@ -32,6 +32,14 @@ pub enum Change {
     Add(ChangeArgs),
     /// Take a master out of the group, whether it is running or not
     Remove(ChangeArgs),
+    /// For the chart, before a rollback deletes these masters: remove those that are members, if there is a primary
+    #[command(hide = true)]
+    Trim {
+        #[command(flatten)]
+        operator: OperatorArgs,
+        #[arg(value_name = "HOST:PORT")]
+        leaving: Vec<Address>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -75,30 +83,51 @@ fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
 }
 
 pub fn change(change: Change) -> anyhow::Result<()> {
-    let (Change::Add(args) | Change::Remove(args)) = &change;
-    let OperatorArgs { connect, timeout } = &args.operator;
-    let admin = if let Change::Add(_) = change { connect.admin_for_growth() } else { connect.admin() }?;
-    let (mut operator, address) = (Operator { admin, timeout: *timeout }, &args.address);
-    let entry = |status: &ClusterStatus| status.masters.iter().find(|master| master.address == *address).cloned();
-    let status = if let Change::Add(_) = change {
-        if entry(&operator.status()?).is_none() {
-            if let Some(other) = operator.admin.other_cluster_at(address)? {
-                bail!(
-                    "{address} is a master of another cluster, {other}. Nothing was changed: a new master needs an empty folder and --join"
-                );
+    let status = match change {
+        Change::Add(args) => add(&args)?,
+        Change::Remove(args) => remove(&mut args.operator.open()?, &args.address)?,
+        Change::Trim { operator, leaving } => {
+            let mut operator = operator.open()?;
+            // A release that is broken must still be rolled back.
+            let mut status = match operator.status() {
+                Ok(status) => status,
+                Err(error) => return Ok(output::line(format_args!("no master was removed: {error}"))?),
+            };
+            for address in &leaving {
+                if entry(&status, address).is_some() {
+                    status = remove(&mut operator, address)?;
+                }
             }
-            operator.request(AdminRequest::AddMaster(address.clone()))?;
+            status
         }
-        let votes = |status: &ClusterStatus| {
-            entry(status).is_some_and(|master| matches!(master.role, Role::Primary | Role::Standby))
-        };
-        operator.wait_until(&format!("{address} to catch up and vote"), votes)?
-    } else {
-        operator.request(AdminRequest::RemoveMaster(address.clone()))?;
-        operator.wait_until(&format!("{address} to leave"), |status| entry(status).is_none())?
     };
     let masters: Vec<_> = status.masters.iter().map(|master| master.address.as_str()).collect();
     Ok(output::line(format_args!("the masters are now {}", masters.join(",")))?)
+}
+
+fn entry<'a>(status: &'a ClusterStatus, address: &Address) -> Option<&'a MasterStatus> {
+    status.masters.iter().find(|master| master.address == *address)
+}
+
+fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
+    let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
+    if entry(&operator.status()?, address).is_none() {
+        if let Some(other) = operator.admin.other_cluster_at(address)? {
+            bail!(
+                "{address} is a master of another cluster, {other}. Nothing was changed: a new master needs an empty folder and --join"
+            );
+        }
+        operator.request(AdminRequest::AddMaster(address.clone()))?;
+    }
+    let votes = |status: &ClusterStatus| {
+        entry(status, address).is_some_and(|master| matches!(master.role, Role::Primary | Role::Standby))
+    };
+    operator.wait_until(&format!("{address} to catch up and vote"), votes)
+}
+
+fn remove(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {
+    operator.request(AdminRequest::RemoveMaster(address.clone()))?;
+    operator.wait_until(&format!("{address} to leave"), |status| entry(status, address).is_none())
 }
 
 pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {

@@ -192,6 +192,7 @@ fn nodes_and_clients_that_cannot_reach_the_primary_go_through_a_standby() -> Res
     let keeper = Gatekeeper::install(&mut cluster)?;
     let rig = Rig::start(cluster)?;
     let old = rig.put("old", 50, &[KB])?;
+    let epoch = rig.status()?.epoch;
     keeper.admit_only_masters(&rig, rig.primary()?);
 
     let new = rig.put("new", 50, &[KB])?;
@@ -200,6 +201,7 @@ fn nodes_and_clients_that_cannot_reach_the_primary_go_through_a_standby() -> Res
     rig.all_miss(&old)?;
     keeper.admit_all();
     rig.all_hit(&new)?;
+    assert_eq!(rig.status()?.epoch, epoch, "a failover needs no tunnel");
     rig.finish()
 }
 

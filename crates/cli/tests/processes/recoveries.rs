@@ -310,34 +310,48 @@ fn emptied_masters_make_no_new_cluster_beside_one_that_is_out_of_reach() -> Resu
 
 #[test]
 fn masters_that_moved_to_new_addresses_recover_with_every_object() -> Result<()> {
-    move_and_recover(false)
+    move_and_recover(Folders::Own, &[])?;
+    move_and_recover(Folders::Own, &["--nodes-lost"])
 }
 
 #[test]
 fn copies_of_one_masters_folder_at_new_addresses_vouch_for_nothing() -> Result<()> {
-    move_and_recover(true)
+    // Without the flag the witnesses vouch for a current log, whatever the folders say.
+    move_and_recover(Folders::CopiesOfOne, &["--nodes-lost"])?;
+    move_and_recover(Folders::CopiesOfAStaleOne, &[])
 }
 
-fn move_and_recover(are_copies_of_one: bool) -> Result<()> {
+#[derive(PartialEq)]
+enum Folders {
+    Own,
+    CopiesOfOne,
+    CopiesOfAStaleOne,
+}
+
+fn move_and_recover(folders: Folders, flags: &[&str]) -> Result<()> {
     let mut old = Rig::with(as_shipped(3, 1))?;
     let objects = old.put("old", 10, &[KB])?;
+    let [_, standby, _] = old.roles()?;
+    if folders == Folders::CopiesOfAStaleOne {
+        old.masters[standby].kill();
+        objects.remove(&old.client)?;
+    }
     old.stop_all();
     let mut moved = Cluster::plan(as_shipped(3, 1))?;
     for (from, to) in old.processes().zip(moved.processes()) {
         to.restore_copy(&from.data)?;
     }
-    if are_copies_of_one {
-        moved.masters.iter().try_for_each(|to| to.restore_copy(&old.masters[0].data))?;
+    if folders != Folders::Own {
+        moved.masters.iter().try_for_each(|to| to.restore_copy(&old.masters[standby].data))?;
     }
     moved.start_all()?;
-    // Without the second flag the witnesses would vouch for the log, whatever the folders say.
     let masters = moved.masters_flag();
-    kvkeep(["recover", "--accept-loss", "--nodes-lost", "--masters", &masters, "--timeout", "20s"]).succeeds();
+    kvkeep([&["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"], flags].concat()).succeeds();
     let client = Client::new(Config::new(moved.addresses(), TENANT))?;
     let new = Objects::new("new", 10, &[KB]);
     new.put(&client)?;
     assert_eq!(new.hits(&client)?, new);
-    assert_eq!(objects.hits(&client)?.len(), if are_copies_of_one { 0 } else { objects.len() });
+    assert_eq!(objects.hits(&client)?.len(), if folders == Folders::Own { objects.len() } else { 0 });
     assert_eq!(moved.status()?.masters.iter().filter(|master| master.voter).count(), 3);
     Ok(())
 }

@@ -180,8 +180,7 @@ impl Binding {
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
         let may_be_ours = |cluster: &ClusterId| own.is_empty() || own.contains(cluster);
         let named = self.named();
-        // One seed may always be a master that has been removed.
-        let is_few = |count| count <= (self.seeds.len() / 2).max(1);
+        let is_few = |count| 2 * count < self.seeds.len();
         // Beside a silent seed, a newcomer may be waiting for that one's cluster.
         let unexplained = self.strangers().filter(|seed| !self.newcomers.contains(seed)).count();
         let knows_the_seeds =

@@ -137,8 +137,16 @@ fn a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_on
 }
 
 #[test]
+fn half_of_the_addresses_are_too_few() {
+    Process::given("ax").hears("a", Word::Nothing).meets("x", THEIRS, "xyz").resolves().is_in(None);
+    Process::given("abxy").hears("ab", Word::Nothing).meets("xy", THEIRS, "xyz").resolves().is_in(None);
+    Process::given("abcx").hears("cx", Word::Nothing).meets("ab", OURS, "abc").is_in(OURS);
+}
+
+#[test]
 fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
-    Process::given("ab").hears("a", Word::Nothing).meets("b", OURS, "bcd").is_in(OURS);
+    let mut client = Process { left_behind: addresses("a"), ..Process::given("ab") };
+    client.hears("a", Word::Nothing).meets("b", OURS, "bcd").is_in(OURS);
     Process::given("abc").hears("ab", Word::Nothing).meets("c", OURS, "bcd").is_in(OURS);
     Process::given("ABc").hears("AB", Word::Nothing).meets("c", OURS, "abc").resolves().is_in(OURS);
     Process::given("aB").meets("a", OURS, "abc").hears("B", Word::Late).is_in(None).resolves().is_in(OURS);

@@ -134,6 +134,11 @@ impl World {
             .max_by_key(|(_, master)| master.announced().leads)
     }
 
+    pub fn running_masters_are_empty(&self) -> bool {
+        let mut running = self.masters.values().filter_map(|master| master.running.as_ref());
+        running.all(|it| it.master.consensus().cluster().is_none())
+    }
+
     pub fn has_caught_up(&self, host: HostId) -> bool {
         let Some(running) = &self.masters[&host].running else { return false };
         let mut masters = running.master.consensus().status().masters.into_iter();

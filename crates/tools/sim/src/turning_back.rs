@@ -25,7 +25,7 @@ impl World {
         (self.masters_have_joined() && !self.oracle.has_lost_history() && !self.is_turning_back).then_some(())?;
         self.is_turning_back = true;
         let backups: Vec<_> = self.master_hosts().map(|host| self.masters[&host].folder.files()).collect();
-        let (is_group, had_bad_master) = (self.plan.masters > 1, self.bad_master.is_some());
+        let is_group = self.plan.masters > 1;
         let paused = (is_group && self.rng.random()).then(|| self.rng.random_range(self.master_hosts()));
         if let Some(host) = paused {
             self.hosts[host].frozen = self.hosts[host].up;
@@ -46,8 +46,7 @@ impl World {
 
             // One master, or all but one, may be lost for good, so that the rest need an operator's order.
             let lost = (is_group && world.rng.random_ratio(1, 3)).then(|| world.rng.random_range(world.master_hosts()));
-            // An emptied master alone would make a new cluster.
-            let is_lone = lost.is_some() && world.rng.random() && !had_bad_master;
+            let is_lone = lost.is_some() && world.rng.random();
             for host in world.master_hosts().filter(|&host| (Some(host) == lost) != is_lone) {
                 world.kill(host, false);
                 world.hosts[host].lost = true;
@@ -86,7 +85,18 @@ impl World {
                 if self.others_are_down_or_near(host) {
                     // It is refused while a disk is away, and in the end the operator says that those are lost.
                     let is_patient = self.now < force_at + PATIENCE;
-                    self.ask(host, if is_patient { AdminRequest::RecoverWitnessed } else { AdminRequest::Recover });
+                    if is_patient {
+                        self.ask(host, AdminRequest::RecoverWitnessed);
+                    } else if self.running_masters_are_empty() {
+                        // The refusal has said that they would make a new cluster, so the others are found after all.
+                        probe::reached("sim: only emptied masters were left");
+                        for host in self.master_hosts() {
+                            self.hosts[host].lost = false;
+                            self.start(host);
+                        }
+                    } else {
+                        self.ask(host, AdminRequest::Recover);
+                    }
                 }
             }
             None => {}

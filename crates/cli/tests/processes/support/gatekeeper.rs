@@ -65,7 +65,9 @@ fn is_from(socket: &TcpStream, processes: &[u32]) -> bool {
     };
     // Reading /proc/net/tcp takes seconds once other tests have left many closed connections in it.
     let filter = ["-Hnte", "state", "established", "src", &theirs.to_string(), "dst", &ours.to_string()];
-    let row = String::from_utf8(Command::new("ss").args(filter).output().unwrap().stdout).unwrap();
+    let listed = Command::new("ss").args(filter).output().unwrap();
+    assert!(listed.status.success(), "{listed:?}");
+    let row = String::from_utf8(listed.stdout).unwrap();
     let Some(inode) = row.split_whitespace().find_map(|word| word.strip_prefix("ino:")) else { return false };
     let descriptors = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
     descriptors

@@ -1,6 +1,6 @@
-"""A client is given two addresses. One is down, and the other leads to another cluster. It gets that cluster's bytes.
+"""A client is given one address, and it has come to lead to another cluster. It gets that cluster's bytes.
 
---control: its own master is up.
+--control: it is also given one of its own masters, which is down.
 """
 
 from rig import *
@@ -13,10 +13,9 @@ def run(control):
         for cluster, value in (ours, b"ours"), (theirs, b"theirs"):
             with kvkeep.Client(cluster.addrs, timeout=20) as client:
                 assert client.put("key", value) is kvkeep.Status.SAVED
-        if not control:
-            for it in ours.masters:
-                it.kill()
-        with kvkeep.Client(ours.addrs[:1] + theirs.addrs) as client:
+        for it in ours.masters:
+            it.kill()
+        with kvkeep.Client(theirs.addrs + ours.addrs[:control]) as client:
             got = client.get("key")
         return got not in (b"ours", None), f"a key that was saved as b'ours' gives {got}"
 
